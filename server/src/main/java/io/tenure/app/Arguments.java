@@ -1,0 +1,11 @@
+package io.tenure.app;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * A call's named arguments: a JSON object, or nothing at all.
+ *
+ * @param fromQuery whether they came from a URL's query, where every value is a string that still
+ *     has to be read as its parameter's type
+ */
+public record Arguments(ByteString json, boolean fromQuery) {}

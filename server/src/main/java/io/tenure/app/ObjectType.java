@@ -1,0 +1,23 @@
+package io.tenure.app;
+
+import java.util.Optional;
+import java.util.Set;
+
+/** One of the user's classes. Any thread may use it. */
+public interface ObjectType {
+  Set<String> methods();
+
+  Set<String> readOnlyMethods();
+
+  /** Says what is wrong with the arguments, if anything. This may run the user's code. */
+  Optional<Outcome.BadArguments> check(String method, Arguments arguments);
+
+  /** Runs none of the user's code: the object is constructed within its first turn. */
+  Instance newInstance(String name);
+
+  /** One object in memory. */
+  interface Instance {
+    /** Runs the user's code, and lets nothing that it throws escape. */
+    Outcome run(String method, Arguments arguments, TurnState state);
+  }
+}

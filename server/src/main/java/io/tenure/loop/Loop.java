@@ -1,0 +1,30 @@
+package io.tenure.loop;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/** Runs tasks one at a time, in the order given. State that only its tasks touch needs no lock. */
+public interface Loop extends Executor {
+  /** Monotonic time. Only differences mean anything, and only within one process. */
+  long nanoTime();
+
+  /** Wall-clock time, which may be wrong and may jump. No promise rests on it. */
+  long wallMillis();
+
+  /** Runs the task after those already waiting. Any thread may call this. */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs the task no sooner than the delay. There is no cancelling: a task checks for itself. */
+  void after(long delayNanos, Runnable task);
+
+  /** Runs the task for as long as the loop lives, with this pause between runs. */
+  default void every(Duration pause, Runnable task) {
+    after(
+        pause.toNanos(),
+        () -> {
+          every(pause, task);
+          task.run();
+        });
+  }
+}

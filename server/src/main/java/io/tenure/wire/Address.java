@@ -1,0 +1,33 @@
+package io.tenure.wire;
+
+/** One mailbox on one node. */
+public record Address(String node, int mailbox) {
+  private static final int MEMBER = 1;
+  private static final int HOST = 2;
+  private static final int RAFT = 3;
+  private static final int FIRST_EDGE_LANE = 16;
+  private static final int FIRST_GROUP = 1024;
+
+  /** The part of every node that keeps its copy of the cluster map. */
+  public static Address member(String node) {
+    return new Address(node, MEMBER);
+  }
+
+  public static Address host(String node) {
+    return new Address(node, HOST);
+  }
+
+  /** Where all Raft traffic for a node arrives. */
+  public static Address raft(String node) {
+    return new Address(node, RAFT);
+  }
+
+  public static Address edgeLane(String node, int lane) {
+    return new Address(node, FIRST_EDGE_LANE + lane);
+  }
+
+  /** A node's replica of a shard, of a directory partition or of the cluster map. */
+  public static Address replica(String node, int group) {
+    return new Address(node, FIRST_GROUP + group);
+  }
+}
