@@ -1,0 +1,59 @@
+package io.tenure.dev;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Describes the running cluster: as {@code cluster.json} for programs, and as text for people. */
+record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips roundTrips) {
+
+  String json() {
+    ObjectNode cluster = JsonMapper.shared().createObjectNode();
+    ArrayNode nodes = cluster.putArray("nodes");
+    for (NodeProcess each : processes) {
+      DevNode node = each.node();
+      ObjectNode entry = nodes.addObject().put("id", node.id()).put("region", node.region());
+      node.roles().forEach(entry.putArray("roles")::add);
+      entry.put("pid", each.process().pid());
+      entry.put("url", node.url());
+      entry.put("data", folder.dataOf(node).toString());
+      entry.put("log", each.log().toString());
+      each.command().forEach(entry.putArray("command")::add);
+    }
+    roundTrips.millisByPair().forEach(cluster.putObject("rtt")::put);
+    return cluster.toPrettyString();
+  }
+
+  String text(Duration startUp) {
+    var table = new StringBuilder();
+    for (NodeProcess each : processes) {
+      DevNode node = each.node();
+      table.append(
+          "  %-11s %s  pid %-7d %s\n"
+              .formatted(
+                  node.id(), node.url(), each.process().pid(), String.join(", ", node.roles())));
+    }
+    if (roundTrips.any()) {
+      table.append("  Round trips in ms: ").append(roundTrips.asNodeOption()).append('\n');
+    }
+    return String.format(
+        Locale.ROOT,
+        """
+        Tenure is ready, after %.1f s.
+
+        %s
+        Try it:
+
+          curl %s/v1/objects/counter/visits/add -d '{"by": 1}'
+
+        State, logs and cluster.json are in %s. Ctrl-C stops the cluster.\
+        """,
+        startUp.toMillis() / 1000.0,
+        table,
+        processes.getFirst().node().url(),
+        folder.path());
+  }
+}

@@ -1,0 +1,152 @@
+package io.tenure.dev;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The command line of {@code ./tenure dev}, and the order in which things happen. */
+@Command(
+    name = "dev",
+    sortOptions = false,
+    showEndOfOptionsDelimiterInUsageHelp = true,
+    description = {
+      "Starts a whole local cluster with the Quillroom types, and stops it on SIGINT or SIGTERM.",
+      "Each of the regions a, b and c gets one process with every role, unless --edges, --hosts or"
+          + " --stores asks for separate ones."
+    })
+public final class DevCommand implements Callable<Integer> {
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description =
+          "State lives here, and a second start carries on from it (default: .tenure/dev).")
+  Path data;
+
+  @Option(
+      names = "--port",
+      paramLabel = "N",
+      description = "The first edge's port; the rest follow, two for each node (default: 7400).")
+  int port = 7400;
+
+  @Option(names = "--edges", paramLabel = "N", description = "Edge processes per region.")
+  Integer edges;
+
+  @Option(names = "--hosts", paramLabel = "N", description = "Host processes per region.")
+  Integer hosts;
+
+  @Option(names = "--stores", paramLabel = "N", description = "Store processes per region.")
+  Integer stores;
+
+  @Option(
+      names = "--rtt",
+      paramLabel = "MS,MS,MS",
+      description = "Round trips between regions a-b, a-c and b-c, like 30,80,150 (default: none).")
+  String rtt = "0,0,0";
+
+  @Option(names = "--app", paramLabel = "JAR", description = "Your own object types, as well.")
+  List<Path> apps = new ArrayList<>();
+
+  @Option(
+      names = "--node-option",
+      paramLabel = "FLAG",
+      description = "A flag for every node, like --node-option=--idle-release=5s.")
+  List<String> nodeOptions = new ArrayList<>();
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "An option for every node's JVM, like --jvm-option=-Xmx2g.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  @Parameters(paramLabel = "NODE-FLAG", description = "More flags for every node.")
+  List<String> trailingNodeOptions = new ArrayList<>();
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  boolean help;
+
+  @Spec CommandSpec spec;
+
+  private volatile boolean served;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    PrintWriter err = spec.commandLine().getErr();
+    try {
+      Layout layout = Layout.of(edges, hosts, stores);
+      NodeCommands commands = plan(layout);
+      commands.folder().check(layout);
+      Preflight.checkNoSurvivors(commands.folder(), commands.nodes());
+      Preflight.checkPorts(commands.nodes());
+      commands.folder().claim(layout, commands.nodes());
+      serve(commands, new NodeProcesses(err));
+    } catch (CannotStart e) {
+      err.println("tenure dev: " + e.getMessage());
+    } catch (IOException e) {
+      err.println("tenure dev: cannot start: " + e);
+    }
+    return 1;
+  }
+
+  private NodeCommands plan(Layout layout) throws CannotStart {
+    Path root = Path.of(System.getProperty("tenure.root", "")).toAbsolutePath().normalize();
+    var jars = new ArrayList<>(List.of(root.resolve("examples/quillroom/target/quillroom.jar")));
+    for (Path app : apps) {
+      Preflight.checkJar(app);
+      jars.add(app.toAbsolutePath().normalize());
+    }
+    return new NodeCommands(
+        root,
+        new DevFolder(data == null ? root.resolve(".tenure/dev") : data),
+        layout.nodes(port),
+        RoundTrips.parse(rtt),
+        jars.stream().distinct().toList(),
+        jvmOptions,
+        Stream.concat(nodeOptions.stream(), trailingNodeOptions.stream()).toList());
+  }
+
+  /** Ends only by failing to start, or with the whole process on a signal. */
+  private void serve(NodeCommands commands, NodeProcesses processes)
+      throws CannotStart, IOException, InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    DevFolder folder = commands.folder();
+    long startNanos = System.nanoTime();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(processes, folder), "stop"));
+    out.printf("Starting %d nodes in regions a, b and c...%n", commands.nodes().size());
+    processes.start(commands);
+    processes.awaitReady();
+    var announcement = new Announcement(folder, processes.all(), commands.roundTrips());
+    served = true;
+    folder.publish(announcement.json());
+    out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos)));
+    processes.reportDeaths();
+    Thread.currentThread().join();
+  }
+
+  /** Runs as the process exits, whether on a signal or because the start failed. */
+  private void shutDown(NodeProcesses processes, DevFolder folder) {
+    processes.stop();
+    if (served) {
+      spec.commandLine().getOut().println("Stopped.");
+      // A signal is how this command is meant to end, so it is no failure.
+      Runtime.getRuntime().halt(0);
+    }
+    try {
+      folder.undoFirstStart();
+    } catch (IOException e) {
+      spec.commandLine().getErr().println("tenure dev: cannot tidy up: " + e);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.tenure.dev;
+
+import java.util.List;
+
+/** One node of the local cluster, and where it listens. */
+record DevNode(String id, String region, List<String> roles, int httpPort, int peerPort) {
+  static final String LOOPBACK = "127.0.0.1";
+
+  boolean has(String role) {
+    return roles.contains(role);
+  }
+
+  String httpAddress() {
+    return LOOPBACK + ":" + httpPort;
+  }
+
+  String peerAddress() {
+    return LOOPBACK + ":" + peerPort;
+  }
+
+  String url() {
+    return "http://" + httpAddress();
+  }
+}

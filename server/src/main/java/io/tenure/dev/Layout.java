@@ -1,0 +1,93 @@
+package io.tenure.dev;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How the roles are spread over the processes of each region.
+ *
+ * @param separate false for one process per region with every role, when the counts are all 1
+ */
+record Layout(boolean separate, int edges, int hosts, int stores) {
+  static final List<String> REGIONS = List.of("a", "b", "c");
+  static final Layout COMBINED = new Layout(false, 1, 1, 1);
+
+  /** A node takes two ports, and all of them lie within 999 of the first. */
+  private static final int MOST_NODES = 500;
+
+  private static final int LAST_PORT = 65_535;
+
+  /** The counts are per region, and null where the user gave none. */
+  static Layout of(Integer edges, Integer hosts, Integer stores) throws CannotStart {
+    if (edges == null && hosts == null && stores == null) {
+      return COMBINED;
+    }
+    var layout =
+        new Layout(
+            true, count("--edges", edges), count("--hosts", hosts), count("--stores", stores));
+    if (layout.nodeCount() > MOST_NODES) {
+      throw new CannotStart(
+          "that makes %d nodes, and there are ports for %d"
+              .formatted(layout.nodeCount(), MOST_NODES));
+    }
+    return layout;
+  }
+
+  private static int count(String option, Integer given) throws CannotStart {
+    if (given != null && (given < 1 || given > MOST_NODES)) {
+      throw new CannotStart("%s must be from 1 to %d, not %d".formatted(option, MOST_NODES, given));
+    }
+    return given == null ? 1 : given;
+  }
+
+  int nodeCount() {
+    return REGIONS.size() * (separate ? edges + hosts + stores : 1);
+  }
+
+  /** The nodes, edges first. Their HTTP ports count up from the first, and the others follow. */
+  List<DevNode> nodes(int firstPort) throws CannotStart {
+    int highestFirstPort = LAST_PORT + 1 - 2 * nodeCount();
+    if (firstPort < 1 || firstPort > highestFirstPort) {
+      throw new CannotStart(
+          "--port must be from 1 to %d, not %d".formatted(highestFirstPort, firstPort));
+    }
+    var nodes = new ArrayList<DevNode>();
+    for (Post post : posts()) {
+      for (String region : REGIONS) {
+        int port = firstPort + nodes.size();
+        String id = region + "-" + post.name();
+        nodes.add(new DevNode(id, region, post.roles(), port, port + nodeCount()));
+      }
+    }
+    return nodes;
+  }
+
+  /** A process that every region has. */
+  private record Post(String name, List<String> roles) {}
+
+  private List<Post> posts() {
+    if (!separate) {
+      return List.of(new Post("node-1", List.of("edge", "host", "store", "coordinator")));
+    }
+    var posts = new ArrayList<Post>();
+    for (int number = 1; number <= edges; number++) {
+      posts.add(new Post("edge-" + number, List.of("edge")));
+    }
+    for (int number = 1; number <= hosts; number++) {
+      posts.add(new Post("host-" + number, List.of("host")));
+    }
+    posts.add(new Post("store-1", List.of("store", "coordinator")));
+    for (int number = 2; number <= stores; number++) {
+      posts.add(new Post("store-" + number, List.of("store")));
+    }
+    return posts;
+  }
+
+  /**
+   * Names the nodes that keep state, as the options that give them. Edges and hosts keep none, so a
+   * data folder suits any layout that agrees on this.
+   */
+  String storeOptions() {
+    return separate ? "--stores " + stores : "none of --edges, --hosts and --stores";
+  }
+}

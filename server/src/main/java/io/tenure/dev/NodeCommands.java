@@ -1,0 +1,87 @@
+package io.tenure.dev;
+
+import static java.util.stream.Collectors.joining;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Writes out the command that starts each node. It begins with the JVM itself and holds only
+ * absolute paths, so that anyone can run it again later and signal the process that results.
+ */
+record NodeCommands(
+    Path root,
+    DevFolder folder,
+    List<DevNode> nodes,
+    RoundTrips roundTrips,
+    List<Path> apps,
+    List<String> jvmOptions,
+    List<String> nodeOptions) {
+
+  private static final long SMALLEST_HEAP_MIB = 256;
+  private static final long LARGEST_HEAP_MIB = 8192;
+
+  List<String> of(DevNode node) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@" + root.resolve("server/jvm.options"));
+    command.add("-Xmx" + heapMib(machineMib(), nodes.size()) + "m");
+    // Native libraries are unpacked there, and a node that is killed leaves its copies behind.
+    command.add("-Djava.io.tmpdir=" + folder.scratch());
+    command.addAll(jvmOptions);
+    Collections.addAll(
+        command, "-jar", root.resolve("server/target/tenure-server.jar").toString(), "node");
+    command.addAll(flags(node));
+    command.addAll(nodeOptions);
+    return command;
+  }
+
+  private List<String> flags(DevNode node) {
+    var flags = new ArrayList<String>();
+    Collections.addAll(flags, "--id", node.id());
+    Collections.addAll(flags, "--region", node.region());
+    Collections.addAll(flags, "--roles", String.join(",", node.roles()));
+    Collections.addAll(flags, "--data", folder.dataOf(node).toString());
+    Collections.addAll(flags, "--listen", node.peerAddress());
+    Collections.addAll(flags, "--http", node.httpAddress());
+    Collections.addAll(flags, "--seeds", seeds());
+    if (roundTrips.any()) {
+      Collections.addAll(flags, "--rtt", roundTrips.asNodeOption());
+    }
+    if (node.has("host")) {
+      apps.forEach(app -> Collections.addAll(flags, "--app", app.toString()));
+    }
+    if (node.has("coordinator")) {
+      long stores = nodes.stream().filter(other -> other.has("store")).count();
+      Collections.addAll(flags, "--initial-stores", Long.toString(stores));
+      if (nodeOptions.stream().noneMatch(option -> option.startsWith("--partitions"))) {
+        Collections.addAll(flags, "--partitions", "3");
+      }
+    }
+    return flags;
+  }
+
+  private String seeds() {
+    return nodes.stream()
+        .filter(node -> node.has("coordinator"))
+        .map(DevNode::peerAddress)
+        .collect(joining(","));
+  }
+
+  /**
+   * Left alone, each JVM would allow itself a quarter of the machine, and ZGC tends to fill what it
+   * is allowed. Together the heaps get a third; RocksDB, sockets and the user need the rest.
+   */
+  static long heapMib(long machineMib, int nodeCount) {
+    return Math.clamp(machineMib / 3 / nodeCount, SMALLEST_HEAP_MIB, LARGEST_HEAP_MIB);
+  }
+
+  private static long machineMib() {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return system.getTotalMemorySize() >> 20;
+  }
+}

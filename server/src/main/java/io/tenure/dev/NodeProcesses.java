@@ -1,0 +1,101 @@
+package io.tenure.dev;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Starts, watches and stops the nodes. A signal may call for the stop at any moment. */
+final class NodeProcesses {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(15);
+  private static final Duration GRACE = Duration.ofSeconds(3);
+
+  private final PrintWriter notices;
+  private final List<NodeProcess> started = new ArrayList<>();
+  private boolean stopped;
+
+  NodeProcesses(PrintWriter notices) {
+    this.notices = notices;
+  }
+
+  synchronized void start(NodeCommands commands) throws CannotStart, IOException {
+    if (stopped) {
+      throw new CannotStart("stopped before the cluster was ready");
+    }
+    for (DevNode node : commands.nodes()) {
+      started.add(
+          NodeProcess.start(
+              node, commands.of(node), commands.root(), commands.folder().logOf(node)));
+    }
+  }
+
+  synchronized List<NodeProcess> all() {
+    return List.copyOf(started);
+  }
+
+  /** Has no time limit, since a slow machine is no error; it says what it waits for instead. */
+  void awaitReady() throws CannotStart, IOException, InterruptedException {
+    long reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+    while (all().stream().anyMatch(each -> each.whyNotReady().isPresent())) {
+      checkAlive();
+      if (System.nanoTime() - reportAtNanos > 0) {
+        all().forEach(this::reportIfNotReady);
+        reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    checkAlive();
+  }
+
+  private void reportIfNotReady(NodeProcess each) {
+    each.whyNotReady()
+        .ifPresent(why -> notices.printf("Still waiting for %s: %s%n", each.node().id(), why));
+  }
+
+  private synchronized void checkAlive() throws CannotStart, IOException {
+    if (stopped) {
+      throw new CannotStart("stopped before the cluster was ready");
+    }
+    for (NodeProcess each : started) {
+      if (!each.process().isAlive()) {
+        throw new CannotStart(
+            "%s exited with status %d during start-up. The end of %s:%n%s"
+                .formatted(
+                    each.node().id(), each.process().exitValue(), each.log(), each.lastLogLines()));
+      }
+    }
+  }
+
+  void reportDeaths() {
+    all().forEach(each -> each.process().onExit().thenRun(() -> reportDeath(each)));
+  }
+
+  private synchronized void reportDeath(NodeProcess dead) {
+    if (!stopped) {
+      notices.printf(
+          "%s exited with status %d. Its \"command\" in cluster.json starts it again.%n",
+          dead.node().id(), dead.process().exitValue());
+    }
+  }
+
+  /** Returns once every node is gone. One that is frozen or stuck ignores all but SIGKILL. */
+  void stop() {
+    synchronized (this) {
+      stopped = true;
+    }
+    List<Process> processes = all().stream().map(NodeProcess::process).toList();
+    processes.forEach(Process::destroy);
+    exitOf(processes).completeOnTimeout(null, GRACE.toMillis(), TimeUnit.MILLISECONDS).join();
+    processes.forEach(Process::destroyForcibly);
+    exitOf(processes).join();
+  }
+
+  private static CompletableFuture<Void> exitOf(List<Process> processes) {
+    return CompletableFuture.allOf(
+        processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new));
+  }
+}
