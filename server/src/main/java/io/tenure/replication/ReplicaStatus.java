@@ -1,0 +1,23 @@
+package io.tenure.replication;
+
+import java.util.List;
+
+/**
+ * How one replica is doing, as of a moment ago.
+ *
+ * @param waitingFor why it has not been let in, as a sentence; empty once it has
+ * @param leader empty if it knows of none
+ * @param voters the committed, stable configuration if this replica leads; otherwise empty
+ * @param checkpoints how many it has made since the process started
+ * @param checkpointsInstalled how many have replaced its table since the process started
+ */
+public record ReplicaStatus(
+    int group,
+    boolean admitted,
+    String waitingFor,
+    String leader,
+    long term,
+    List<String> voters,
+    long appliedIndex,
+    long checkpoints,
+    long checkpointsInstalled) {}
