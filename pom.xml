@@ -19,6 +19,7 @@
     <module>api</module>
     <module>examples/quillroom</module>
     <module>server</module>
+    <module>testkit</module>
   </modules>
 
   <properties>

@@ -1,0 +1,104 @@
+package io.tenure.testkit;
+
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** One entry of {@code cluster.json}, and whichever process runs it at present. */
+public final class Node {
+  private final JsonNode entry;
+  private volatile ProcessHandle process;
+
+  Node(JsonNode entry) {
+    this.entry = entry;
+    this.process = ProcessHandle.of(entry.get("pid").asLong()).orElseThrow();
+  }
+
+  public String id() {
+    return entry.get("id").asString();
+  }
+
+  public String region() {
+    return entry.get("region").asString();
+  }
+
+  public List<String> roles() {
+    return strings("roles");
+  }
+
+  public List<String> command() {
+    return strings("command");
+  }
+
+  private List<String> strings(String member) {
+    return entry.get(member).valueStream().map(JsonNode::asString).toList();
+  }
+
+  public Path data() {
+    return Path.of(entry.get("data").asString());
+  }
+
+  public Path log() {
+    return Path.of(entry.get("log").asString());
+  }
+
+  public Client client() {
+    return new Client(URI.create(entry.get("url").asString()));
+  }
+
+  public ProcessHandle process() {
+    return process;
+  }
+
+  public boolean isAlive() {
+    return Signals.isRunning(process);
+  }
+
+  /** kill -9. */
+  public void kill() {
+    Signals.kill(List.of(process));
+  }
+
+  public void freeze() {
+    Signals.send("STOP", process);
+  }
+
+  public void thaw() {
+    Signals.send("CONT", process);
+  }
+
+  /** Empties the data folder of a node that is dead. */
+  public void wipe() {
+    requireDead();
+    Folders.emptied(data());
+  }
+
+  /** Starts a node that is dead, and returns without waiting for it to be ready. */
+  public void restart(String... extraJvmOptions) {
+    requireDead();
+    var command = new ArrayList<>(command());
+    command.addAll(1, List.of(extraJvmOptions));
+    process = Program.start(log(), command).handle();
+  }
+
+  private void requireDead() {
+    if (isAlive()) {
+      throw new IllegalStateException(id() + " is still running");
+    }
+  }
+
+  public void awaitReady() {
+    Patience.await(id() + " ready; see " + log())
+        .failFast(id() + " died; see " + log(), () -> !isAlive())
+        .ignoreException(UncheckedIOException.class)
+        .until(() -> client().get("/readyz"), Reply::isOk);
+  }
+
+  @Override
+  public String toString() {
+    return id();
+  }
+}

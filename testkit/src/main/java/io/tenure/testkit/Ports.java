@@ -1,0 +1,62 @@
+package io.tenure.testkit;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Optional;
+
+/**
+ * A block of free ports. They lie below the ephemeral range, so that no outgoing connection takes
+ * one while its node is down. Listening on the last keeps other test runs out of the whole block.
+ */
+public final class Ports implements AutoCloseable {
+  private static final int LOWEST = 14_000;
+  private static final int EPHEMERAL = 32_768;
+  private static final int BLOCK = 50;
+
+  private final ServerSocket guard;
+
+  private Ports(ServerSocket guard) {
+    this.guard = guard;
+  }
+
+  /** Enough for a {@code dev} cluster of 24 nodes. */
+  public static Ports reserve() {
+    for (int first = LOWEST; first + BLOCK <= EPHEMERAL; first += BLOCK) {
+      Optional<Ports> guarded = listen(first + BLOCK - 1).map(Ports::new);
+      if (guarded.isPresent() && guarded.get().areFree()) {
+        return guarded.get();
+      }
+      guarded.ifPresent(Ports::close);
+    }
+    throw new IllegalStateException("found no " + BLOCK + " free ports in a row");
+  }
+
+  public int first() {
+    return guard.getLocalPort() - BLOCK + 1;
+  }
+
+  private boolean areFree() {
+    for (int port = first(); port < guard.getLocalPort(); port++) {
+      Optional<ServerSocket> probe = listen(port);
+      if (probe.isEmpty()) {
+        return false;
+      }
+      Unchecked.run(probe.get()::close);
+    }
+    return true;
+  }
+
+  private static Optional<ServerSocket> listen(int port) {
+    try {
+      return Optional.of(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+    } catch (IOException inUse) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() {
+    Unchecked.run(guard::close);
+  }
+}
