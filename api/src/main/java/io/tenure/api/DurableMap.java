@@ -1,0 +1,19 @@
+package io.tenure.api;
+
+/**
+ * A durable map, ordered by its keys' UTF-8 bytes. Entries are stored one by one, so a write costs
+ * the same however large the map is. Neither keys nor values may be null.
+ */
+public interface DurableMap<V> extends Range<V> {
+  /** A copy of the key's value, or null if it has none. */
+  V get(String key);
+
+  /** Whether the key has a value. */
+  boolean containsKey(String key);
+
+  /** Gives the key this value, in place of any other. */
+  void put(String key, V value);
+
+  /** Removes the key, if it is there. */
+  void remove(String key);
+}

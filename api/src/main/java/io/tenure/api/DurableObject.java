@@ -1,0 +1,123 @@
+package io.tenure.api;
+
+import io.tenure.api.spi.ObjectContext;
+import java.util.Objects;
+
+/**
+ * A named object with durable state, of which exactly one copy is live.
+ *
+ * {@snippet :
+ * public final class Counter extends DurableObject {
+ *   private final Cell<Long> total = cell("total", 0L);
+ *
+ *   public long add(long by) { return total.update(n -> n + by); }
+ *   public long get() { return total.get(); }
+ * }
+ * }
+ *
+ * <p>Each public method can be called from outside, with its parameters as named JSON arguments.
+ * One call is one <b>turn</b>. An object's turns run one at a time, so it needs no locks. A turn is
+ * a transaction: if the method returns, all its writes and events are saved before anybody hears of
+ * them, and if it throws, none are.
+ *
+ * <p>Three things to keep in mind:
+ *
+ * <ul>
+ *   <li><b>Only cells, maps and logs last.</b> A plain field is at most a cache: the object may be
+ *       constructed afresh before any turn, and always is after one that threw.
+ *   <li><b>A turn may be run more than once</b>, for instance when it reads state that has to be
+ *       fetched first. Only one run counts, but what the others did to the outside world stays
+ *       done.
+ *   <li><b>Values are stored as JSON</b>, and each read gives a new copy. Changing the copy changes
+ *       nothing until it is written back. Records make good values.
+ * </ul>
+ *
+ * <p>Declare state in field initialisers or in the constructor, which takes no arguments and may
+ * read state but not write it. Each cell, map and log needs a name of its own; that name, not the
+ * Java field's, is what finds the data again.
+ */
+public abstract class DurableObject {
+  private final ObjectContext context = ObjectContext.claim();
+
+  protected DurableObject() {}
+
+  /** This object's name, as callers give it. */
+  protected final String name() {
+    return context.name();
+  }
+
+  /** Declares a cell of the initial value's class, which must not be generic. */
+  protected final <T> Cell<T> cell(String name, T initial) {
+    Objects.requireNonNull(initial, "a cell that starts as null needs a type: cell(name, type)");
+    Class<?> type = initial instanceof Enum<?> e ? e.getDeclaringClass() : initial.getClass();
+    if (type.getTypeParameters().length > 0) {
+      throw new IllegalArgumentException(
+          "cell '"
+              + name
+              + "' is generic, so say its type: cell(name, new TypeOf<>() {}, initial)");
+    }
+    return context.cell(name, type, initial);
+  }
+
+  /** Declares a cell that is null at first. */
+  protected final <T> Cell<T> cell(String name, Class<T> type) {
+    return context.cell(name, type, null);
+  }
+
+  /** Declares a cell of a wider type than its initial value's. */
+  protected final <T> Cell<T> cell(String name, Class<T> type, T initial) {
+    return context.cell(name, type, initial);
+  }
+
+  /** Declares a cell of a generic type. */
+  protected final <T> Cell<T> cell(String name, TypeOf<T> type, T initial) {
+    return context.cell(name, type.type(), initial);
+  }
+
+  /** Declares an ordered map. */
+  protected final <V> DurableMap<V> map(String name, Class<V> valueType) {
+    return context.map(name, valueType);
+  }
+
+  /** Declares an ordered map with values of a generic type. */
+  protected final <V> DurableMap<V> map(String name, TypeOf<V> valueType) {
+    return context.map(name, valueType.type());
+  }
+
+  /** Declares a log that keeps all its entries. */
+  protected final <E> DurableLog<E> log(String name, Class<E> entryType) {
+    return context.log(name, entryType, Long.MAX_VALUE);
+  }
+
+  /** Declares a log that keeps only its last {@code keep} entries. */
+  protected final <E> DurableLog<E> log(String name, Class<E> entryType, long keep) {
+    return context.log(name, entryType, keep);
+  }
+
+  /** Declares a log of a generic type that keeps all its entries. */
+  protected final <E> DurableLog<E> log(String name, TypeOf<E> entryType) {
+    return context.log(name, entryType.type(), Long.MAX_VALUE);
+  }
+
+  /** Declares a log of a generic type that keeps only its last {@code keep} entries. */
+  protected final <E> DurableLog<E> log(String name, TypeOf<E> entryType, long keep) {
+    return context.log(name, entryType.type(), keep);
+  }
+
+  /**
+   * Sends {@code data}, as JSON, to this object's subscribers once the turn is saved.
+   *
+   * @return the event's number; an object's events count from 1, without gaps
+   */
+  protected final long emit(Object data) {
+    return context.emit(data);
+  }
+
+  /**
+   * The number of this object's latest event, or 0. Return it with a snapshot, and the caller knows
+   * after which event to subscribe.
+   */
+  protected final long lastEvent() {
+    return context.lastEvent();
+  }
+}

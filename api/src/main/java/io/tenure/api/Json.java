@@ -1,0 +1,71 @@
+package io.tenure.api;
+
+import io.tenure.api.spi.JsonMapping;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+
+/**
+ * Any JSON value, immutable: for what an object keeps and passes on without minding its shape.
+ * JSON's {@code null} is Java's.
+ *
+ * <p>Numbers are kept digit for digit, however large. Equality is by meaning: the order of members
+ * does not matter, and {@code 1} equals {@code 1.0}.
+ */
+@JsonSerialize(using = JsonText.Writer.class)
+@JsonDeserialize(using = JsonText.Reader.class)
+public final class Json {
+  private final String text;
+
+  Json(String compactText) {
+    this.text = compactText;
+  }
+
+  /**
+   * Reads JSON text.
+   *
+   * @throws IllegalArgumentException if it is not one JSON value
+   */
+  public static Json parse(String text) {
+    return read(text, Json.class);
+  }
+
+  /** The JSON that would be stored for this record, list, map, string or number. */
+  public static Json of(Object value) {
+    return parse(JsonMapping.VALUES.writeValueAsString(value));
+  }
+
+  /**
+   * Reads this as a Java value.
+   *
+   * @throws IllegalArgumentException if it does not fit the type
+   */
+  public <T> T as(Class<T> type) {
+    return read(text, type);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Json that
+        && (text.equals(that.text) || JsonMeaning.of(text).equals(JsonMeaning.of(that.text)));
+  }
+
+  @Override
+  public int hashCode() {
+    return JsonMeaning.of(text).hashCode();
+  }
+
+  /** The value as compact JSON text. */
+  @Override
+  public String toString() {
+    return text;
+  }
+
+  private static <T> T read(String text, Class<T> type) {
+    try {
+      return JsonMapping.VALUES.readValue(text, type);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(e.getOriginalMessage(), e);
+    }
+  }
+}

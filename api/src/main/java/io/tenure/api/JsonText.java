@@ -1,0 +1,52 @@
+package io.tenure.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.api.spi.JsonMapping;
+import java.io.ByteArrayOutputStream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+
+/** Carries {@link Json} through Jackson as text, so that no number is ever converted. */
+final class JsonText {
+  private JsonText() {}
+
+  static final class Writer extends ValueSerializer<Json> {
+    @Override
+    public void serialize(Json value, JsonGenerator out, SerializationContext context) {
+      out.writeRawValue(value.toString());
+    }
+  }
+
+  static final class Reader extends ValueDeserializer<Json> {
+    @Override
+    public Json deserialize(JsonParser in, DeserializationContext context) {
+      // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
+      var text = new ByteArrayOutputStream();
+      try (JsonGenerator out = JsonMapping.VALUES.createGenerator(text)) {
+        int depth = copyToken(in, out);
+        while (depth > 0) {
+          in.nextToken();
+          depth += copyToken(in, out);
+        }
+      }
+      return new Json(text.toString(UTF_8));
+    }
+
+    /** Returns the change in depth. */
+    private static int copyToken(JsonParser in, JsonGenerator out) {
+      JsonToken token = in.currentToken();
+      if (token.isNumeric()) {
+        out.writeNumber(in.getString());
+      } else {
+        out.copyCurrentEvent(in);
+      }
+      return token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+    }
+  }
+}

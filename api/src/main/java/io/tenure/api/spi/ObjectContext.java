@@ -1,0 +1,34 @@
+package io.tenure.api.spi;
+
+import io.tenure.api.Cell;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableMap;
+import java.lang.reflect.Type;
+import java.util.function.Supplier;
+
+/** The host's side of one {@link io.tenure.api.DurableObject}, which documents these methods. */
+public interface ObjectContext {
+  /** The host binds this around a constructor, which therefore needs no parameter. */
+  ScopedValue<Supplier<ObjectContext>> OFFERED = ScopedValue.newInstance();
+
+  /** The context of the object that this thread is constructing. */
+  static ObjectContext claim() {
+    ObjectContext context = OFFERED.isBound() ? OFFERED.get().get() : null;
+    if (context == null) {
+      throw new IllegalStateException("only Tenure constructs a DurableObject, when it is called");
+    }
+    return context;
+  }
+
+  String name();
+
+  <T> Cell<T> cell(String name, Type type, T initial);
+
+  <V> DurableMap<V> map(String name, Type valueType);
+
+  <E> DurableLog<E> log(String name, Type entryType, long keep);
+
+  long emit(Object data);
+
+  long lastEvent();
+}

@@ -1,0 +1,2 @@
+/** Where the API meets the host that runs it. An object's author needs nothing from here. */
+package io.tenure.api.spi;
