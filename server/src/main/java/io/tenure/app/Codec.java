@@ -1,0 +1,82 @@
+package io.tenure.app;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.api.spi.JsonMapping;
+import java.io.OutputStream;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+
+/** Values of one type as JSON of a bounded size. Making one may run the user's code. */
+final class Codec {
+  static final Codec EVENTS = new Codec(Object.class, "an event", Limits.VALUE_BYTES);
+
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+  private final String what;
+  private final int limitBytes;
+
+  private Codec(Type type, String what, int limitBytes) {
+    JavaType javaType = JsonMapping.VALUES.constructType(type);
+    this.reader = JsonMapping.VALUES.readerFor(javaType);
+    this.writer = JsonMapping.VALUES.writerFor(javaType);
+    this.what = what;
+    this.limitBytes = limitBytes;
+  }
+
+  static Codec forValues(Type type) {
+    return new Codec(type, "a stored value", Limits.VALUE_BYTES);
+  }
+
+  /** A result is never read back, so it shows all of its class, not just what was declared. */
+  static Codec forResults(JavaType type) {
+    boolean exact = type.isContainerType() || type.isReferenceType() || type.isFinal();
+    return new Codec(
+        exact && !type.hasRawClass(void.class) ? type : Object.class,
+        "the result",
+        Limits.RESULT_BYTES);
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The field that holds this knows the type.
+  <T> T decode(ByteString json) {
+    return reader.readValue(json.toByteArray());
+  }
+
+  ByteString encode(Object value) {
+    var out = new Output();
+    writer.writeValue(out, value);
+    return out.toByteString();
+  }
+
+  /** Fails as soon as the limit is passed, rather than once the heap is full. */
+  private final class Output extends OutputStream {
+    private byte[] bytes = {};
+    private int size;
+
+    @Override
+    public void write(int oneByte) {
+      write(new byte[] {(byte) oneByte}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] more, int offset, int length) {
+      if (length > limitBytes - size) {
+        throw new Violation(what + " is larger than " + (limitBytes >> 20) + " MiB");
+      }
+      if (length > bytes.length - size) {
+        // A small value arrives in one piece, and so gets an array of just its size.
+        bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * size));
+      }
+      System.arraycopy(more, offset, bytes, size, length);
+      size += length;
+    }
+
+    ByteString toByteString() {
+      return UnsafeByteOperations.unsafeWrap(
+          size == bytes.length ? bytes : Arrays.copyOf(bytes, size));
+    }
+  }
+}

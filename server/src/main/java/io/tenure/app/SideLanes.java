@@ -1,0 +1,124 @@
+package io.tenure.app;
+
+import io.tenure.loop.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Decides which turns run beside the loop, and how many at once. Only the loop touches it.
+ *
+ * <p>A kind of turn that has held up the loop gets a lane, and takes it for a spell. The first
+ * spell is short, because the cause may have been class loading or a pause. Spells double while the
+ * kind goes on stalling the loop, and the lane goes once it has been quiet.
+ */
+final class SideLanes {
+  static final long FIRST_SPELL_NANOS = Duration.ofMillis(250).toNanos();
+  static final long LONGEST_SPELL_NANOS = Duration.ofSeconds(16).toNanos();
+
+  /** Each lane may have this many threads, whatever the others have taken. */
+  static final int ASSURED_THREADS = 8;
+
+  static final int MAX_LANE_THREADS = 64;
+  static final int MAX_SHARED_THREADS = 256;
+
+  private static final class Lane {
+    final Queue<Turn> waiting = new ArrayDeque<>();
+    final Set<Turn> abandoned = new HashSet<>();
+
+    /** Abandoned turns included, for they still hold theirs. */
+    int threads;
+
+    long spellNanos = FIRST_SPELL_NANOS / 2;
+    long spellEndNanos;
+  }
+
+  private final Loop loop;
+  private final Consumer<Turn> sideThread;
+  private final Map<String, Lane> lanes = new HashMap<>();
+  private int threads;
+
+  SideLanes(Loop loop, Consumer<Turn> sideThread) {
+    this.loop = loop;
+    this.sideThread = sideThread;
+  }
+
+  /** Takes the turn, unless it should run on the loop. */
+  boolean divert(Turn turn) {
+    Lane lane = lanes.isEmpty() ? null : lanes.get(turn.kind());
+    if (lane == null) {
+      return false;
+    }
+    // A full lane stays in use, or each stall of the loop would add a thread beyond its bound.
+    if (loop.nanoTime() - lane.spellEndNanos >= 0 && hasRoom(lane)) {
+      return false;
+    }
+    lane.waiting.add(turn);
+    advance(lane);
+    return true;
+  }
+
+  /** The turn held up the loop, and was left its thread. */
+  void adopt(Turn turn) {
+    Lane lane = lanes.get(turn.kind());
+    if (lane == null) {
+      lane = new Lane();
+      lanes.put(turn.kind(), lane);
+      loop.after(2 * FIRST_SPELL_NANOS, () -> forgetOnceQuiet(turn.kind()));
+    }
+    lane.spellNanos = Math.min(2 * lane.spellNanos, LONGEST_SPELL_NANOS);
+    lane.spellEndNanos = loop.nanoTime() + lane.spellNanos;
+    lane.threads++;
+    threads++;
+  }
+
+  void ended(Turn turn, Outcome outcome) {
+    Lane lane = lanes.get(turn.kind());
+    lane.threads--;
+    threads--;
+    if (!lane.abandoned.remove(turn)) {
+      turn.finish(outcome);
+    }
+    advance(lane);
+  }
+
+  void abandon(Turn turn) {
+    Lane lane = lanes.get(turn.kind());
+    lane.abandoned.add(turn);
+    turn.abandon();
+    advance(lane);
+  }
+
+  private void advance(Lane lane) {
+    while (!lane.waiting.isEmpty() && hasRoom(lane)) {
+      lane.threads++;
+      threads++;
+      sideThread.accept(lane.waiting.remove());
+    }
+    // No thread of this lane can be expected back, so waiting would be for ever.
+    while (!lane.waiting.isEmpty() && lane.abandoned.size() == lane.threads) {
+      Turn turn = lane.waiting.remove();
+      turn.finish(
+          new Outcome.Failed(turn.kind() + " did not run: too many of its calls are stuck"));
+    }
+  }
+
+  private boolean hasRoom(Lane lane) {
+    return lane.threads < ASSURED_THREADS
+        || (lane.threads < MAX_LANE_THREADS && threads < MAX_SHARED_THREADS);
+  }
+
+  private void forgetOnceQuiet(String kind) {
+    Lane lane = lanes.get(kind);
+    if (lane.threads == 0 && loop.nanoTime() - lane.spellEndNanos >= lane.spellNanos) {
+      lanes.remove(kind);
+    } else {
+      loop.after(lane.spellNanos, () -> forgetOnceQuiet(kind));
+    }
+  }
+}

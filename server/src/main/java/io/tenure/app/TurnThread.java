@@ -1,0 +1,72 @@
+package io.tenure.app;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+
+/** A thread that runs the user's code: the loop's, or one to the side of it. */
+final class TurnThread extends Thread {
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+  private final Runnable work;
+  private volatile int systemId;
+  private volatile boolean mustStop;
+  private volatile boolean spent;
+  private boolean lostLoop;
+
+  TurnThread(String name, Runnable work) {
+    super(name);
+    this.work = work;
+    setDaemon(true);
+  }
+
+  static TurnThread current() {
+    return (TurnThread) currentThread();
+  }
+
+  @Override
+  public void run() {
+    systemId = Niceness.idOfThisThread();
+    work.run();
+  }
+
+  boolean mustStop() {
+    return mustStop;
+  }
+
+  void tellToStop() {
+    spent = true;
+    mustStop = true;
+    StopCheck.addStopping(1);
+  }
+
+  void stopped() {
+    StopCheck.addStopping(-1);
+  }
+
+  void lowerPriority(int niceness) {
+    spent = true;
+    Niceness.set(systemId, niceness);
+  }
+
+  /** A thread that was stopped takes no more turns, nor does one whose priority cannot go back. */
+  boolean isSpent() {
+    return spent;
+  }
+
+  void loseLoop() {
+    lostLoop = true;
+  }
+
+  boolean hasLostLoop() {
+    return lostLoop;
+  }
+
+  long cpuNanos() {
+    return THREADS.getThreadCpuTime(threadId());
+  }
+
+  long allocatedBytes() {
+    return THREADS.getThreadAllocatedBytes(threadId());
+  }
+}

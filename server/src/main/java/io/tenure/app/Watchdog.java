@@ -1,0 +1,144 @@
+package io.tenure.app;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * A thread that looks at the running turns now and then. It frees the loop from one that stays on
+ * it, and keeps a {@link TurnBudget} for each that runs aside. While no turns run, it sleeps.
+ */
+final class Watchdog {
+  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+
+  /**
+   * A longer gap between ticks means that the process was frozen, which is not the turn's fault.
+   */
+  private static final long LONGEST_TICK_NANOS = 10 * TICK_NANOS;
+
+  /** A turn that neither computes nor waits is probably not being scheduled; it may be in I/O. */
+  private static final int PATIENT_TICKS = 4;
+
+  private static final long COMPUTING_NANOS = TICK_NANOS / 4;
+  private static final int TICKS_PER_WAKING = 10;
+
+  private final Thread thread;
+  private final Duration turnLimit;
+  private final Supplier<Turn> inline;
+  private final Predicate<Turn> leave;
+  private final Consumer<Turn> abandon;
+
+  private final Queue<Turn> arrived = new ConcurrentLinkedQueue<>();
+  private final List<TurnBudget> budgets = new ArrayList<>();
+  private volatile boolean needed;
+  private volatile boolean closed;
+
+  private Turn suspect;
+  private long suspectCpuNanos;
+  private int suspectTicks;
+
+  /**
+   * @param inline gives the turn that is on the loop, if any
+   * @param leave moves the loop away from that turn, unless it has just ended
+   * @param abandon takes a turn that could not be stopped
+   */
+  Watchdog(
+      String name,
+      Duration turnLimit,
+      Supplier<Turn> inline,
+      Predicate<Turn> leave,
+      Consumer<Turn> abandon) {
+    this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::keepWatch);
+    this.turnLimit = turnLimit;
+    this.inline = inline;
+    this.leave = leave;
+    this.abandon = abandon;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** To be called once a turn is there to be seen. Nearly always it is one read of a field. */
+  void wake() {
+    if (!needed) {
+      needed = true;
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** The turn is starting on a side thread. */
+  void watch(Turn turn) {
+    arrived.add(turn);
+    wake();
+  }
+
+  /** The thread ends once the running turns have been stopped or abandoned. */
+  void close() {
+    closed = true;
+    LockSupport.unpark(thread);
+  }
+
+  private void keepWatch() {
+    while (!closed || !isIdle()) {
+      // A turn that starts from here on sets this again; one that started before is seen below.
+      needed = false;
+      while (!needed && !closed && isIdle()) {
+        LockSupport.park(this);
+      }
+      needed = true;
+      for (int i = 0; i < TICKS_PER_WAKING; i++) {
+        long elapsedNanos = awaitTick();
+        lookAtLoop();
+        lookAside(Math.min(elapsedNanos, LONGEST_TICK_NANOS));
+      }
+    }
+  }
+
+  private boolean isIdle() {
+    return inline.get() == null && arrived.isEmpty() && budgets.isEmpty();
+  }
+
+  private static long awaitTick() {
+    long start = System.nanoTime();
+    long elapsedNanos = 0;
+    while (elapsedNanos < TICK_NANOS) {
+      LockSupport.parkNanos(TICK_NANOS - elapsedNanos);
+      elapsedNanos = System.nanoTime() - start;
+    }
+    return elapsedNanos;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void lookAtLoop() {
+    Turn turn = inline.get();
+    if (turn != suspect) {
+      suspect = turn;
+      suspectTicks = 0;
+      suspectCpuNanos = turn == null ? 0 : turn.thread().cpuNanos();
+    } else if (turn != null && holdsUpLoop(turn.thread()) && leave.test(turn)) {
+      arrived.add(turn);
+    }
+  }
+
+  private boolean holdsUpLoop(TurnThread loopThread) {
+    return ++suspectTicks >= PATIENT_TICKS
+        || loopThread.getState() != Thread.State.RUNNABLE
+        || loopThread.cpuNanos() - suspectCpuNanos >= COMPUTING_NANOS;
+  }
+
+  private void lookAside(long elapsedNanos) {
+    budgets.removeIf(budget -> !budget.charge(elapsedNanos, closed));
+    for (Turn turn = arrived.poll(); turn != null; turn = arrived.poll()) {
+      if (!turn.hasEnded()) {
+        budgets.add(new TurnBudget(turn, turnLimit, abandon));
+      }
+    }
+  }
+}
