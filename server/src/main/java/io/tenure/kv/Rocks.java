@@ -1,0 +1,139 @@
+package io.tenure.kv;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteBufferManager;
+
+/** What all of a node's RocksDB databases share: the library, settings and one memory budget. */
+public final class Rocks implements AutoCloseable {
+  private static final long KIB = 1024;
+  private static final long MIB = 1024 * KIB;
+
+  private final Cache cache;
+  private final WriteBufferManager writeBuffers;
+  private final BloomFilter bloomFilter;
+  private final Options forTables;
+  private final Options forLogs;
+
+  /**
+   * @param scratch a folder in which the native library may lie for a moment
+   * @param cacheBytes for the block cache and the tables' write buffers together. Each log has a
+   *     write buffer of 4 MiB besides, so that a busy table never makes a log wait.
+   */
+  public Rocks(Path scratch, long cacheBytes) {
+    loadLibrary(scratch);
+    cache = new LRUCache(cacheBytes);
+    writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
+    bloomFilter = new BloomFilter(10);
+    forTables =
+        common()
+            .setWriteBufferManager(writeBuffers)
+            .setWriteBufferSize(Math.clamp(cacheBytes / 16, 2 * MIB, 64 * MIB))
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setTableFormatConfig(blocks().setFilterPolicy(bloomFilter));
+    forLogs =
+        common()
+            .setWriteBufferSize(4 * MIB)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            // Keeps all that precedes a torn or damaged record. To Raft that is an old disk.
+            .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+            .setTableFormatConfig(blocks().setBlockSize(32 * KIB));
+  }
+
+  /** Opens or creates a database that is written in key order and seldom read. */
+  public RocksDB openLog(Path folder) {
+    return open(forLogs, folder);
+  }
+
+  RocksDB openTable(Path folder) {
+    return open(forTables, folder);
+  }
+
+  RocksDB openTableToRead(Path folder) throws RocksDBException {
+    return RocksDB.openReadOnly(forTables, folder.toString());
+  }
+
+  /** Call this only after closing every database. */
+  @Override
+  public void close() {
+    forTables.close();
+    forLogs.close();
+    bloomFilter.close();
+    writeBuffers.close();
+    cache.close();
+  }
+
+  private static Options common() {
+    return new Options()
+        .setCreateIfMissing(true)
+        .setMaxWriteBufferNumber(4)
+        .setMaxBackgroundJobs(4)
+        // The defaults cost megabytes of memory and disk for each idle database.
+        .setArenaBlockSize(128 * KIB)
+        .setManifestPreallocationSize(64 * KIB)
+        .setMaxManifestFileSize(4 * MIB)
+        .setMaxFileOpeningThreads(1)
+        // Spreads out writing back, which would otherwise hold up a log's fsync.
+        .setBytesPerSync(MIB)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0);
+  }
+
+  private BlockBasedTableConfig blocks() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setCacheIndexAndFilterBlocks(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  private static RocksDB open(Options options, Path folder) {
+    try {
+      Folders.create(folder);
+      if (!Files.exists(folder.resolve("CURRENT"))
+          && Folders.list(folder).stream().anyMatch(Rocks::holdsData)) {
+        throw DiskException.damaged(folder + " has data but no CURRENT file");
+      }
+      return RocksDB.open(options, folder.toString());
+    } catch (IOException e) {
+      throw DiskException.of(e);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  private static boolean holdsData(Path file) {
+    return file.toString().endsWith(".sst") || file.toString().endsWith(".log");
+  }
+
+  /**
+   * Left to itself, RocksDB leaves a copy of its library in the temporary folder at every crash.
+   */
+  private static synchronized void loadLibrary(Path scratch) {
+    Path unpacked = scratch.resolve("native");
+    try {
+      Folders.create(unpacked);
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+      } finally {
+        Folders.delete(unpacked);
+      }
+    } catch (IOException | UnsatisfiedLinkError _) {
+      // The disk is full, or mounted noexec. The next line falls back on the temporary folder.
+    }
+    RocksDB.loadLibrary();
+  }
+}

@@ -1,0 +1,221 @@
+package io.tenure.replication;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.group.Machine;
+import io.tenure.kv.RocksTable;
+import io.tenure.wire.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/**
+ * JRaft's state machine: it owns the table, feeds the machine, and makes and installs checkpoints.
+ * JRaft calls it on one thread.
+ */
+final class Applier extends StateMachineAdapter implements AutoCloseable {
+  /** What an entry costs in the log beyond its data, roughly. */
+  private static final int ENTRY_OVERHEAD_BYTES = 48;
+
+  private final Seat seat;
+  private final Fuse fuse;
+  private final RaftNode raft;
+  private final Proposals proposals;
+  private final Path tableFolder;
+  private volatile RocksTable table;
+  private volatile String leader = "";
+  private volatile long appliedIndex;
+  private volatile boolean checkpointing;
+  private boolean hasMachine;
+  private long term;
+  private long bytesSinceCheckpoint;
+
+  Applier(Seat seat, Fuse fuse, RaftNode raft) {
+    this.seat = seat;
+    this.fuse = fuse;
+    this.raft = raft;
+    this.proposals = new Proposals(raft::propose);
+    this.tableFolder = seat.folder().resolve("table");
+    openTable();
+  }
+
+  /** Call once JRaft has started, and so has brought the table up to the last checkpoint. */
+  synchronized void startMachine() {
+    hasMachine = true;
+    String node = seat.shared().node();
+    var outbox = seat.shared().outboxes().apply(Address.replica(node, seat.group()));
+    seat.runner()
+        .start(
+            fuse,
+            loop ->
+                seat.machines()
+                    .create(new Machine.Parts(seat.group(), node, table, proposals, loop, outbox)));
+  }
+
+  String leader() {
+    return leader;
+  }
+
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    // Once the fuse has blown the rest only pass by. The next start resumes from the table.
+    for (; entries.hasNext(); entries.next()) {
+      long index = entries.getIndex();
+      ByteString entry = UnsafeByteOperations.unsafeWrap(entries.getData());
+      bytesSinceCheckpoint += entry.size() + ENTRY_OVERHEAD_BYTES;
+      if (entries.done() != null) {
+        entries.done().run(Status.OK());
+      }
+      if (index > appliedIndex) {
+        callMachine(
+            machine -> {
+              machine.apply(index, entry);
+              appliedIndex = index;
+            });
+      }
+    }
+    if (bytesSinceCheckpoint >= seat.shared().settings().checkpointBytes() && !checkpointing) {
+      checkpointing = true;
+      // Not from this thread: JRaft's request would wait on a queue that only this thread drains.
+      seat.shared().background().execute(() -> raft.checkpoint(_ -> checkpointing = false));
+    }
+  }
+
+  /**
+   * The flush runs while entries are applied, so the checkpoint may hold more than JRaft thinks.
+   */
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    bytesSinceCheckpoint = 0;
+    long index = writer.getCurrentMeta().getLastIncludedIndex();
+    RocksTable saved = table;
+    callMachine(
+        _ -> {
+          if (saved.appliedIndex() < index) {
+            saved.commit(index); // The last entries were Raft's own, which the machine never sees.
+            appliedIndex = index;
+          }
+        });
+    Runnable save =
+        () -> {
+          attempt(() -> CheckpointFiles.write(saved, writer));
+          if (fuse.isBlown()) {
+            done.run(new Status(RaftError.ECANCELED, "the replica is closing"));
+          } else {
+            seat.checkpoints().incrementAndGet();
+            done.run(Status.OK());
+          }
+        };
+    seat.shared().background().execute(save);
+  }
+
+  @Override
+  public synchronized boolean onSnapshotLoad(SnapshotReader reader) {
+    bytesSinceCheckpoint = 0;
+    attempt(
+        () -> {
+          if (appliedIndex < CheckpointFiles.sealedIndex(reader)) {
+            install(reader);
+          }
+        });
+    return !fuse.isBlown();
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    // A leader that is voting itself out is in no quorum, so a restart gate might not ask it.
+    if (raft.isAmongNewestVoters()) {
+      proposals.open(term);
+    }
+    leaderChanged(seat.shared().node(), term);
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    proposals.shut();
+    leaderChanged("", term);
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext change) {
+    leaderChanged(change.getLeaderId().getIp(), change.getTerm());
+  }
+
+  @Override
+  public void onStopFollowing(LeaderChangeContext change) {
+    leaderChanged("", change.getTerm());
+  }
+
+  @Override
+  public void onError(RaftException error) {
+    fuse.blow(new IOException(error.getStatus().getErrorMsg(), error));
+  }
+
+  @Override
+  public void onConfigurationCommitted(Configuration voters) {}
+
+  @Override
+  public void onShutdown() {}
+
+  @Override
+  public synchronized void close() {
+    seat.runner().stop();
+    table.close();
+  }
+
+  private void install(SnapshotReader reader) throws IOException {
+    CheckpointFiles.verify(seat.shared().rocks(), reader);
+    close();
+    CheckpointFiles.restore(reader, tableFolder);
+    openTable();
+    seat.checkpointsInstalled().incrementAndGet();
+    if (hasMachine) {
+      startMachine();
+      leaderChanged(leader, term);
+    }
+  }
+
+  private void openTable() {
+    table = RocksTable.open(seat.shared().rocks(), tableFolder);
+    appliedIndex = table.appliedIndex();
+  }
+
+  private void leaderChanged(String leader, long term) {
+    this.leader = leader;
+    this.term = term;
+    callMachine(machine -> machine.leaderChanged(leader, term));
+  }
+
+  /** The fuse blows while the lock is still held, so that nothing runs on a half-applied entry. */
+  private void callMachine(Consumer<Machine> action) {
+    seat.runner().call(fuse, machine -> attempt(() -> action.accept(machine)));
+  }
+
+  private interface Work {
+    void run() throws IOException;
+  }
+
+  private void attempt(Work work) {
+    try {
+      if (!fuse.isBlown()) {
+        work.run();
+      }
+    } catch (Throwable thrown) {
+      fuse.blow(thrown);
+    }
+  }
+}

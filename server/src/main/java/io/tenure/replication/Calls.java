@@ -1,0 +1,171 @@
+package io.tenure.replication;
+
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.Call;
+import io.tenure.wire.RaftMessage.Call.Kind;
+import io.tenure.wire.RaftMessage.Reply;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * The requests that a replica has sent and not yet heard back from. Any thread may send; everything
+ * else, JRaft's callbacks included, runs on the raft loop.
+ */
+final class Calls {
+  private static final class Pending {
+    String peer;
+    Kind kind;
+    Parser<? extends Message> response;
+    boolean isPreVote;
+    int bytes;
+    InvokeCallback done;
+    long timeoutNanos;
+    long sinceNanos;
+  }
+
+  private final Seat seat;
+  private final Fuse fuse;
+  private final AtomicLong nextId;
+  private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+
+  /**
+   * @param firstId random, so that a reply to an earlier start matches no call of this one
+   */
+  Calls(Seat seat, Fuse fuse, long firstId) {
+    this.seat = seat;
+    this.fuse = fuse;
+    this.nextId = new AtomicLong(firstId);
+  }
+
+  /** Sends on the caller's thread, which keeps one replicator's appends in order. */
+  void send(String peer, Message request, InvokeCallback done, long timeoutMillis) {
+    Pending call = describe(request);
+    // A failing leader may still say who should follow it, which promises nothing.
+    boolean silenced = fuse.isBlown() && call.kind != Kind.TIMEOUT_NOW;
+    boolean carriesEntries = request instanceof AppendEntriesRequest a && a.getEntriesCount() > 0;
+    if (silenced || (carriesEntries && !seat.shared().window().hasRoom(peer, seat.group()))) {
+      seat.loop().execute(() -> done.complete(null, new RemotingException("not sent")));
+      return;
+    }
+    // Serialising copies the entries out of a buffer that JRaft will use again.
+    Call.Builder message = Call.newBuilder().setKind(call.kind).setBody(request.toByteString());
+    call.peer = peer;
+    call.done = done;
+    call.bytes = message.getBody().size();
+    call.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    call.sinceNanos = seat.loop().nanoTime();
+    long id = nextId.getAndIncrement();
+    seat.shared().window().add(peer, seat.group(), call.bytes);
+    pending.put(id, call);
+    seat.send(peer, RaftMessage.newBuilder().setCall(message.setId(id)));
+  }
+
+  /** A pre-vote's reply reaches JRaft only if the replica may stand, as JRaft then does at once. */
+  void replied(String peer, Reply reply, BooleanSupplier mayStand) {
+    Pending call = pending.get(reply.getId());
+    if (call == null || !call.peer.equals(peer)) {
+      return;
+    }
+    forget(reply.getId(), call);
+    try {
+      Message response =
+          reply.hasError()
+              ? ErrorResponse.parseFrom(reply.getError())
+              : call.response.parseFrom(reply.getBody());
+      boolean counts =
+          !call.isPreVote
+              || (response instanceof RequestVoteResponse vote
+                  && (!vote.getGranted() || mayStand.getAsBoolean()));
+      if (counts) {
+        call.done.complete(response, null);
+      }
+    } catch (InvalidProtocolBufferException e) {
+      call.done.complete(null, e);
+    }
+  }
+
+  /** A checkpoint takes as long as it takes, provided that the peer keeps fetching. */
+  void fetching(String peer) {
+    for (Pending call : pending.values()) {
+      if (call.kind == Kind.INSTALL_CHECKPOINT && call.peer.equals(peer)) {
+        call.sinceNanos = seat.loop().nanoTime();
+      }
+    }
+  }
+
+  void expire(long nowNanos) {
+    fail(call -> nowNanos - call.sinceNanos > call.timeoutNanos, "no reply in time");
+  }
+
+  /** A checkpoint's download can ride out a lost link, so its offer stays open. */
+  void linkLost(String peer) {
+    fail(call -> call.peer.equals(peer) && call.kind != Kind.INSTALL_CHECKPOINT, "link lost");
+  }
+
+  /** Gives back the window. JRaft has stopped, so nobody is told. */
+  void abandon() {
+    pending.forEach(this::forget);
+  }
+
+  private void fail(Predicate<Pending> which, String why) {
+    // In the order sent, and only those sent so far, since a callback may send more.
+    pending.entrySet().stream()
+        .filter(entry -> which.test(entry.getValue()))
+        .sorted(Map.Entry.comparingByKey())
+        .forEach(
+            entry -> {
+              Pending call = entry.getValue();
+              forget(entry.getKey(), call);
+              if (!call.isPreVote) { // JRaft would only log it, five times a second.
+                call.done.complete(null, new RemotingException(why));
+              }
+            });
+  }
+
+  private void forget(long id, Pending call) {
+    pending.remove(id);
+    seat.shared().window().add(call.peer, seat.group(), -call.bytes);
+  }
+
+  private static Pending describe(Message request) {
+    Pending call =
+        switch (request) {
+          case AppendEntriesRequest _ -> of(Kind.APPEND, AppendEntriesResponse.parser());
+          case RequestVoteRequest _ -> of(Kind.VOTE, RequestVoteResponse.parser());
+          case TimeoutNowRequest _ -> of(Kind.TIMEOUT_NOW, TimeoutNowResponse.parser());
+          case InstallSnapshotRequest _ ->
+              of(Kind.INSTALL_CHECKPOINT, InstallSnapshotResponse.parser());
+          case GetFileRequest _ -> of(Kind.GET_FILE, GetFileResponse.parser());
+          default -> throw new IllegalArgumentException("not carried: " + request.getClass());
+        };
+    call.isPreVote = request instanceof RequestVoteRequest vote && vote.getPreVote();
+    return call;
+  }
+
+  private static Pending of(Kind kind, Parser<? extends Message> response) {
+    Pending call = new Pending();
+    call.kind = kind;
+    call.response = response;
+    return call;
+  }
+}

@@ -1,0 +1,122 @@
+package io.tenure.replication;
+
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import io.tenure.kv.Folders;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's open files with JRaft running on them, from one start until it fails or closes. */
+final class Engine implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+  private static final int STOP_SECONDS = 10;
+
+  final Seat seat;
+  final Fuse fuse;
+  final Calls calls;
+  final RaftNode raft;
+  private VoteFile vote;
+  private RaftLog log;
+  private Applier applier;
+
+  Engine(Seat seat, Fuse fuse, long firstCallId) {
+    this.seat = seat;
+    this.fuse = fuse;
+    this.calls = new Calls(seat, fuse, firstCallId);
+    this.raft = new RaftNode(seat.shared().node(), seat.group());
+  }
+
+  /** Close the engine even if this throws. */
+  void start(List<String> members) throws IOException, InterruptedException {
+    Path checkpoints = seat.folder().resolve("checkpoints");
+    Folders.create(checkpoints);
+    CheckpointFiles.checkLengths(checkpoints);
+    vote = new VoteFile(seat.folder().resolve("meta"), fuse);
+    log = new RaftLog(seat.shared().rocks(), seat.folder().resolve("log"), fuse);
+    applier = new Applier(seat, fuse, raft);
+
+    Tuning tuning = new Tuning(calls);
+    tuning.setFsm(applier);
+    tuning.setSnapshotUri(checkpoints.toString());
+    tuning.setServiceFactory(new Storage());
+    raft.start(tuning, members);
+    applier.startMachine();
+  }
+
+  long term() {
+    return vote.getTerm();
+  }
+
+  /** As the machine has been told. */
+  String leader() {
+    return applier.leader();
+  }
+
+  long appliedIndex() {
+    return applier.appliedIndex();
+  }
+
+  boolean isStuck() {
+    return log.isStuck() || seat.runner().isStuck();
+  }
+
+  @Override
+  public void close() {
+    fuse.pull();
+    stopRaft();
+    calls.abandon();
+    if (applier != null) {
+      applier.close();
+    }
+    if (log != null) {
+      log.close();
+    }
+  }
+
+  /** With the fuse out, a JRaft that will not stop can do no harm, so it is not waited for long. */
+  private void stopRaft() {
+    Future<?> stopped =
+        seat.shared()
+            .background()
+            .submit(
+                () -> {
+                  raft.shutDown();
+                  raft.awaitShutDown();
+                  return null;
+                });
+    try {
+      stopped.get(STOP_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("Group {}: JRaft did not stop cleanly", seat.group(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private final class Storage extends DefaultJRaftServiceFactory {
+    @Override
+    public LogStorage createLogStorage(String uri, RaftOptions options) {
+      return log;
+    }
+
+    @Override
+    public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+      return vote;
+    }
+
+    @Override
+    public LogEntryCodecFactory createLogEntryCodecFactory() {
+      return RaftLog.CODEC;
+    }
+  }
+}

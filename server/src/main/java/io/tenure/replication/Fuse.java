@@ -1,0 +1,32 @@
+package io.tenure.replication;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * Blows at a replica's first failure, or as it closes. From that moment it applies nothing and
+ * tells its peers nothing, however long JRaft takes to stop. Any thread may use it.
+ */
+final class Fuse {
+  private final AtomicBoolean blown = new AtomicBoolean();
+  private final Consumer<Throwable> onFailure;
+
+  Fuse(Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
+  }
+
+  void blow(Throwable cause) {
+    if (!blown.getAndSet(true)) {
+      onFailure.accept(cause);
+    }
+  }
+
+  /** For closing: whatever fails from now on is of no interest. */
+  void pull() {
+    blown.set(true);
+  }
+
+  boolean isBlown() {
+    return blown.get();
+  }
+}

@@ -1,0 +1,175 @@
+package io.tenure.replication;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.ReadOnlyService;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RaftServerService;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.SnapshotExecutor;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import io.tenure.kv.DiskException;
+import io.tenure.replication.RestartGate.Position;
+import io.tenure.replication.RestartGate.Standing;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+
+/** One JRaft node, in our words. Its election timer never fires: it stands only when asked. */
+final class RaftNode {
+  private static final Method PRE_VOTE = Internals.method(NodeImpl.class, "preVote");
+  private static final Method STEP_DOWN =
+      Internals.method(NodeImpl.class, "increaseTermTo", long.class, Status.class);
+  private static final Method RESET_LEADER =
+      Internals.method(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
+
+  private final NodeImpl node;
+  private final PeerId self;
+  private final Lock lock;
+  private LogManager log;
+  private FSMCaller applying;
+
+  RaftNode(String self, int group) {
+    this.self = peer(self);
+    this.node = new NodeImpl("group-" + group, this.self);
+    this.lock = Internals.field(node, "writeLock");
+  }
+
+  /** The members serve only until the log names voters. The gate decides whether it may stand. */
+  void start(Tuning tuning, List<String> members) throws InterruptedException {
+    tuning.setInitialConf(configuration(members));
+    NodeManager.getInstance().addAddress(self.getEndpoint());
+    if (!node.init(tuning)) {
+      throw DiskException.damaged("the log and the checkpoint are unreadable or do not meet");
+    }
+    log = Internals.field(node, "logManager");
+    applying = Internals.field(node, "fsmCaller");
+    // Two threads and a timer for each group, for a kind of read that we never make.
+    ReadOnlyService reads = Internals.field(node, "readOnlyService");
+    reads.shutdown();
+    reads.join();
+  }
+
+  void shutDown() {
+    node.shutdown();
+  }
+
+  void awaitShutDown() throws InterruptedException {
+    node.join();
+  }
+
+  RaftServerService requests() {
+    return node;
+  }
+
+  /** The log's tail counts even if it is not on disk yet: a peer may have acknowledged it. */
+  Standing standing(long term, List<String> members) {
+    LogId last = log.getLastLogId(false);
+    Position position = new Position(last.getTerm(), last.getIndex());
+    ConfigurationEntry voters = newestVoters();
+    return new Standing(
+        term,
+        position,
+        voters.isEmpty() ? members : names(voters.getConf()),
+        names(voters.getOldConf()));
+  }
+
+  /** Empty while the voters are changing. */
+  List<String> settledVoters() {
+    ConfigurationEntry voters = newestVoters();
+    boolean settled = voters.isStable() && voters.getId().getIndex() <= lastApplied();
+    return settled ? names(voters.getConf()) : List.of();
+  }
+
+  boolean isAmongNewestVoters() {
+    return newestVoters().getConf().contains(self);
+  }
+
+  /** Raft's own entries count too. */
+  long lastApplied() {
+    return applying.getLastAppliedIndex();
+  }
+
+  boolean isFollower() {
+    return node.getNodeState() == State.STATE_FOLLOWER;
+  }
+
+  boolean leads() {
+    return node.getNodeState() == State.STATE_LEADER;
+  }
+
+  /** Becomes a follower, in this term or its own if that is higher. A new term is saved first. */
+  void stepDown(long term, String why) {
+    Internals.call(STEP_DOWN, node, term, new Status(RaftError.EPERM, "%s", why));
+  }
+
+  void forgetLeader() {
+    lock.lock();
+    try {
+      if (isFollower()) {
+        Status why = new Status(RaftError.ERAFTTIMEDOUT, "the leader is silent");
+        Internals.call(RESET_LEADER, node, PeerId.emptyPeer(), why);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // JRaft's method expects the lock, and releases it.
+  void askForPreVotes() {
+    lock.lock();
+    if (isFollower()) {
+      Internals.call(PRE_VOTE, node);
+    } else {
+      lock.unlock();
+    }
+  }
+
+  boolean handOverTo(String peer) {
+    return node.transferLeadershipTo(peer(peer)).isOk();
+  }
+
+  /** Newcomers catch up first; then old and new voters decide jointly; then the new alone. */
+  void changeVoters(List<String> voters, Closure done) {
+    node.changePeers(configuration(voters), done);
+  }
+
+  void propose(Task task) {
+    node.apply(task);
+  }
+
+  void checkpoint(Closure done) {
+    node.snapshot(done);
+  }
+
+  /** The checkpoint is kept until the reader is closed. Null if there is none. */
+  SnapshotReader openCheckpoint() {
+    return Internals.<SnapshotExecutor>field(node, "snapshotExecutor").getSnapshotStorage().open();
+  }
+
+  private ConfigurationEntry newestVoters() {
+    return log.checkAndSetConfiguration(new ConfigurationEntry());
+  }
+
+  /** JRaft wants an address and a port; a node's id serves as the first. */
+  private static PeerId peer(String node) {
+    return new PeerId(node, 1);
+  }
+
+  private static Configuration configuration(List<String> nodes) {
+    return new Configuration(nodes.stream().map(RaftNode::peer).toList());
+  }
+
+  private static List<String> names(Configuration voters) {
+    return voters.listPeers().stream().map(PeerId::getIp).toList();
+  }
+}

@@ -1,0 +1,23 @@
+package io.tenure.replication;
+
+import io.tenure.kv.Rocks;
+import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
+
+/**
+ * What all of a node's replicas share.
+ *
+ * @param outbox sends from the node's Raft address
+ * @param background for work that may take minutes: making, checking and fetching checkpoints
+ */
+record Shared(
+    String node,
+    Replicas.Settings settings,
+    Function<Address, Outbox> outboxes,
+    Outbox outbox,
+    Rocks rocks,
+    ExecutorService background,
+    SendWindow window,
+    CheckpointSender checkpointSender) {}

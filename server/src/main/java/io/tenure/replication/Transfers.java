@@ -1,0 +1,74 @@
+package io.tenure.replication;
+
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.google.protobuf.Message;
+import io.tenure.kv.DiskException;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Checkpoints on their way to or from this replica. The slow parts leave the raft loop. */
+final class Transfers {
+  private final Engine engine;
+  private final Shared shared;
+  private final AtomicBoolean installing = new AtomicBoolean();
+  private final AtomicBoolean verifying = new AtomicBoolean();
+
+  Transfers(Engine engine) {
+    this.engine = engine;
+    this.shared = engine.seat.shared();
+  }
+
+  /** One at a time: JRaft mishandles a second offer that comes while it loads the first. */
+  void install(InstallSnapshotRequest request, Responder responder) {
+    if (installing.getAndSet(true)) {
+      responder.sendResponse(Responder.refusal("a checkpoint is being installed"));
+      return;
+    }
+    RpcRequestClosure reply =
+        new RpcRequestClosure(responder) {
+          @Override
+          public void sendResponse(Message response) {
+            installing.set(false);
+            super.sendResponse(response);
+          }
+        };
+    shared.background().execute(() -> download(request, reply));
+  }
+
+  void serve(GetFileRequest request, Responder responder) {
+    engine.calls.fetching(responder.peer());
+    boolean isFirst = request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE);
+    if (isFirst && !verifying.getAndSet(true)) {
+      shared.background().execute(this::verifyOwn);
+    }
+    shared.checkpointSender().serve(request, new RpcRequestClosure(responder));
+  }
+
+  private void download(InstallSnapshotRequest request, RpcRequestClosure reply) {
+    try {
+      Message response = engine.raft.requests().handleInstallSnapshot(request, reply);
+      if (response != null) {
+        reply.sendResponse(response);
+      }
+    } catch (RuntimeException e) {
+      engine.fuse.blow(e);
+    }
+  }
+
+  /** Otherwise a damaged checkpoint would be sent, refused and sent again, for ever. */
+  private void verifyOwn() {
+    try (SnapshotReader reader = engine.raft.openCheckpoint()) {
+      if (reader != null) {
+        CheckpointFiles.verify(shared.rocks(), reader);
+      }
+    } catch (IOException | DiskException e) {
+      engine.fuse.blow(e);
+    } finally {
+      verifying.set(false);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.tenure.replication;
+
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import java.util.Map;
+
+/** JRaft's settings. They also carry a replica's {@link Calls} to where JRaft makes its client. */
+final class Tuning extends NodeOptions {
+  private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+
+  final Calls calls;
+
+  Tuning(Calls calls) {
+    this.calls = calls;
+    setElectionTimeoutMs((int) Stagger.ELECTION_TIMEOUT.toMillis());
+    setRpcDefaultTimeout(3000);
+    // Calls extends this for as long as the other replica keeps fetching.
+    setRpcInstallSnapshotTimeout(5000);
+    // Checkpoints go by size, not by time.
+    setSnapshotIntervalSecs(0);
+    setSharedTimerPool(true);
+    setSharedVoteTimer(true);
+    setSharedStepDownTimer(true);
+    setSharedSnapshotTimer(true);
+
+    RaftOptions raft = getRaftOptions();
+    raft.setSync(true);
+    raft.setSyncMeta(true);
+    raft.setEnableLogEntryChecksum(true);
+    raft.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
+    raft.setMaxElectionDelayMs(200);
+    raft.setDisruptorBufferSize(2 * Proposals.MOST_ENTRIES);
+    // Slows the leader down for a follower that applies slowly. It must be well above what a
+    // leader may leave uncommitted, or the next leader could not get its first entry through.
+    raft.setMaxLogsInMemoryBytes(3 * Proposals.MOST_BYTES);
+    // Up to 256 of these are in flight to a replica that is catching up.
+    raft.setMaxBodySize(64 << 10);
+    raft.setMaxAppendBufferSize(1 << 20);
+    raft.setMaxByteCountPerRpc(CheckpointSender.PIECE_BYTES);
+  }
+
+  /**
+   * Settings that JRaft reads once, as its classes load. It would size its pools by the number of
+   * cores, and warn of things as ordinary as a third vote. A {@code -D} flag overrides these.
+   */
+  static void setProperties() {
+    Map.of(
+            "jraft.available_processors", "2",
+            "jraft.append.entries.threads.send", "1",
+            "org.slf4j.simpleLogger.log.com.alipay.sofa.jraft", "error")
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+}

@@ -1,0 +1,48 @@
+package io.tenure.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ElectionTest extends GroupTestBase {
+  @Test
+  void leaderIsLost_anotherLeads_andHandsBackWhenHomeReturns() {
+    group.network.roundTrip("b", "c", 150);
+    group.write("a", 3);
+    group.stop("a");
+
+    group.write(group.awaitLeader("b", "c"), 3);
+    group.start("a");
+
+    group.write(group.awaitLeader("a"), 3);
+    group.awaitAllSavedOn("a", "b", "c");
+  }
+
+  @Test
+  void leaderCanSendButNotReceive_theOthersElect() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+
+    group.network.cutOneWay("b", "a");
+    group.network.cutOneWay("c", "a");
+
+    group.write(group.awaitLeader("b", "c"), 1);
+  }
+
+  @Test
+  void leadersMachineIsStuck_anotherLeads() {
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    group.beforeApplying.put("a", _ -> freed.join());
+    try {
+      group.notebook("a").propose("stuck");
+      group.saved.add("stuck");
+
+      group.write(group.awaitLeader("b", "c"), 1);
+      assertThat(group.notebook("a").lines).isEmpty();
+    } finally {
+      freed.complete(null);
+    }
+    group.awaitAllSavedOn("a");
+  }
+}
