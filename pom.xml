@@ -20,6 +20,7 @@
     <module>examples/quillroom</module>
     <module>server</module>
     <module>testkit</module>
+    <module>bench</module>
   </modules>
 
   <properties>

@@ -1,0 +1,199 @@
+package io.tenure.bench;
+
+import io.tenure.bench.ClusterOptions.Cluster;
+import io.tenure.bench.drive.Plan;
+import io.tenure.bench.drive.Run;
+import io.tenure.bench.report.Report;
+import io.tenure.bench.workload.Settings;
+import io.tenure.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "./tenure bench",
+    description = "Drives a cluster with a workload, checks every answer, and reports.",
+    footer = "Exits with 1 after a wrong answer, and with 2 if no run could be made.",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    usageHelpWidth = 100,
+    subcommands = MergeCommand.class)
+final class BenchCommand implements Callable<Integer> {
+  // Long enough to wake the objects, and too short for a host to release them again.
+  private static final Duration WAKE_AHEAD = Duration.ofSeconds(30);
+  private static final Duration NOTICE = Duration.ofMillis(500);
+
+  private final Path root = Path.of(System.getProperty("tenure.root", ".")).toAbsolutePath();
+  private final InstantSource clock = InstantSource.system();
+  private final RandomGenerator fresh = new SecureRandom();
+
+  @Spec CommandSpec spec;
+  @Mixin WorkloadOptions workload;
+  @Mixin ClusterOptions target;
+  @Mixin Output output;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Repeats an earlier run's requests. Names are fresh all the same.")
+  Long seed;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Takes one of N equal parts of the workload, with objects of its own.")
+  String part = "1/1";
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "When the warm-up begins: seconds since 1970, or like 2027-01-04T16:00:00Z.")
+  String startAt;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: up to 6.")
+  int threads = Math.min(6, Runtime.getRuntime().availableProcessors());
+
+  @Option(
+      names = "--processes",
+      paramLabel = "N",
+      description = "Default: as many as the limit on open files makes necessary.")
+  Integer processes;
+
+  @Option(names = "--help", usageHelp = true, scope = ScopeType.INHERIT, description = "Says this.")
+  boolean help;
+
+  @Option(names = "--child", hidden = true)
+  String child;
+
+  @Option(names = "--child-report", hidden = true)
+  Path childReport;
+
+  @Option(names = "--child-cluster", hidden = true)
+  Path childCluster;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    target.requireOneSource();
+    Settings settings = workload.settings(root);
+    // Mistakes should show before a cluster has been started for nothing.
+    Workload.of(settings.sharedAmong(Part.parse(part).count()));
+    seed = seed == null ? fresh.nextLong(1L << 48) : seed;
+    if (child != null) {
+      obeyParent(settings);
+      return 0;
+    }
+    return output.publish(
+        target.devOptions == null ? drive(settings, target.file) : driveDev(settings),
+        spec.commandLine().getOut());
+  }
+
+  private Report driveDev(Settings settings) throws IOException, InterruptedException {
+    log("starting ./tenure dev " + target.devOptions);
+    try (DevCluster dev = new DevCluster(root, target.devOptions, target.devCores)) {
+      Report report = drive(settings, dev.awaitReady());
+      if (report.isScored()) {
+        dev.discardFolderOnClose();
+      }
+      return report;
+    }
+  }
+
+  private Report drive(Settings settings, Path description)
+      throws IOException, InterruptedException {
+    Instant start = startAt == null ? null : parseTime(startAt);
+    try (Generator generator = newGenerator(settings, description)) {
+      generator.setUp();
+      if (start != null) {
+        log("set up; waiting for " + start);
+        Thread.sleep(Duration.between(clock.instant(), start.minus(WAKE_AHEAD)));
+      }
+      generator.wake();
+      return generator.measure(start == null ? clock.instant().plus(NOTICE) : start);
+    }
+  }
+
+  private Generator newGenerator(Settings settings, Path description) throws IOException {
+    Cluster cluster = target.resolve(description);
+    Plan plan = plan(settings, cluster, Part.parse(part));
+    int sockets = plan.seating().seats().size();
+    int count =
+        processes == null ? Children.neededFor(sockets + plan.workload().connections()) : processes;
+    log(
+        "seed %d; %.0f requests/s, %d objects, %d sockets, %.0f deliveries/s, from %d processes"
+            .formatted(
+                seed,
+                plan.workload().rate(),
+                plan.workload().census().named(),
+                sockets,
+                plan.seating().deliveriesPerSecond(),
+                count));
+    if (count <= 1) {
+      return local(settings, cluster, Part.parse(part), plan, threads);
+    }
+    List<String> arguments = new ArrayList<>(spec.commandLine().getParseResult().originalArgs());
+    if (!spec.commandLine().getParseResult().hasMatchedOption("--seed")) {
+      arguments.add("--seed=" + seed);
+    }
+    if (description != null) {
+      arguments.add("--child-cluster=" + description);
+    }
+    return new Children(count, root, arguments);
+  }
+
+  private void obeyParent(Settings settings) throws IOException, InterruptedException {
+    Cluster cluster = target.resolve(childCluster);
+    Part own = Part.parse(part).split(Part.parse(child));
+    int ownThreads = Math.ceilDiv(threads, Part.parse(child).count());
+    try (Generator generator =
+        local(settings, cluster, own, plan(settings, cluster, own), ownThreads)) {
+      Children.obey(generator, childReport);
+    }
+  }
+
+  private Plan plan(Settings settings, Cluster cluster, Part own) {
+    return Plan.of(
+        Workload.of(settings.sharedAmong(own.count())),
+        cluster.geography(),
+        cluster.edges(),
+        "bench-" + Long.toString(fresh.nextLong(1L << 46), 36) + "-",
+        seed + ((own.number() - 1L) << 48));
+  }
+
+  private Generator local(Settings settings, Cluster cluster, Part own, Plan plan, int lanes) {
+    double seconds = plan.workload().times().measured().toMillis() / 1e3;
+    return new LocalGenerator(
+        new Run(plan, Math.max(1, lanes), clock, this::log),
+        new Report.Subject(workload.name, settings.values(), cluster.roundTrips(), seconds),
+        own,
+        seed,
+        plan.population().prefix(),
+        cluster.pids());
+  }
+
+  private static Instant parseTime(String time) {
+    if (time.matches("\\d+")) {
+      return Instant.ofEpochSecond(Long.parseLong(time));
+    }
+    if (!time.matches("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d.+")) {
+      throw new IllegalArgumentException("--start-at is not a time: " + time);
+    }
+    return Instant.parse(time);
+  }
+
+  private void log(String line) {
+    spec.commandLine().getErr().println((child == null ? "bench" : "bench " + child) + ": " + line);
+  }
+}

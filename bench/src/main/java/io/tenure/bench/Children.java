@@ -1,0 +1,117 @@
+package io.tenure.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.tenure.bench.check.WrongAnswer;
+import io.tenure.bench.report.Report;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A generator that needs more descriptors than one process may have, as several processes. They go
+ * through the phases in step: a child says that it has ended one with a line on its standard
+ * output, and begins the next on a line from its parent.
+ */
+final class Children implements Generator {
+  private static final int SPARE_DESCRIPTORS = 500;
+  private static final String DONE = "done";
+
+  private final List<Process> processes = new ArrayList<>();
+  private final List<Path> reports = new ArrayList<>();
+
+  /** The JVM has already raised its limit as far as it may. */
+  static int neededFor(long descriptors) {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+      long each = Math.max(100, system.getMaxFileDescriptorCount() - SPARE_DESCRIPTORS);
+      return (int) Math.ceilDiv(descriptors, each);
+    }
+    return 1;
+  }
+
+  Children(int count, Path root, List<String> arguments) throws IOException {
+    for (int number = 1; number <= count; number++) {
+      Path report = Files.createTempFile("tenure-bench", ".json");
+      reports.add(report);
+      List<String> command = new ArrayList<>();
+      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+      command.add("-Dtenure.root=" + root);
+      command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+      command.addAll(arguments);
+      command.add("--child=" + new Part(number, count));
+      command.add("--child-report=" + report);
+      Process process =
+          new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+      processes.add(process);
+      Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+    }
+  }
+
+  /** The child's side. */
+  static void obey(Generator generator, Path report) throws IOException, InterruptedException {
+    BufferedReader parent = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    hear(parent);
+    generator.setUp();
+    System.out.println(DONE);
+    hear(parent);
+    generator.wake();
+    System.out.println(DONE);
+    generator.measure(Instant.parse(hear(parent))).write(report);
+    System.out.println(DONE);
+  }
+
+  private static String hear(BufferedReader parent) throws IOException {
+    String line = parent.readLine();
+    if (line == null) {
+      throw new IllegalStateException("the parent generator has gone");
+    }
+    return line;
+  }
+
+  @Override
+  public void setUp() throws IOException {
+    order("set up");
+  }
+
+  @Override
+  public void wake() throws IOException {
+    order("wake");
+  }
+
+  @Override
+  public Report measure(Instant start) throws IOException {
+    order(start.toString());
+    return Report.merge(reports.stream().map(Report::read).toList());
+  }
+
+  private void order(String line) throws IOException {
+    for (Process process : processes) {
+      process.outputWriter(UTF_8).append(line).append('\n').flush();
+    }
+    for (Process process : processes) {
+      // The JVM's own warnings and logs come this way too.
+      if (process.inputReader(UTF_8).lines().noneMatch(DONE::equals)) {
+        throw process.onExit().join().exitValue() == Main.WRONG_ANSWER
+            ? new WrongAnswer("a child generator got a wrong answer")
+            : new IllegalStateException("a child generator failed");
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.forEach(Process::destroy);
+    processes.forEach(process -> process.onExit().join());
+    for (Path report : reports) {
+      Files.deleteIfExists(report);
+    }
+  }
+}

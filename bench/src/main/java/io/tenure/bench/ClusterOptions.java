@@ -1,0 +1,120 @@
+package io.tenure.bench;
+
+import io.tenure.bench.workload.Geography;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The options that say which cluster to drive, and from where. */
+final class ClusterOptions {
+  /** {@code edges} are those that clients use, by region; {@code pids} are by node. */
+  record Cluster(
+      Map<String, List<URI>> edges,
+      Geography geography,
+      String roundTrips,
+      Map<String, Long> pids) {}
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description = "The cluster.json of a running ./tenure dev, or its folder.")
+  Path file;
+
+  @Option(names = "--edge", paramLabel = "REGION=URL", description = "An edge. Repeat it for more.")
+  List<String> edges = new ArrayList<>();
+
+  @Option(
+      names = "--dev",
+      paramLabel = "OPTIONS",
+      description = "Starts ./tenure dev with these options for this run, in a new folder.")
+  String devOptions;
+
+  @Option(
+      names = "--dev-cores",
+      paramLabel = "LIST",
+      description = "Pins that cluster to cores, like 0-23.")
+  String devCores;
+
+  @Option(
+      names = "--rtt",
+      paramLabel = "MILLIS",
+      description =
+          "Round trips between regions, for the floors: 30,80,150 or a-b=30,a-c=80,b-c=150."
+              + " Default: as in cluster.json, or none.")
+  String roundTrips;
+
+  @Option(
+      names = "--region",
+      paramLabel = "REGION",
+      description = "Plays only the clients of this region.")
+  String region;
+
+  void requireOneSource() {
+    if ((file == null ? 0 : 1) + (edges.isEmpty() ? 0 : 1) + (devOptions == null ? 0 : 1) != 1) {
+      throw new IllegalArgumentException(
+          "name the cluster with one of --cluster, --edge and --dev");
+    }
+  }
+
+  /** {@code description} is a cluster.json, or null if the edges are named one by one. */
+  Cluster resolve(Path description) {
+    JsonNode json = description == null ? JsonMapper.shared().missingNode() : read(description);
+    Set<String> regions = new TreeSet<>();
+    Map<String, List<URI>> urls = new TreeMap<>();
+    Map<String, Long> pids = new TreeMap<>();
+    for (JsonNode node : json.path("nodes")) {
+      String where = node.required("region").asString();
+      String url = node.required("url").asString();
+      regions.add(where);
+      if (node.required("roles").valueStream().anyMatch(role -> role.asString().equals("edge"))) {
+        addEdge(urls, where + "=" + url);
+      }
+      // A process id means something only on its own machine; 0 is nobody's.
+      boolean local = url.matches("http://(127\\.|localhost|\\[::1]).*");
+      pids.put(node.required("id").asString(), local ? node.path("pid").asLong(0) : 0);
+    }
+    edges.forEach(edge -> addEdge(urls, edge));
+    regions.addAll(urls.keySet());
+    if (region != null) {
+      urls.keySet().retainAll(Set.of(region));
+    }
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("there is no edge for the clients to use");
+    }
+    String trips = roundTrips == null ? roundTripsIn(json) : roundTrips;
+    return new Cluster(urls, Geography.of(regions, trips), trips, pids);
+  }
+
+  private static JsonNode read(Path path) {
+    Path json = Files.isDirectory(path) ? path.resolve("cluster.json") : path;
+    if (!Files.isRegularFile(json)) {
+      throw new IllegalArgumentException(json + " does not exist: is the cluster running?");
+    }
+    return JsonMapper.shared().readTree(json);
+  }
+
+  private static void addEdge(Map<String, List<URI>> urls, String edge) {
+    String[] halves = edge.split("=", 2);
+    if (!edge.matches("[^=]+=http://.+") || URI.create(halves[1]).getHost() == null) {
+      throw new IllegalArgumentException("'%s' is not like a=http://HOST:PORT".formatted(edge));
+    }
+    urls.computeIfAbsent(halves[0], _ -> new ArrayList<>()).add(URI.create(halves[1]));
+  }
+
+  private static String roundTripsIn(JsonNode json) {
+    return json.path("rtt")
+        .propertyStream()
+        .map(pair -> pair.getKey() + "=" + pair.getValue().asString())
+        .collect(Collectors.joining(","));
+  }
+}

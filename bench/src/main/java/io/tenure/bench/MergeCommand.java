@@ -1,0 +1,26 @@
+package io.tenure.bench;
+
+import io.tenure.bench.report.Report;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "merge", description = "Adds up the reports of the parts of one run.")
+final class MergeCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin Output output;
+
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "What --json wrote.")
+  List<Path> files;
+
+  @Override
+  public Integer call() {
+    Report merged = Report.merge(files.stream().map(Report::read).toList());
+    return output.publish(merged, spec.commandLine().getOut());
+  }
+}

@@ -1,0 +1,50 @@
+package io.tenure.bench;
+
+import io.tenure.bench.workload.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The options that say what to run. */
+final class WorkloadOptions {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "WORKLOAD",
+      description = "A file, or a name in bench/workloads. Default: smoke.")
+  String name = "smoke";
+
+  @Option(
+      names = "--scale",
+      paramLabel = "FACTOR",
+      description = "Multiplies the file's rate, objects, sockets and deliveries.")
+  double scale = 1;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Replaces a setting, after --scale. The workload 'peak' lists them all.")
+  Map<String, String> changes = new LinkedHashMap<>();
+
+  @Option(names = "--rate", paramLabel = "N", description = "Requests a second, of all parts.")
+  String rate;
+
+  @Option(names = "--duration", paramLabel = "TIME", description = "How long to measure, like 30s.")
+  String duration;
+
+  @Option(names = "--warm-up", paramLabel = "TIME", description = "How long to run before that.")
+  String warmUp;
+
+  Settings settings(Path root) throws IOException {
+    if (!(scale > 0)) {
+      throw new IllegalArgumentException("--scale must be more than 0");
+    }
+    Map<String, String> all = new LinkedHashMap<>(changes);
+    all.compute("rate", (_, set) -> rate == null ? set : rate);
+    all.compute("duration", (_, set) -> duration == null ? set : duration);
+    all.compute("warm-up", (_, set) -> warmUp == null ? set : warmUp);
+    return Settings.load(name, root.resolve("bench/workloads")).scaled(scale).with(all);
+  }
+}

@@ -1,0 +1,148 @@
+package io.tenure.bench.check;
+
+import java.util.Arrays;
+
+/** What is known of one object: which writes were sent, and which seq each turned out to have. */
+public final class Ledger {
+  /** Stands for a seq or an ordinal that no answer has shown yet. Both count from 1. */
+  public static final int UNKNOWN = 0;
+
+  private static final int[] NO_INTS = {};
+  private static final long[] NO_LONGS = {};
+
+  private final int object;
+  private final int settled;
+  private int sent;
+  private int highestSeq;
+
+  // Each starts after the settled writes.
+  private int[] ordinalBySeq = NO_INTS;
+  private int[] seqByOrdinal = NO_INTS;
+  private int[] regionByOrdinal = NO_INTS;
+  private long[] dueNanosByOrdinal = NO_LONGS;
+
+  /** The first {@code settled} writes were made one at a time, so their seq is their ordinal. */
+  public Ledger(int object, int settled) {
+    this.object = object;
+    this.settled = settled;
+    this.sent = settled;
+    this.highestSeq = settled;
+  }
+
+  public int object() {
+    return object;
+  }
+
+  /** The latest state that any answer has shown. Whatever is sent from now on must see it. */
+  public synchronized int highestSeq() {
+    return highestSeq;
+  }
+
+  synchronized int sent() {
+    return sent;
+  }
+
+  /** Notes a write that is about to be sent, and returns its ordinal. */
+  public synchronized int send(long dueNanos, int region) {
+    int index = sent - settled;
+    if (index == seqByOrdinal.length) {
+      int capacity = Math.max(2, index * 2);
+      ordinalBySeq = Arrays.copyOf(ordinalBySeq, capacity);
+      seqByOrdinal = Arrays.copyOf(seqByOrdinal, capacity);
+      regionByOrdinal = Arrays.copyOf(regionByOrdinal, capacity);
+      dueNanosByOrdinal = Arrays.copyOf(dueNanosByOrdinal, capacity);
+    }
+    regionByOrdinal[index] = region;
+    dueNanosByOrdinal[index] = dueNanos;
+    return ++sent;
+  }
+
+  /** A write was acknowledged. {@code knownSeq} is {@link #highestSeq} when it was sent. */
+  synchronized void acknowledged(int ordinal, int seq, int knownSeq) {
+    if (seq <= knownSeq) {
+      throw new WrongAnswer(
+          "write %d got seq %d, but %d was known before it was sent"
+              .formatted(ordinal, seq, knownSeq));
+    }
+    applied(ordinal, seq);
+  }
+
+  /** A read showed the state after {@code seq} writes. */
+  synchronized void read(int seq, int knownSeq) {
+    if (seq < knownSeq) {
+      throw new WrongAnswer(
+          "a read saw seq %d, but %d was known before it was sent".formatted(seq, knownSeq));
+    }
+    reached(seq);
+  }
+
+  /** Some answer showed that this write has this seq. Every other must agree. */
+  synchronized void applied(int ordinal, int seq) {
+    if (seq < 1) {
+      throw new WrongAnswer("write %d has seq %d".formatted(ordinal, seq));
+    }
+    reached(seq);
+    int knownSeq = seqOf(ordinal);
+    if (knownSeq == seq) {
+      return;
+    }
+    if (knownSeq != UNKNOWN) {
+      throw new WrongAnswer("write %d has both seq %d and %d".formatted(ordinal, knownSeq, seq));
+    }
+    if (ordinalOf(seq) != UNKNOWN) {
+      throw new WrongAnswer(
+          "seq %d belongs to both write %d and %d".formatted(seq, ordinalOf(seq), ordinal));
+    }
+    ordinalBySeq[seq - settled - 1] = ordinal;
+    seqByOrdinal[ordinal - settled - 1] = seq;
+  }
+
+  /** A board, at {@code seq}, showed these writes as its shapes; {@link #UNKNOWN} for none. */
+  synchronized void showedShapes(int seq, int[] ordinalByShape) {
+    for (int ordinal : ordinalByShape) {
+      if (ordinal != UNKNOWN && seqOf(ordinal) > seq) {
+        throw new WrongAnswer(
+            "the snapshot at %d holds the later write %d".formatted(seq, ordinal));
+      }
+    }
+    // Writes go round the shapes in turn, so the last two rounds hold the latest of each.
+    for (int earlier = seq; earlier > Math.max(0, seq - 2 * ordinalByShape.length); earlier--) {
+      int ordinal = ordinalOf(earlier);
+      int shown = ordinalByShape[ordinal % ordinalByShape.length];
+      if (ordinal != UNKNOWN && (shown == UNKNOWN || isKnownBefore(shown, earlier))) {
+        throw new WrongAnswer("the snapshot at %d lacks the put at %d".formatted(seq, earlier));
+      }
+    }
+  }
+
+  private boolean isKnownBefore(int ordinal, int seq) {
+    int itsSeq = seqOf(ordinal);
+    return itsSeq != UNKNOWN && itsSeq < seq;
+  }
+
+  private void reached(int seq) {
+    if (seq > sent) {
+      throw new WrongAnswer("seq %d was seen, but only %d writes were sent".formatted(seq, sent));
+    }
+    highestSeq = Math.max(highestSeq, seq);
+  }
+
+  private int seqOf(int ordinal) {
+    if (ordinal > sent) {
+      throw new WrongAnswer("write %d was seen, but never sent".formatted(ordinal));
+    }
+    return ordinal <= settled ? ordinal : seqByOrdinal[ordinal - settled - 1];
+  }
+
+  public synchronized int ordinalOf(int seq) {
+    return seq <= settled ? seq : ordinalBySeq[seq - settled - 1];
+  }
+
+  public synchronized long dueNanos(int ordinal) {
+    return dueNanosByOrdinal[ordinal - settled - 1];
+  }
+
+  public synchronized int writerRegion(int ordinal) {
+    return regionByOrdinal[ordinal - settled - 1];
+  }
+}

@@ -1,0 +1,207 @@
+package io.tenure.bench.drive;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.tenure.bench.check.Answers;
+import io.tenure.bench.workload.Request;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import tools.jackson.core.JsonParser;
+
+/** One event loop's calls, each taken to one outcome: answered rightly, or failed. */
+final class Lane {
+  private static final int FIRST_BACKOFF_MILLIS = 50;
+  private static final int EXPIRY_INTERVAL_MILLIS = 50;
+
+  /** The lane {@code index} of {@code count} has every so-manieth seat and HTTP request. */
+  record Share(int index, int count) {
+    boolean has(long number) {
+      return number % count == index;
+    }
+  }
+
+  private final Plan plan;
+  private final Share share;
+  private final EventLoop loop;
+  private final Progress progress;
+  private final RandomGenerator random;
+  private final Encoder encoder;
+  private final Recorder recorder;
+  private final Frames frames;
+  private final List<List<HttpPool>> pools;
+  private final List<Socket> sockets = new ArrayList<>();
+  private final ArrayDeque<Call> byDeadline = new ArrayDeque<>();
+  private byte[] scratch = new byte[1 << 16];
+
+  Lane(
+      Plan plan,
+      Share share,
+      EventLoop loop,
+      Progress progress,
+      InstantSource wallClock,
+      RandomGenerator random) {
+    this.plan = plan;
+    this.share = share;
+    this.loop = loop;
+    this.progress = progress;
+    this.random = random;
+    encoder = new Encoder(plan, wallClock, random);
+    recorder = new Recorder(plan, this::nowNanos);
+    frames = new Frames(this);
+    HttpPool.Allowance allowance = new HttpPool.Allowance(connections());
+    pools =
+        plan.edges().stream()
+            .map(edges -> edges.stream().map(edge -> new HttpPool(this, edge, allowance)).toList())
+            .toList();
+    for (int seat = share.index(); seat < plan.seating().seats().size(); seat += share.count()) {
+      sockets.add(new Socket(this, plan.seating().seats().get(seat)));
+    }
+    loop.scheduleWithFixedDelay(this::expire, 0, EXPIRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void submit(Call call) {
+    Request request = call.request;
+    call.type = plan.population().type(request.object());
+    call.knownSeq = call.ledger.highestSeq();
+    if (request.write()) {
+      call.ordinal = call.ledger.send(call.dueNanos, request.region());
+      encoder.drawKey(call);
+    }
+    byDeadline.add(call);
+    progress.sent();
+    attempt(call);
+  }
+
+  private void attempt(Call call) {
+    if (call.done) {
+      return;
+    }
+    if (++call.attempts > 1) {
+      recorder.retried(call);
+      progress.retried();
+    }
+    if (call.request.seat() == Request.OVER_HTTP) {
+      pickPool(call.request.region()).send(call);
+    } else {
+      sockets.get(call.request.seat() / share.count()).send(call);
+    }
+  }
+
+  void retry(Call call, long retryAfterMillis) {
+    int backoffMillis = FIRST_BACKOFF_MILLIS << Math.min(call.attempts - 1, 4);
+    long delayMillis = retryAfterMillis + random.nextInt(backoffMillis / 2, backoffMillis);
+    loop.schedule(() -> attempt(call), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Checks a result, even one that comes after its call has timed out. */
+  void answered(Call call, JsonParser json, long epoch) {
+    Answers answers = plan.answers();
+    if (call.request.write()) {
+      call.seq = answers.checkWrite(json, call.type, call.ledger, call.ordinal, call.knownSeq);
+    } else {
+      answers.checkRead(json, call.type, call.ledger, call.knownSeq);
+    }
+    if (!call.done) {
+      call.done = true;
+      progress.answered(nowNanos() - call.dueNanos);
+      call.owner.answered(call, epoch);
+    }
+  }
+
+  void wrong(Call call, String why) {
+    wrong(call.request.object(), call.type.method(call.request.write()) + ": " + why);
+    fail(call);
+  }
+
+  void wrong(int object, String why) {
+    String description = plan.population().path(object) + ": " + why;
+    recorder.tally().wrong(description);
+    progress.troubled("WRONG " + description);
+  }
+
+  /** Something went amiss that a retry may mend. */
+  void troubled(String what) {
+    progress.troubled(what);
+  }
+
+  private void fail(Call call) {
+    if (!call.done) {
+      call.done = true;
+      progress.failed();
+      call.owner.failed(call);
+    }
+  }
+
+  private void expire() {
+    long nowNanos = nowNanos();
+    while (!isIdle() && (byDeadline.peek().done || byDeadline.peek().deadlineNanos < nowNanos)) {
+      Call call = byDeadline.remove();
+      fail(call);
+      if (call.connection != null) {
+        call.connection.close();
+      }
+    }
+  }
+
+  boolean isIdle() {
+    return byDeadline.isEmpty();
+  }
+
+  HttpPool pickPool(int region) {
+    List<HttpPool> near = pools.get(region);
+    return near.get(random.nextInt(near.size()));
+  }
+
+  /** The bytes, in an array that is good until the next call. */
+  byte[] copyOf(ByteBuf bytes) {
+    if (scratch.length < bytes.readableBytes()) {
+      scratch = new byte[bytes.readableBytes() * 2];
+    }
+    bytes.getBytes(bytes.readerIndex(), scratch, 0, bytes.readableBytes());
+    return scratch;
+  }
+
+  int connections() {
+    return Math.ceilDiv(plan.workload().connections(), share.count());
+  }
+
+  long nowNanos() {
+    return loop.ticker().nanoTime();
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  Share share() {
+    return share;
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  RandomGenerator random() {
+    return random;
+  }
+
+  Encoder encoder() {
+    return encoder;
+  }
+
+  Recorder recorder() {
+    return recorder;
+  }
+
+  Frames frames() {
+    return frames;
+  }
+
+  List<Socket> sockets() {
+    return sockets;
+  }
+}

@@ -1,0 +1,132 @@
+package io.tenure.bench.drive;
+
+import io.tenure.bench.check.Ledger;
+import io.tenure.bench.check.Ledgers;
+import io.tenure.bench.report.Count;
+import io.tenure.bench.report.Kind;
+import io.tenure.bench.report.Tally;
+import io.tenure.bench.workload.Geography;
+import io.tenure.bench.workload.Request;
+import io.tenure.bench.workload.Request.Target;
+import java.util.function.LongSupplier;
+
+/** The rules of measurement: what counts, as which kind, and above which floor. */
+final class Recorder implements Call.Owner {
+  private final Plan plan;
+  private final LongSupplier clockNanos;
+  private final Tally tally = new Tally();
+  private long startNanos;
+  private long measuredFromNanos = Long.MAX_VALUE;
+  private long measuredToNanos = Long.MAX_VALUE;
+
+  Recorder(Plan plan, LongSupplier clockNanos) {
+    this.plan = plan;
+    this.clockNanos = clockNanos;
+  }
+
+  Tally tally() {
+    return tally;
+  }
+
+  void startAt(long nanos) {
+    startNanos = nanos;
+    measuredFromNanos = nanos + plan.workload().times().warmUp().toNanos();
+    measuredToNanos = nanos + plan.workload().times().total().toNanos();
+  }
+
+  void sending(Call call) {
+    if (isMeasured(call.dueNanos)) {
+      Request request = call.request;
+      tally.lateness().record(clockNanos.getAsLong() - call.dueNanos);
+      tally.add(Count.REQUESTS, 1);
+      tally.add(Count.WRITES, request.write() ? 1 : 0);
+      tally.add(Count.OVER_SOCKETS, request.seat() == Request.OVER_HTTP ? 0 : 1);
+      tally.add(Count.REMOTE, request.region() == home(request.object()) ? 0 : 1);
+    }
+  }
+
+  void retried(Call call) {
+    count(Count.RETRIES, call.dueNanos);
+  }
+
+  @Override
+  public void answered(Call call, long epoch) {
+    long nowNanos = clockNanos.getAsLong();
+    Request request = call.request;
+    boolean cold = isCold(call, epoch);
+    tally.timeline().answered(call.dueNanos - startNanos, nowNanos - startNanos);
+    count(Count.ANSWERED_IN_TIME, nowNanos);
+    if (isMeasured(call.dueNanos)) {
+      Geography geography = plan.geography();
+      long floorNanos =
+          request.write()
+              ? geography.writeFloorNanos(request.region(), home(request.object()))
+              : geography.readFloorNanos(request.region(), home(request.object()));
+      tally.waited(Kind.of(request.write(), cold), nowNanos - call.dueNanos, floorNanos);
+    }
+  }
+
+  /**
+   * Doubt goes against the cluster. An active object is warm even if the cluster let it go and had
+   * to load it again. A dormant one that it had kept all along earns it no quick cold answer.
+   */
+  private boolean isCold(Call call, long epoch) {
+    long earlierEpoch = plan.ledgers().noteEpoch(call.request.object(), epoch);
+    boolean comparable = earlierEpoch != Ledgers.NO_EPOCH;
+    if (call.request.target() == Target.ACTIVE) {
+      if (comparable && epoch > earlierEpoch) {
+        count(Count.EPOCH_CHANGES, call.dueNanos);
+      }
+      return false;
+    }
+    if (comparable && epoch == earlierEpoch) {
+      count(Count.NOT_DORMANT, call.dueNanos);
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public void failed(Call call) {
+    tally.timeline().failed(call.dueNanos - startNanos);
+    if (isMeasured(call.dueNanos)) {
+      tally.add(Count.FAILED, 1);
+      tally.failed(Kind.of(call.request.write(), call.request.target() != Target.ACTIVE));
+    }
+  }
+
+  /** A caller hears only its own writes, which are checked but are no deliveries. */
+  void delivered(Socket socket, int ordinal) {
+    long dueNanos = socket.ledger.dueNanos(ordinal);
+    if (socket.seat.member() && isMeasured(dueNanos)) {
+      int writer = socket.ledger.writerRegion(ordinal);
+      int home = home(socket.seat.object());
+      long floorNanos = plan.geography().deliveryFloorNanos(writer, home, socket.seat.region());
+      tally.waited(Kind.DELIVERY, clockNanos.getAsLong() - dueNanos, floorNanos);
+    }
+  }
+
+  /** The events after {@code afterSeq}, up to {@code lastSeq}, will never reach this socket. */
+  void undelivered(Socket socket, int afterSeq, int lastSeq) {
+    for (int seq = afterSeq + 1; seq <= lastSeq && socket.seat.member(); seq++) {
+      int ordinal = socket.ledger.ordinalOf(seq);
+      if (ordinal == Ledger.UNKNOWN || isMeasured(socket.ledger.dueNanos(ordinal))) {
+        tally.failed(Kind.DELIVERY);
+      }
+    }
+  }
+
+  void count(Count count, long atNanos) {
+    if (isMeasured(atNanos)) {
+      tally.add(count, 1);
+    }
+  }
+
+  private boolean isMeasured(long nanos) {
+    return nanos >= measuredFromNanos && nanos < measuredToNanos;
+  }
+
+  private int home(int object) {
+    return plan.population().home(object);
+  }
+}

@@ -1,0 +1,151 @@
+package io.tenure.bench.drive;
+
+import io.tenure.bench.report.Count;
+import io.tenure.bench.report.Tally;
+import io.tenure.bench.workload.Workload;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One generator's run. Its phases are called in the order in which they stand here. */
+public final class Run implements AutoCloseable {
+  private static final String SELF = "generator";
+
+  /** {@code serverCores} is by node, and empty if the servers could not be watched. */
+  public record Outcome(Tally tally, double generatorCores, Map<String, Double> serverCores) {}
+
+  private final Plan plan;
+  private final Workload.Census census;
+  private final Workload.Times times;
+  private final InstantSource wallClock;
+  private final Consumer<String> log;
+  private final Lanes lanes;
+
+  public Run(Plan plan, int threads, InstantSource wallClock, Consumer<String> log) {
+    this.plan = plan;
+    this.census = plan.workload().census();
+    this.times = plan.workload().times();
+    this.wallClock = wallClock;
+    this.log = log;
+    this.lanes = new Lanes(plan, threads, wallClock, log);
+  }
+
+  /** Creates the objects, the dormant ones first so that they fall idle meanwhile. */
+  public void setUp() throws InterruptedException {
+    sweep("creating dormant objects", true, census.active(), census.named());
+    long giveUpNanos = lanes.nowNanos() + times.dormancyWait().toNanos();
+    sweep("creating active objects", true, 0, census.active());
+    if (plan.workload().shares().dormant() > 0) {
+      awaitDormancy(giveUpNanos);
+    }
+    openSockets();
+  }
+
+  /** Reads every active object, so that all are live however long set-up has taken. */
+  public void wake() throws InterruptedException {
+    sweep("waking active objects", false, 0, census.active());
+  }
+
+  /** Warms up from {@code start}, measures, and waits for what is still on its way. */
+  public Outcome measure(Instant start, Map<String, Long> serverPids) throws InterruptedException {
+    long startNanos = lanes.nowNanos() + Duration.between(wallClock.instant(), start).toNanos();
+    if (startNanos < lanes.nowNanos()) {
+      throw new IllegalStateException("set-up was not over by the time to start, " + start);
+    }
+    List<CompletableFuture<Void>> sending = lanes.ask(lane -> Pacer.start(lane, startNanos));
+    lanes.awaitTime(() -> "waiting to start", startNanos);
+    long measuredFromNanos = startNanos + times.warmUp().toNanos();
+    lanes.awaitTime(phase("warming up", startNanos, times.warmUp()), measuredFromNanos);
+
+    CpuMeter servers = new CpuMeter(serverPids, lanes::nowNanos);
+    CpuMeter self = new CpuMeter(Map.of(SELF, ProcessHandle.current().pid()), lanes::nowNanos);
+    lanes.awaitTime(
+        phase("measuring", measuredFromNanos, times.measured()),
+        startNanos + times.total().toNanos());
+    Map<String, Double> serverCores = servers.cores();
+    double generatorCores = self.cores().getOrDefault(SELF, 0.0);
+
+    lanes.await(() -> "catching up", sending);
+    return new Outcome(drain(), generatorCores, serverCores);
+  }
+
+  private void sweep(String what, boolean creating, int start, int end)
+      throws InterruptedException {
+    AtomicInteger cursor = new AtomicInteger(start);
+    lanes.await(
+        () -> "%s, %d of %d".formatted(what, cursor.get() - start, end - start),
+        lanes.ask(lane -> Sweep.start(lane, creating, cursor, end)));
+  }
+
+  private void awaitDormancy(long giveUpNanos) throws InterruptedException {
+    try (Dormancy dormancy = new Dormancy(plan)) {
+      while (!dormancy.isReached()) {
+        if (lanes.nowNanos() > giveUpNanos) {
+          log.accept("the dormant objects are still live; going on without waiting longer");
+          return;
+        }
+        lanes.awaitTime(
+            () -> "waiting for the dormant objects' release",
+            lanes.nowNanos() + TimeUnit.SECONDS.toNanos(1));
+      }
+    }
+  }
+
+  private void openSockets() throws InterruptedException {
+    AtomicInteger unopened = new AtomicInteger(plan.seating().seats().size());
+    lanes.tell(lane -> new SocketOpener(lane.sockets().iterator(), unopened).start());
+    if (!lanes.awaitNone("sockets to open", unopened::get, times.timeout())) {
+      throw new IllegalStateException(unopened + " sockets could not be opened");
+    }
+  }
+
+  private Tally drain() throws InterruptedException {
+    // Every call ends by its own deadline.
+    lanes.awaitNone(
+        "lanes waiting for answers",
+        () -> lanes.sum(lane -> lane.isIdle() ? 0 : 1),
+        Duration.ofDays(1));
+    lanes.awaitNone("events to arrive", () -> lanes.sum(Run::owedEvents), times.timeout());
+    Tally total = new Tally();
+    lanes.ask(Run::closeBooks).forEach(total::add);
+    return total;
+  }
+
+  private static long owedEvents(Lane lane) {
+    return lane.sockets().stream().mapToLong(socket -> socket.subscription.owed()).sum();
+  }
+
+  /** Returns a copy, since a late answer may still reach the lane. */
+  private static Tally closeBooks(Lane lane) {
+    for (Socket socket : lane.sockets()) {
+      int lastSeq = socket.subscription.lastSeq();
+      int owed = socket.subscription.owed();
+      if (owed > 0) {
+        lane.wrong(socket.seat.object(), "%d events after %d never came".formatted(owed, lastSeq));
+        lane.recorder().undelivered(socket, lastSeq, lastSeq + owed);
+      }
+    }
+    Tally copy = new Tally();
+    copy.add(lane.recorder().tally());
+    copy.add(Count.SOCKETS, lane.sockets().size());
+    return copy;
+  }
+
+  private Supplier<String> phase(String name, long fromNanos, Duration length) {
+    return () ->
+        "%s, %d of %d s"
+            .formatted(name, (lanes.nowNanos() - fromNanos) / 1_000_000_000, length.toSeconds());
+  }
+
+  @Override
+  public void close() {
+    lanes.close();
+  }
+}

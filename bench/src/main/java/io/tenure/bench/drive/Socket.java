@@ -1,0 +1,140 @@
+package io.tenure.bench.drive;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.util.collection.IntObjectHashMap;
+import io.tenure.bench.check.Ledger;
+import io.tenure.bench.check.Subscription;
+import io.tenure.bench.report.Count;
+import io.tenure.bench.workload.Seating.Seat;
+import io.tenure.bench.workload.Type;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+
+/** One client's WebSocket. If it is lost, it connects again and resumes after its last event. */
+final class Socket {
+  private static final int RECONNECT_MILLIS = 500;
+
+  final Seat seat;
+  final Type type;
+  final Ledger ledger;
+  final Subscription subscription;
+
+  private final Lane lane;
+  private final IntObjectHashMap<Call> calls = new IntObjectHashMap<>();
+  private Channel channel;
+  private Runnable onFirstHello;
+  private boolean greeted;
+  private boolean unflushed;
+  private int lastId;
+
+  Socket(Lane lane, Seat seat) {
+    this.lane = lane;
+    this.seat = seat;
+    this.type = lane.plan().population().type(seat.object());
+    this.ledger = lane.plan().ledgers().of(seat.object());
+    this.subscription = new Subscription(ledger, type.hasEvents());
+  }
+
+  void open(Runnable onFirstHello) {
+    this.onFirstHello = onFirstHello;
+    connect("");
+  }
+
+  private void connect(String query) {
+    Plan plan = lane.plan();
+    URI edge = lane.pickPool(seat.region()).edge();
+    String path = "/v1/objects/" + plan.population().path(seat.object()) + query;
+    String home = plan.geography().name(plan.population().home(seat.object()));
+    WebSocketClientProtocolConfig config =
+        WebSocketClientProtocolConfig.newBuilder()
+            .webSocketUri("ws://" + edge.getAuthority() + path)
+            .customHeaders(new DefaultHttpHeaders().set("Tenure-Home", home))
+            .generateOriginHeader(false)
+            .maxFramePayloadLength(Transport.LARGEST_ANSWER_BYTES)
+            .withUTF8Validator(false)
+            .build();
+    ChannelFuture connecting =
+        Transport.connect(
+            lane.loop(),
+            edge,
+            new HttpClientCodec(),
+            new HttpObjectAggregator(1 << 16),
+            new WebSocketClientProtocolHandler(config),
+            new WebSocketFrameAggregator(Transport.LARGEST_ANSWER_BYTES),
+            new Receiver());
+    channel = connecting.channel();
+    channel.closeFuture().addListener(_ -> closed());
+  }
+
+  void greeted() {
+    greeted = true;
+    if (onFirstHello != null) {
+      Runnable once = onFirstHello;
+      onFirstHello = null;
+      once.run();
+    }
+  }
+
+  void send(Call call) {
+    if (!greeted) {
+      lane.retry(call, 0);
+      return;
+    }
+    calls.put(++lastId, call);
+    ByteBuf frame = lane.encoder().socketFrame(call, lastId, channel.alloc().ioBuffer(256));
+    channel.write(new TextWebSocketFrame(frame));
+    if (!unflushed) {
+      // After the rest of this turn of the loop, so that a busy socket's calls share a packet.
+      unflushed = true;
+      lane.loop().execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    unflushed = false;
+    channel.flush();
+  }
+
+  /** The call that an answer belongs to, or null if there is none. */
+  Call takeCall(int id) {
+    return calls.remove(id);
+  }
+
+  private void closed() {
+    if (lane.loop().isShuttingDown()) {
+      return;
+    }
+    if (greeted) {
+      lane.recorder().count(Count.SOCKETS_LOST, lane.nowNanos());
+    }
+    greeted = false;
+    calls.values().forEach(call -> lane.retry(call, 0));
+    calls.clear();
+    Runnable again = () -> connect(onFirstHello == null ? "?after=" + subscription.lastSeq() : "");
+    lane.loop().schedule(again, lane.random().nextInt(RECONNECT_MILLIS), TimeUnit.MILLISECONDS);
+  }
+
+  private final class Receiver extends SimpleChannelInboundHandler<TextWebSocketFrame> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
+      lane.frames().read(Socket.this, frame.content());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      lane.troubled(cause.toString());
+      context.close();
+    }
+  }
+}

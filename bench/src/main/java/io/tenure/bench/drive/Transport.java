@@ -1,0 +1,51 @@
+package io.tenure.bench.drive;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+
+/** Netty's set-up: epoll where there is one, whose timers are finer than a millisecond. */
+final class Transport {
+  /** A snapshot of a board full of the largest shapes still fits. */
+  static final int LARGEST_ANSWER_BYTES = 64 << 20;
+
+  private Transport() {}
+
+  static EventLoopGroup newLoops(int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory("lane", true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  static ChannelFuture connect(EventLoop loop, URI edge, ChannelHandler... handlers) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5000)
+        // Tens of thousands of ports left in TIME_WAIT would starve the next run.
+        .option(ChannelOption.SO_LINGER, 0)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channel.pipeline().addLast(handlers);
+              }
+            })
+        .connect(edge.getHost(), edge.getPort() < 0 ? 80 : edge.getPort());
+  }
+}

@@ -1,0 +1,109 @@
+package io.tenure.bench.report;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The outcome of a run, by one generator or by several. */
+public record Report(Subject subject, List<Generator> generators, Tally tally) {
+  private static final int FORMAT = 1;
+  private static final JsonMapper MAPPER = JsonMapper.shared();
+
+  /** What was run. The generators of one run agree on it. */
+  public record Subject(
+      String workload, Map<String, String> settings, String roundTrips, double measuredSeconds) {}
+
+  /** One generator's part, and the cores that it, and each server it could see, kept busy. */
+  public record Generator(
+      String part,
+      long seed,
+      String namePrefix,
+      long startedAtMillis,
+      double cores,
+      Map<String, Double> serverCores) {}
+
+  public static Report merge(List<Report> reports) {
+    Subject subject = reports.getFirst().subject();
+    List<Generator> generators = new ArrayList<>();
+    Tally tally = new Tally();
+    for (Report report : reports) {
+      if (!report.subject().equals(subject)) {
+        throw new IllegalArgumentException("the reports are of different workloads or settings");
+      }
+      generators.addAll(report.generators());
+      tally.add(report.tally());
+    }
+    if (generators.stream().map(Generator::part).distinct().count() < generators.size()) {
+      throw new IllegalArgumentException("two of the reports cover the same --part");
+    }
+    return new Report(subject, generators, tally);
+  }
+
+  public boolean isScored() {
+    return tally.wrongAnswers() == 0;
+  }
+
+  public double successPercent() {
+    long requests = tally.get(Count.REQUESTS);
+    return requests == 0 ? 100 : 100.0 * (requests - tally.get(Count.FAILED)) / requests;
+  }
+
+  public double perSecond(long count) {
+    return count / subject.measuredSeconds();
+  }
+
+  public double achievedRate() {
+    return perSecond(tally.get(Count.ANSWERED_IN_TIME));
+  }
+
+  /** By node. Generators on one machine all see the same servers, which must count once. */
+  public Map<String, Double> serverCores() {
+    Map<String, Double> cores = new TreeMap<>();
+    for (Generator generator : generators) {
+      generator.serverCores().forEach((node, used) -> cores.merge(node, used, Math::max));
+    }
+    return cores;
+  }
+
+  public double totalServerCores() {
+    return serverCores().values().stream().mapToDouble(cores -> cores).sum();
+  }
+
+  public double serverMicrosPerRequest() {
+    return totalServerCores() * 1e6 / achievedRate();
+  }
+
+  public double generatorCores() {
+    return generators.stream().mapToDouble(Generator::cores).sum();
+  }
+
+  public void write(Path file) {
+    ObjectNode json = MAPPER.createObjectNode().put("format", FORMAT).put("scored", isScored());
+    json.put("achievedRate", achievedRate()).put("successPercent", successPercent());
+    if (!serverCores().isEmpty()) {
+      json.put("serverCores", totalServerCores());
+      json.put("serverMicrosPerRequest", serverMicrosPerRequest());
+    }
+    json.put("generatorCores", generatorCores());
+    json.set("subject", MAPPER.valueToTree(subject));
+    json.set("generators", MAPPER.valueToTree(generators));
+    tally.write(json);
+    MAPPER.writerWithDefaultPrettyPrinter().writeValue(file, json);
+  }
+
+  public static Report read(Path file) {
+    JsonNode json = MAPPER.readTree(file);
+    if (json.path("format").asInt(0) != FORMAT) {
+      throw new IllegalArgumentException(file + " is not a report in format " + FORMAT);
+    }
+    return new Report(
+        MAPPER.treeToValue(json.required("subject"), Subject.class),
+        List.of(MAPPER.treeToValue(json.required("generators"), Generator[].class)),
+        Tally.read(json));
+  }
+}

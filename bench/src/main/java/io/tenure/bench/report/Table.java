@@ -1,0 +1,148 @@
+package io.tenure.bench.report;
+
+import java.util.Locale;
+import java.util.StringJoiner;
+
+/** A report for people to read, with the headline last. */
+public final class Table {
+  private static final double[] PERCENTILES = {50, 99, 99.9, 100};
+  private static final double TOLERABLE_LATENESS_MILLIS = 5;
+
+  private final Report report;
+  private final Tally tally;
+  private final StringBuilder text = new StringBuilder();
+
+  private Table(Report report) {
+    this.report = report;
+    this.tally = report.tally();
+  }
+
+  public static String of(Report report) {
+    Table table = new Table(report);
+    if (report.isScored()) {
+      table.addWaits();
+      table.addCircumstances();
+      table.addWarnings();
+      table.addHeadline();
+    } else {
+      table.addWrongAnswers();
+    }
+    return table.text.toString();
+  }
+
+  private void addWrongAnswers() {
+    tally.wrongExamples().forEach(example -> line("wrong: " + example));
+    line("NO SCORE: " + tally.wrongAnswers() + " wrong answers");
+  }
+
+  private void addWaits() {
+    Report.Subject subject = report.subject();
+    line(
+        "%s, %s s, round trips %s, seed %d"
+            .formatted(
+                subject.workload(),
+                decimal(subject.measuredSeconds(), 0),
+                subject.roundTrips().isEmpty() ? "none" : subject.roundTrips(),
+                report.generators().getFirst().seed()));
+    line("");
+    line("%29s |%-32s |%s".formatted("", " wait, ms", " above the floor, ms"));
+    String heads = "%8s%8s%8s%8s".formatted("p50", "p99", "p99.9", "max");
+    line("%-10s%11s%8s |%s |%s".formatted("", "count", "failed", heads, heads));
+    for (Kind kind : Kind.values()) {
+      Waits waits = tally.absolute(kind);
+      if (waits.count() > 0) {
+        line(
+            "%-10s%11d%8d |%s |%s"
+                .formatted(
+                    kind.label,
+                    waits.count(),
+                    waits.failed(),
+                    row(waits),
+                    row(tally.excess(kind))));
+      }
+    }
+    line("");
+  }
+
+  private void addCircumstances() {
+    line(
+        "offered    %s requests/s: %s writes, %s over sockets, %s remote; %d retries"
+            .formatted(
+                decimal(report.perSecond(tally.get(Count.REQUESTS)), 0),
+                share(Count.WRITES),
+                share(Count.OVER_SOCKETS),
+                share(Count.REMOTE),
+                tally.get(Count.RETRIES)));
+    line(
+        "sockets    %d open, %d lost; %s deliveries/s"
+            .formatted(
+                tally.get(Count.SOCKETS),
+                tally.get(Count.SOCKETS_LOST),
+                decimal(report.perSecond(tally.absolute(Kind.DELIVERY).count()), 0)));
+    line("epochs     %d changes on active objects".formatted(tally.get(Count.EPOCH_CHANGES)));
+    line(
+        "generator  %s cores in %d processes; late by %s ms at p99, %s at most"
+            .formatted(
+                decimal(report.generatorCores(), 2),
+                report.generators().size(),
+                decimal(tally.lateness().percentileMillis(99), 1),
+                decimal(tally.lateness().percentileMillis(100), 1)));
+    StringJoiner servers = new StringJoiner(", ", "servers    ", " cores");
+    report.serverCores().forEach((node, cores) -> servers.add(node + " " + decimal(cores, 2)));
+    line(servers.setEmptyValue("servers    CPU not measured: not on this machine").toString());
+  }
+
+  private void addWarnings() {
+    if (tally.lateness().percentileMillis(99) > TOLERABLE_LATENESS_MILLIS) {
+      line("warning    the generator ran late, and its lateness is part of every wait");
+    }
+    warn(Count.QUEUED, "requests waited for a free connection (the setting 'connections')");
+    warn(Count.NOT_DORMANT, "dormant objects had not been released, and count as warm");
+    warn(Count.BELOW_FLOOR, "waits were below their floor: are the round trips right?");
+  }
+
+  private void warn(Count count, String what) {
+    if (tally.get(count) > 0) {
+      line("warning    " + tally.get(count) + " " + what);
+    }
+  }
+
+  private void addHeadline() {
+    line("");
+    line("achieved: " + decimal(report.achievedRate(), 0) + " requests/s");
+    // Rounded down, so that a single failure never shows as 100.
+    line("success: " + decimal(Math.floor(report.successPercent() * 1e4) / 1e4, 4) + " %");
+    if (!report.serverCores().isEmpty()) {
+      line("server cores: " + decimal(report.totalServerCores(), 2));
+      line("server CPU per request: " + decimal(report.serverMicrosPerRequest(), 1) + " us");
+    }
+    for (Kind kind : new Kind[] {Kind.DELIVERY, Kind.COLD_WRITE, Kind.WARM_WRITE}) {
+      if (tally.excess(kind).count() > 0) {
+        String millis = decimal(tally.excess(kind).percentileMillis(99), 1);
+        line(kind.label + " p99 above the floor: " + millis + " ms");
+      }
+    }
+  }
+
+  private static String row(Waits waits) {
+    StringBuilder row = new StringBuilder();
+    for (double percent : PERCENTILES) {
+      row.append("%8s".formatted(decimal(waits.percentileMillis(percent), 1)));
+    }
+    return row.toString();
+  }
+
+  private String share(Count count) {
+    return decimal(100.0 * tally.get(count) / Math.max(1, tally.get(Count.REQUESTS)), 1) + "%";
+  }
+
+  private static String decimal(double number, int places) {
+    return Double.isInfinite(number)
+        ? "inf"
+        : String.format(Locale.ROOT, "%." + places + "f", number);
+  }
+
+  private void line(String line) {
+    text.append(line).append('\n');
+  }
+}

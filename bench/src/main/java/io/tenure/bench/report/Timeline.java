@@ -1,0 +1,59 @@
+package io.tenure.bench.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The run second by second, from the start of its warm-up. */
+public final class Timeline {
+  private static final class Second {
+    final Waits waits = new Waits(2);
+    long goodput;
+  }
+
+  private final List<Second> seconds = new ArrayList<>();
+
+  /** The wait belongs to the second in which it began, the goodput to the one in which it ended. */
+  public void answered(long dueNanos, long answeredNanos) {
+    at(dueNanos).waits.record(answeredNanos - dueNanos);
+    at(answeredNanos).goodput++;
+  }
+
+  public void failed(long dueNanos) {
+    at(dueNanos).waits.fail();
+  }
+
+  private Second at(long elapsedNanos) {
+    return second((int) (elapsedNanos / 1_000_000_000));
+  }
+
+  private Second second(int index) {
+    while (seconds.size() <= index) {
+      seconds.add(new Second());
+    }
+    return seconds.get(index);
+  }
+
+  void add(Timeline other) {
+    for (int i = 0; i < other.seconds.size(); i++) {
+      second(i).waits.add(other.seconds.get(i).waits);
+      second(i).goodput += other.seconds.get(i).goodput;
+    }
+  }
+
+  void add(JsonNode written) {
+    for (int i = 0; i < written.size(); i++) {
+      second(i).waits.add(written.get(i));
+      second(i).goodput += written.get(i).required("goodput").longValue();
+    }
+  }
+
+  void write(ArrayNode json) {
+    for (int i = 0; i < seconds.size(); i++) {
+      ObjectNode second = json.addObject().put("second", i).put("goodput", second(i).goodput);
+      second(i).waits.write(second);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.tenure.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshakerFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The public interface over objects in memory, for the generator to find right or wrong. */
+final class FakeEdge implements AutoCloseable {
+  enum Flaw {
+    NONE,
+    /** Applies some calls and then refuses them or hangs up, which is within its rights. */
+    LOSES_ANSWERS,
+    /** Loses answers, and applies their retries again. */
+    FORGETS_KEYS,
+    READS_STALE,
+    STOPS_DELIVERING
+  }
+
+  private static final JsonMapper JSON = JsonMapper.shared();
+
+  private final Flaw flaw;
+  private final Map<String, FakeObject> objects = new ConcurrentHashMap<>();
+  private final AtomicLong calls = new AtomicLong();
+  private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(NioIoHandler.newFactory());
+  private final Channel listener;
+
+  FakeEdge(Flaw flaw) {
+    this.flaw = flaw;
+    listener =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new HttpServerCodec());
+                    channel.pipeline().addLast(new HttpObjectAggregator(1 << 20), new Client());
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .syncUninterruptibly()
+            .channel();
+  }
+
+  String url() {
+    return "http://localhost:" + ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  private final class Client extends SimpleChannelInboundHandler<Object> {
+    private FakeObject object;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
+      long number = calls.incrementAndGet();
+      boolean lossy = flaw == Flaw.LOSES_ANSWERS || flaw == Flaw.FORGETS_KEYS;
+      boolean refuse = lossy && number % 50 == 0;
+      Object answer =
+          message instanceof FullHttpRequest request
+              ? serve(context.channel(), request, refuse)
+              : serve(JSON.readTree(((TextWebSocketFrame) message).text()), refuse);
+      if (lossy && number % 50 == 25) {
+        context.close();
+      } else if (answer != null) {
+        context.writeAndFlush(answer);
+      }
+    }
+
+    private FullHttpResponse serve(Channel channel, FullHttpRequest request, boolean refuse) {
+      QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+      String[] path = uri.path().split("/", -1);
+      if (path[2].equals("admin")) {
+        return response(HttpResponseStatus.OK, "{\"owner\":null}");
+      }
+      object = objects.computeIfAbsent(path[3] + "/" + path[4], _ -> new FakeObject(flaw));
+      if (path.length == 5) {
+        int after = Integer.parseInt(uri.parameters().getOrDefault("after", List.of("-1")).get(0));
+        new WebSocketServerHandshakerFactory("", null, false, 1 << 20)
+            .newHandshaker(request)
+            .handshake(channel, request)
+            .addListener(_ -> object.subscribe(channel, after));
+        return null;
+      }
+      JsonNode arguments =
+          uri.parameters().containsKey("limit")
+              ? JSON.createObjectNode().put("limit", uri.parameters().get("limit").getFirst())
+              : JSON.readTree(request.content().toString(UTF_8));
+      String result = object.call(path[5], arguments, request.headers().get("Idempotency-Key"));
+      return refuse
+          ? response(HttpResponseStatus.SERVICE_UNAVAILABLE, "{\"retryable\":true}")
+          : response(HttpResponseStatus.OK, result);
+    }
+
+    private TextWebSocketFrame serve(JsonNode call, boolean refuse) {
+      String key = call.path("key").asString(null);
+      String value = object.call(call.required("method").asString(), call.required("args"), key);
+      int id = call.required("id").intValue();
+      if (refuse) {
+        return new TextWebSocketFrame(
+            "{\"t\":\"error\",\"id\":" + id + ",\"error\":{\"retryable\":true}}");
+      }
+      return new TextWebSocketFrame(
+          id % 10 == 0
+              ? "{\"value\":" + value + ",\"id\":" + id + ",\"t\":\"result\"}"
+              : "{\"t\":\"result\",\"id\":" + id + ",\"value\":" + value + "}");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+
+  private static FullHttpResponse response(HttpResponseStatus status, String body) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body.getBytes(UTF_8)));
+    HttpUtil.setContentLength(response, response.content().readableBytes());
+    response.headers().set("Tenure-Epoch", 7);
+    return response;
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

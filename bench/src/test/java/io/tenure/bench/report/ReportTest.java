@@ -1,0 +1,72 @@
+package io.tenure.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportTest {
+  private static final long MILLI = 1_000_000;
+
+  @Test
+  void failures_areInfiniteWaits() {
+    Report report = report("1/1", 99, 40);
+    report.tally().failed(Kind.WARM_WRITE);
+    Waits excess = report.tally().excess(Kind.WARM_WRITE);
+    assertThat(excess.percentileMillis(99)).isCloseTo(10, withinPercentage(1));
+    assertThat(excess.percentileMillis(100)).isInfinite();
+
+    report.tally().failed(Kind.WARM_WRITE);
+    assertThat(Table.of(report)).endsWith("warm write p99 above the floor: inf ms\n");
+  }
+
+  @Test
+  void partsReadFromFiles_mergeTheirHistogramsAndCountServersOnce(@TempDir Path folder) {
+    Report slow = report("2/2", 20, 500);
+    slow.tally().failed(Kind.WARM_WRITE);
+    report("1/2", 980, 40).write(folder.resolve("1"));
+    slow.write(folder.resolve("2"));
+
+    Report merged =
+        Report.merge(List.of(Report.read(folder.resolve("1")), Report.read(folder.resolve("2"))));
+
+    Waits waits = merged.tally().absolute(Kind.WARM_WRITE);
+    assertThat(waits.percentileMillis(50)).isCloseTo(40, withinPercentage(1));
+    assertThat(waits.percentileMillis(99)).isCloseTo(500, withinPercentage(1));
+    assertThat(waits.failed()).isEqualTo(1);
+    assertThat(merged.achievedRate()).isEqualTo(100);
+    assertThat(merged.serverMicrosPerRequest()).isEqualTo(20_000);
+  }
+
+  @Test
+  void onePartWithAWrongAnswer_leavesTheWholeWithoutAScore() {
+    Report wrong = report("2/2", 1, 40);
+    wrong.tally().wrong("a stale read");
+
+    assertThat(Report.merge(List.of(report("1/2", 1, 40), wrong)).isScored()).isFalse();
+  }
+
+  @Test
+  void samePartTwice_isRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Report.merge(List.of(report("1/2", 1, 40), report("1/2", 1, 40))));
+  }
+
+  private static Report report(String part, int writes, int waitMillis) {
+    Tally tally = new Tally();
+    for (int i = 0; i < writes; i++) {
+      tally.waited(Kind.WARM_WRITE, waitMillis * MILLI, 30 * MILLI);
+      tally.timeline().answered(0, waitMillis * MILLI);
+    }
+    tally.add(Count.ANSWERED_IN_TIME, writes);
+    return new Report(
+        new Report.Subject("test", Map.of("rate", "100"), "30,80,150", 10),
+        List.of(new Report.Generator(part, 1, "test-", 0, 0.5, Map.of("a", 2.0))),
+        tally);
+  }
+}
