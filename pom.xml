@@ -21,6 +21,7 @@
     <module>server</module>
     <module>testkit</module>
     <module>bench</module>
+    <module>torture</module>
   </modules>
 
   <properties>

@@ -1,0 +1,82 @@
+package io.tenure.torture;
+
+import io.tenure.testkit.Patience;
+import io.tenure.torture.history.Entry;
+import io.tenure.torture.history.Recorder;
+import io.tenure.torture.load.Edge;
+import io.tenure.torture.load.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "record",
+    description = "Loads any cluster that has the Quillroom types, while you supply the faults.",
+    showDefaultValues = true,
+    sortOptions = false)
+final class RecordCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--edge", required = true, paramLabel = "REGION=URL", description = "Repeatable.")
+  Map<String, URI> edges;
+
+  @Option(names = "--out", required = true, paramLabel = "DIR", description = "For the history.")
+  Path out;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "How long the load lasts.")
+  int seconds = 60;
+
+  @Option(names = "--objects", paramLabel = "N", description = "Busy objects of each type.")
+  int objectsPerType = 3;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Of the load.")
+  long seed = 1;
+
+  @Option(names = "--key-window-seconds", paramLabel = "N", description = "The cluster's setting.")
+  int keyWindowSeconds = 3600;
+
+  @Option(
+      names = "--promised",
+      split = ",",
+      paramLabel = "REGION",
+      description = "Edges that your faults leave alone, and with a majority: P5 applies to these.")
+  List<String> promised = List.of();
+
+  @Override
+  public Integer call() throws IOException {
+    if (!edges.keySet().containsAll(promised)) {
+      throw new IllegalArgumentException("--promised names a region that has no --edge");
+    }
+    PrintWriter console = spec.commandLine().getOut();
+    var evidence = new Evidence(Files.createDirectories(out));
+    List<Edge> all =
+        edges.entrySet().stream().map(edge -> new Edge(edge.getKey(), edge.getValue())).toList();
+    // Names of its own make a history complete by itself, whoever else uses the cluster.
+    String prefix = UUID.randomUUID().toString().substring(0, 8);
+    Duration keyWindow = Duration.ofSeconds(keyWindowSeconds);
+    try (var recorder = new Recorder(evidence.history(), seed, keyWindow, console::println)) {
+      var load = new Workload(recorder, all, prefix, new SplittableRandom(seed));
+      load.start(objectsPerType);
+      recorder.note("the load has begun");
+      long fromMicros = recorder.nowMicros();
+      Patience.letPass(Duration.ofSeconds(seconds));
+      recorder.add(new Entry.Watch(fromMicros, recorder.nowMicros(), "recording", true, promised));
+      recorder.note("reading everything one last time");
+      load.finish();
+    }
+    console.println("Now run: ./tenure torture check " + out);
+    return Main.HELD;
+  }
+}

@@ -1,0 +1,149 @@
+package io.tenure.torture.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tenure.testkit.Folders;
+import io.tenure.testkit.Ports;
+import io.tenure.testkit.Reply;
+import io.tenure.testkit.Signals;
+import io.tenure.torture.load.Edge;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/** Three regions, 30, 80 and 150 ms apart. Closing it ends every process. */
+public final class Cluster implements AutoCloseable {
+  public static final List<String> REGIONS = List.of("a", "b", "c");
+
+  /** The settings that decide how often the rare paths run. */
+  public record Tuning(
+      long checkpointBytes, Duration idleRelease, Duration keyWindow, Duration repairAfter) {}
+
+  private final Ports ports = Ports.reserve();
+  private final Network network = new Network();
+  private final List<Node> everyNode = new ArrayList<>();
+  private final Set<Node> lost = ConcurrentHashMap.newKeySet();
+
+  /** Lays the nodes out under {@code nodes}, with their output under {@code logs}. */
+  public Cluster(Path folder, Layout layout, Tuning tuning) throws IOException {
+    Path homes = Folders.emptied(folder.resolve("nodes")).toRealPath();
+    Path logs = Files.createDirectories(folder.resolve("logs"));
+    Path shim = Shim.compile(homes);
+    for (String region : REGIONS) {
+      List<List<Role>> processes = layout.processes();
+      for (int i = 0; i < processes.size(); i++) {
+        List<Role> roles = processes.get(i);
+        int ordinal = Collections.frequency(processes.subList(0, i + 1), roles);
+        String id =
+            roles.size() > 1 ? region + "-all" : region + "-" + roles.getFirst() + "-" + ordinal;
+        var identity = new Node.Identity(id, region, roles, ports.first() + 2 * everyNode.size());
+        everyNode.add(
+            new Node(identity, homes.resolve(id), logs.resolve(id + ".log"), shim, network));
+      }
+    }
+    everyNode.forEach(node -> node.addFlags(sharedFlags(tuning)));
+  }
+
+  private List<String> sharedFlags(Tuning tuning) {
+    return List.of(
+        "--seeds=" + with(Role.COORDINATOR).stream().map(Node::advertised).collect(joining(",")),
+        "--app=examples/quillroom/target/quillroom.jar",
+        "--initial-stores=" + with(Role.STORE).size(),
+        "--partitions=3",
+        "--rtt=a-b=30,a-c=80,b-c=150",
+        "--checkpoint-bytes=" + tuning.checkpointBytes(),
+        "--idle-release=" + tuning.idleRelease().toSeconds() + "s",
+        "--key-window=" + tuning.keyWindow().toSeconds() + "s",
+        "--repair-after=" + tuning.repairAfter().toSeconds() + "s");
+  }
+
+  /** The nodes that are not lost for good. */
+  public List<Node> nodes() {
+    return where(_ -> true);
+  }
+
+  public List<Node> where(Predicate<Node> wanted) {
+    return everyNode.stream().filter(node -> !lost.contains(node)).filter(wanted).toList();
+  }
+
+  public List<Node> with(Role role) {
+    return where(node -> node.is(role));
+  }
+
+  public List<Node> region(String region) {
+    return where(node -> node.region().equals(region));
+  }
+
+  public List<Node> allBut(List<Node> these) {
+    return where(node -> !these.contains(node));
+  }
+
+  /** Finds lost nodes too. */
+  public Optional<Node> named(String id) {
+    return everyNode.stream().filter(node -> node.id().equals(id)).findFirst();
+  }
+
+  public static List<String> ids(List<Node> nodes) {
+    return nodes.stream().map(Node::id).toList();
+  }
+
+  public static List<Edge> edgesAmong(List<Node> nodes) {
+    return nodes.stream()
+        .filter(node -> node.is(Role.EDGE))
+        .map(node -> new Edge(node.id(), node.url()))
+        .toList();
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  /** kill -9, all in the same instant. */
+  public void kill(List<Node> victims) {
+    Signals.kill(victims.stream().filter(Node::isAlive).map(Node::process).toList());
+    victims.forEach(Node::reap);
+  }
+
+  public void isolate(List<Node> victims) {
+    network.cut(ids(victims), ids(allBut(victims)));
+  }
+
+  /** They vanish without a sound, and never come back. */
+  public void lose(List<Node> victims) {
+    ids(victims).forEach(network::lose);
+    lost.addAll(victims);
+    kill(victims);
+  }
+
+  /** Resets every connection that this node has with another. */
+  public void resetConnections(Node node) {
+    everyNode.forEach(each -> each.proxy().resetConnectionsOf(node.id()));
+  }
+
+  /** What the first edge to answer says at an admin path. */
+  public Optional<JsonNode> admin(String path) {
+    return with(Role.EDGE).stream()
+        .flatMap(edge -> edge.ask("/v1/admin/" + path).stream())
+        .filter(Reply::isOk)
+        .findFirst()
+        .map(Reply::json);
+  }
+
+  @Override
+  public void close() throws IOException {
+    kill(everyNode);
+    for (Node node : everyNode) {
+      node.proxy().close();
+    }
+    ports.close();
+  }
+}

@@ -1,0 +1,33 @@
+package io.tenure.torture.cluster;
+
+import static io.tenure.torture.cluster.Role.COORDINATOR;
+import static io.tenure.torture.cluster.Role.EDGE;
+import static io.tenure.torture.cluster.Role.HOST;
+import static io.tenure.torture.cluster.Role.STORE;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The processes of each of the three regions. */
+public enum Layout {
+  /** One process with every role. */
+  COMBINED,
+  /** An edge, two hosts, a store and a coordinator. */
+  SEPARATED,
+  /** The same with a second store, so that a lost one can be replaced. */
+  SPARE;
+
+  List<List<Role>> processes() {
+    return switch (this) {
+      case COMBINED -> List.of(List.of(Role.values()));
+      case SEPARATED -> Stream.of(EDGE, HOST, HOST, STORE, COORDINATOR).map(List::of).toList();
+      case SPARE -> Stream.of(EDGE, HOST, HOST, STORE, STORE, COORDINATOR).map(List::of).toList();
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

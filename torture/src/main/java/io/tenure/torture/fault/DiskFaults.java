@@ -1,0 +1,84 @@
+package io.tenure.torture.fault;
+
+import io.tenure.torture.cluster.Cluster;
+import io.tenure.torture.cluster.Node;
+import io.tenure.torture.cluster.Shim;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Disks that are slow, that fail, and that lose what they held. */
+record DiskFaults(Stage stage, Cluster cluster) {
+  private static final int LEAST_MILLIS = 7000;
+
+  Trouble delaySyncs(Node victim, Duration delay) {
+    stage.recorder().note("each sync of " + victim + " takes " + delay.toMillis() + " ms");
+    victim.shim().delaySyncs(delay);
+    return new Trouble(
+        List.of(victim), false, LEAST_MILLIS, () -> victim.shim().delaySyncs(Duration.ZERO));
+  }
+
+  /** A node may give up on such a disk, by exiting or not. Once it is mended, a restart must do. */
+  Trouble failWrites(Node victim, int errno) {
+    stage.recorder().note("writes of " + victim + " fail with errno " + errno);
+    victim.shim().failWrites(errno);
+    return new Trouble(
+        List.of(victim),
+        false,
+        LEAST_MILLIS,
+        () -> {
+          victim.shim().failWrites(Shim.NO_ERROR);
+          stage.pause(2000, 3000);
+          stage.recorder().note("  restart " + victim + ", which is " + condition(victim));
+          cluster.kill(List.of(victim));
+          victim.start();
+        });
+  }
+
+  /** The node may refuse the disk or run on it, but not answer wrongly. Then it gets a new one. */
+  Trouble corrupt(Node victim) throws IOException {
+    cluster.kill(List.of(victim));
+    stage.recorder().note("corrupt " + victim.disk().corrupt(stage.random()) + " of " + victim);
+    victim.start();
+    return new Trouble(
+        List.of(victim),
+        false,
+        15_000,
+        () -> {
+          stage
+              .recorder()
+              .note("  replace the disk of " + victim + ", which is " + condition(victim));
+          cluster.kill(List.of(victim));
+          victim.disk().wipe();
+          victim.start();
+        });
+  }
+
+  Trouble tearLogTails(Node victim) throws IOException {
+    cluster.kill(List.of(victim));
+    int logs = victim.disk().tearLogTails(stage.random());
+    stage.recorder().note("kill -9 " + victim + " and tear the tails of its " + logs + " logs");
+    return new Trouble(List.of(victim), true, 0, victim::start);
+  }
+
+  Trouble empty(Node victim) {
+    stage.recorder().note("kill -9 " + victim + " and empty its disk");
+    cluster.kill(List.of(victim));
+    victim.disk().wipe();
+    return new Trouble(List.of(victim), true, 0, victim::start);
+  }
+
+  void cutPowerEverywhere() throws IOException {
+    cluster.kill(cluster.nodes());
+    long lostBytes = 0;
+    for (Node node : cluster.nodes()) {
+      lostBytes += node.disk().dropUnsynced(stage.random());
+    }
+    stage.recorder().note("power fails everywhere, and " + lostBytes + " unsynced bytes are lost");
+    cluster.nodes().forEach(Node::start);
+  }
+
+  private static String condition(Node node) {
+    return node.whyNotReady().map(why -> "not ready: " + why).orElse("ready");
+  }
+}

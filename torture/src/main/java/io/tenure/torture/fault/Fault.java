@@ -1,0 +1,53 @@
+package io.tenure.torture.fault;
+
+import io.tenure.torture.cluster.Layout;
+import java.util.Locale;
+
+/** The kinds of fault. {@code docs/torture.md} describes each. */
+public enum Fault {
+  KILL,
+  SILENT_KILL,
+  KILL_REGION,
+  RESTART_ALL,
+  FREEZE,
+  FREEZE_NEAR_LEASE,
+  ISOLATE,
+  ISOLATE_REGION,
+  ONE_WAY,
+  PARTIAL,
+  HOST_WITHOUT_STORES,
+  HOST_WITHOUT_EDGES,
+  RESET_CONNECTIONS,
+  CLOCK_JUMP,
+  SLOW_DISK,
+  STALLED_DISK,
+  FULL_DISK,
+  FAILING_DISK,
+  CORRUPT_DISK,
+  TORN_TAIL,
+  EMPTY_DISK,
+  POWER_LOSS,
+  ROLLBACK,
+  TWO_AT_ONCE,
+  LOSE_STORE,
+  LOSE_REGION,
+  VOUCH;
+
+  public boolean suits(Layout layout) {
+    return switch (this) {
+      case HOST_WITHOUT_STORES, HOST_WITHOUT_EDGES -> layout != Layout.COMBINED;
+      case LOSE_STORE -> layout == Layout.SPARE;
+      default -> true;
+    };
+  }
+
+  /** With a region gone for good, any further fault would go beyond the promises. */
+  public boolean endsTheRun() {
+    return this == LOSE_REGION || this == VOUCH;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,164 @@
+package io.tenure.torture.fault;
+
+import io.tenure.testkit.Patience;
+import io.tenure.torture.cluster.Cluster;
+import io.tenure.torture.cluster.Node;
+import io.tenure.torture.cluster.Role;
+import io.tenure.torture.cluster.Shim;
+import io.tenure.torture.history.Promise;
+import io.tenure.torture.load.Crew;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+
+/** Injects faults one after another, and lets the cluster recover in between. */
+public final class Nemesis {
+  /** Those that lose no data, so that any two of them stay within the promises. */
+  private static final List<Fault> PAIRABLE =
+      List.of(
+          Fault.KILL,
+          Fault.SILENT_KILL,
+          Fault.FREEZE,
+          Fault.ISOLATE,
+          Fault.ISOLATE_REGION,
+          Fault.ONE_WAY,
+          Fault.PARTIAL,
+          Fault.RESET_CONNECTIONS,
+          Fault.CLOCK_JUMP,
+          Fault.SLOW_DISK);
+
+  private final Stage stage;
+  private final Cluster cluster;
+  private final ProcessFaults processes;
+  private final NetworkFaults network;
+  private final DiskFaults disks;
+  private final LossFaults losses;
+
+  public Nemesis(Stage stage) {
+    this.stage = stage;
+    this.cluster = stage.cluster();
+    this.processes = new ProcessFaults(stage, cluster);
+    this.network = new NetworkFaults(stage, cluster);
+    this.disks = new DiskFaults(stage, cluster);
+    this.losses = new LossFaults(stage, cluster);
+  }
+
+  /** Returns the faults that were injected: all, unless the cluster failed to come back. */
+  public List<Fault> inject(List<Fault> faults) throws IOException {
+    List<Fault> injected = new ArrayList<>();
+    try (var crew = new Crew()) {
+      crew.start(() -> watchPlacement(crew));
+      recover("start", false);
+      for (Fault fault : faults) {
+        injected.add(fault);
+        stage.recorder().note("== " + fault);
+        play(fault);
+        recover("once ready again", true);
+      }
+    } catch (Stage.Stuck stuck) {
+      stage.recorder().note("the cluster did not come back, so the run ends here");
+    }
+    return injected;
+  }
+
+  private void recover(String label, boolean promised) {
+    stage.awaitReady();
+    stage.recorder().note("  every node is ready");
+    try (var watch = stage.watch(label, promised, List.of())) {
+      watch.awaitService();
+      // Often too short for leadership to return home, so that the next fault meets that too.
+      stage.pause(500, 5000);
+    }
+  }
+
+  private void play(Fault fault) throws IOException {
+    switch (fault) {
+      case RESTART_ALL -> processes.restartAll();
+      case FREEZE_NEAR_LEASE -> processes.freezeNearLease();
+      case POWER_LOSS -> disks.cutPowerEverywhere();
+      case ROLLBACK -> losses.rollBack();
+      case LOSE_STORE -> losses.loseStore();
+      case LOSE_REGION -> losses.loseRegion(stage.anyRegion());
+      case VOUCH -> losses.vouch();
+      case TWO_AT_ONCE -> overlapTwo();
+      default -> endure(fault, begin(fault));
+    }
+  }
+
+  private Trouble begin(Fault fault) throws IOException {
+    return switch (fault) {
+      case KILL -> processes.kill(List.of(stage.anyNode()));
+      case SILENT_KILL -> processes.killSilently(stage.anyNode());
+      case KILL_REGION -> processes.kill(stage.anyRegion());
+      case FREEZE -> processes.freeze(stage.anyNode());
+      case CLOCK_JUMP -> processes.jumpClocks(nodeOrRegion());
+      case ISOLATE -> network.isolate(List.of(stage.anyNode()));
+      case ISOLATE_REGION -> network.isolate(stage.anyRegion());
+      case ONE_WAY -> network.oneWay(nodeOrRegion());
+      case PARTIAL -> network.partial();
+      case HOST_WITHOUT_STORES -> network.hostWithout(Role.STORE);
+      case HOST_WITHOUT_EDGES -> network.hostWithout(Role.EDGE);
+      case RESET_CONNECTIONS -> network.resetConnections();
+      case SLOW_DISK -> disks.delaySyncs(stage.anyWithReplicas(), Duration.ofMillis(250));
+      case STALLED_DISK -> disks.delaySyncs(stage.anyWithReplicas(), Duration.ofMinutes(10));
+      case FULL_DISK -> disks.failWrites(stage.anyWithReplicas(), Shim.ENOSPC);
+      case FAILING_DISK -> disks.failWrites(stage.anyWithReplicas(), Shim.EIO);
+      case CORRUPT_DISK -> disks.corrupt(stage.anyWithReplicas());
+      case TORN_TAIL -> disks.tearLogTails(stage.anyWithReplicas());
+      case EMPTY_DISK -> disks.empty(stage.anyWithReplicas());
+      default -> throw new IllegalArgumentException(fault + " is not undone in one step");
+    };
+  }
+
+  /** The others are owed service while the victims return, too. */
+  private void endure(Fault fault, Trouble trouble) {
+    long untilMicros = stage.recorder().nowMicros() + trouble.leastMillis() * 1000L;
+    try (var watch = stage.watch(fault.toString(), trouble.promised(), trouble.victims())) {
+      watch.awaitService();
+      stage.pause(500, 3000);
+      stage.await(Patience.LIMIT, () -> stage.recorder().nowMicros() > untilMicros);
+      stage.recorder().note("undo");
+      trouble.undo().run();
+      stage.awaitReady();
+    }
+  }
+
+  /** The second often lands in the middle of the first one's failover. */
+  private void overlapTwo() throws IOException {
+    Trouble first = begin(stage.anyOf(PAIRABLE));
+    stage.pause(0, 5000);
+    Trouble second = begin(stage.anyOf(PAIRABLE));
+    stage.pause(5000, 9000);
+    stage.recorder().note("undo");
+    first.undo().run();
+    second.undo().run();
+  }
+
+  private List<Node> nodeOrRegion() {
+    return stage.random().nextBoolean() ? List.of(stage.anyNode()) : stage.anyRegion();
+  }
+
+  /** Records each membership that any shard is ever seen to have. */
+  private void watchPlacement(Crew crew) {
+    Set<String> seen = new HashSet<>();
+    while (crew.rest(300)) {
+      for (JsonNode shard : stage.shards().orElse(List.of())) {
+        List<String> replicas = Stage.replicasOf(shard).sorted().toList();
+        String claim = "shard " + shard.path("id") + " spans three regions with " + replicas;
+        long regions =
+            replicas.stream()
+                .flatMap(id -> cluster.named(id).stream())
+                .map(Node::region)
+                .distinct()
+                .count();
+        if (seen.add(claim)) {
+          stage.recorder().observe(Promise.REPAIR, regions == 3, claim);
+        }
+      }
+    }
+  }
+}

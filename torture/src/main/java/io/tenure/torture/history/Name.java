@@ -1,0 +1,22 @@
+package io.tenure.torture.history;
+
+/** An object of one of the Quillroom types. */
+public record Name(String type, String name) {
+  public static final String COUNTER = "counter";
+  public static final String REGISTER = "register";
+  public static final String CHAT = "chat";
+  public static final String BOARD = "board";
+
+  public boolean is(String otherType) {
+    return type.equals(otherType);
+  }
+
+  public boolean hasEvents() {
+    return is(CHAT) || is(BOARD);
+  }
+
+  @Override
+  public String toString() {
+    return type + "/" + name;
+  }
+}

@@ -1,0 +1,69 @@
+package io.tenure.torture.load;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tenure.testkit.Call;
+import io.tenure.testkit.Client;
+import io.tenure.testkit.Reply;
+import io.tenure.torture.history.Answer;
+import io.tenure.torture.history.Entry;
+import io.tenure.torture.history.Entry.Call.Purpose;
+import io.tenure.torture.history.Name;
+import io.tenure.torture.history.Recorder;
+import io.tenure.torture.history.Request;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import tools.jackson.core.JacksonException;
+
+/** Makes one attempt at a request over HTTP, and records it. */
+public record Caller(Recorder recorder) {
+  public Entry.Call call(Edge edge, Request request, Purpose purpose, Duration timeout) {
+    long sentMicros = recorder.nowMicros();
+    Answer answer = send(edge, request, timeout);
+    var call =
+        new Entry.Call(sentMicros, recorder.nowMicros(), edge.id(), 0, purpose, request, answer);
+    recorder.add(call);
+    return call;
+  }
+
+  static String pathOf(Name object) {
+    return "/v1/objects/" + object;
+  }
+
+  private static Answer send(Edge edge, Request request, Duration timeout) {
+    try {
+      return answerOf(new Client(edge.url()).send(httpOf(request), timeout));
+    } catch (UncheckedIOException e) {
+      return switch (e.getCause()) {
+        case ConnectException _ -> Answer.notApplied(Answer.DISCONNECTED);
+        case HttpTimeoutException _ -> Answer.unknown(Answer.GAVE_UP);
+        default -> Answer.unknown(Answer.DISCONNECTED);
+      };
+    } catch (JacksonException | NumberFormatException e) {
+      return Answer.unknown(Answer.MALFORMED);
+    }
+  }
+
+  private static Call httpOf(Request request) {
+    String path = pathOf(request.object()) + "/" + request.method();
+    if (request.reads()) {
+      String query =
+          request.args().properties().stream()
+              .map(argument -> argument.getKey() + "=" + argument.getValue())
+              .collect(joining("&"));
+      Call get = Call.of("GET", query.isEmpty() ? path : path + "?" + query);
+      return request.quorum() ? get.byQuorum() : get;
+    }
+    Call post = Call.of("POST", path).withBody(request.args().toString());
+    return request.key() == null ? post : post.withKey(request.key());
+  }
+
+  private static Answer answerOf(Reply reply) {
+    Answer answer = reply.isOk() ? Answer.ok(reply.json()) : Answer.problem(reply.json());
+    return answer.from(
+        reply.header("Tenure-Owner").orElse(null),
+        Long.parseLong(reply.header("Tenure-Epoch").orElse("0")));
+  }
+}

@@ -1,0 +1,134 @@
+package io.tenure.torture.load;
+
+import io.tenure.torture.history.Name;
+import io.tenure.torture.history.Recorder;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+
+/** Who does what, and how often: busy objects, sleepy ones, new names, and the probes. */
+public final class Workload {
+  private static final List<String> TYPES =
+      List.of(Name.COUNTER, Name.REGISTER, Name.CHAT, Name.BOARD);
+
+  /** About twice the idle time of a torture run, so that some calls meet a release halfway. */
+  private static final int LONGEST_SLEEP_MILLIS = 7_000;
+
+  private final Crew crew = new Crew();
+  private final Caller caller;
+  private final List<Edge> edges;
+  private final String prefix;
+  private final SplittableRandom random;
+  private final Probes probes;
+  private final Queue<Subject> subjects = new ConcurrentLinkedQueue<>();
+  private final Queue<Subscriber> subscribers = new ConcurrentLinkedQueue<>();
+
+  /** The prefix starts every name, and must be new to the cluster. */
+  public Workload(Recorder recorder, List<Edge> edges, String prefix, SplittableRandom random) {
+    this.caller = new Caller(recorder);
+    this.edges = edges;
+    this.prefix = prefix;
+    this.random = random;
+    this.probes = new Probes(caller, edges, prefix);
+  }
+
+  public Probes probes() {
+    return probes;
+  }
+
+  public void start(int objectsPerType) {
+    probes.start(crew);
+    probes.counters().forEach(counter -> subjects.add(new Subject(counter)));
+    for (int i = 0; i < objectsPerType * TYPES.size(); i++) {
+      String type = TYPES.get(i % TYPES.size());
+      Edge home = edges.get(i % edges.size());
+      startBusy(subject(type, "busy-" + i), home);
+      startSleepy(subject(type, "sleepy-" + i), home);
+    }
+    SplittableRandom newcomers = random.split();
+    crew.start(() -> raceForNewNames(newcomers));
+  }
+
+  /** Stops the load, then reads every object and its events one last time. */
+  public void finish() {
+    crew.close();
+    new Audit(caller, edges).run(subjects, subscribers);
+  }
+
+  /** Readers and writers keep to their edge, so that one which is cut off goes on being asked. */
+  private void startBusy(Subject subject, Edge home) {
+    user(subject, random).write(home);
+    for (Edge edge : edges) {
+      repeat(subject, 300, user -> user.write(edge));
+      repeat(subject, 200, user -> user.read(edge));
+      subscribe(subject, edge);
+    }
+    repeat(subject, 1000, User::visit);
+  }
+
+  private void startSleepy(Subject subject, Edge home) {
+    subscribe(subject, home);
+    repeat(
+        subject,
+        LONGEST_SLEEP_MILLIS,
+        user -> {
+          user.read(user.anyEdge());
+          user.write(user.anyEdge());
+        });
+  }
+
+  /** Every region is the first to use the same name, by a write, a read or a subscription. */
+  private void raceForNewNames(SplittableRandom dice) {
+    for (int i = 0; crew.rest(dice.nextInt(500, 1500)); i++) {
+      Subject subject = subject(TYPES.get(dice.nextInt(TYPES.size())), "new-" + i);
+      if (dice.nextBoolean()) {
+        subscribe(subject, edges.get(dice.nextInt(edges.size())));
+      }
+      for (Edge edge : edges) {
+        User writer = user(subject, dice);
+        User reader = user(subject, dice);
+        crew.start(
+            () -> {
+              writer.write(edge);
+              writer.read(writer.anyEdge());
+            });
+        crew.start(
+            () -> {
+              for (int reads = 0; reads < 3 && crew.rest(reader.random().nextInt(200)); reads++) {
+                reader.read(edge);
+              }
+            });
+      }
+    }
+  }
+
+  private void repeat(Subject subject, int longestRestMillis, Consumer<User> action) {
+    User user = user(subject, random);
+    crew.start(
+        () -> {
+          while (crew.rest(user.random().nextInt(longestRestMillis))) {
+            action.accept(user);
+          }
+        });
+  }
+
+  private void subscribe(Subject subject, Edge edge) {
+    if (subject.name().hasEvents()) {
+      var subscriber = new Subscriber(caller.recorder(), edge, subject.name());
+      subscribers.add(subscriber);
+      crew.start(() -> subscriber.follow(crew));
+    }
+  }
+
+  private Subject subject(String type, String label) {
+    var subject = new Subject(new Name(type, prefix + "-" + label));
+    subjects.add(subject);
+    return subject;
+  }
+
+  private User user(Subject subject, SplittableRandom parent) {
+    return new User(caller, crew, edges, subject, parent.split());
+  }
+}

@@ -1,0 +1,89 @@
+package io.tenure.torture.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A fault that silently did nothing would let every run pass. */
+class ShimTest {
+  private Shim shim;
+  private Disk disk;
+
+  /** Stands in for a node: it syncs 1,000 bytes, writes 1,000 more, and tells the time. */
+  static final class Guest {
+    public static void main(String[] arguments) {
+      try (var file = new FileOutputStream(arguments[0])) {
+        file.write(new byte[1000]);
+        file.getChannel().force(false);
+        file.write(new byte[1000]);
+        System.out.print(Instant.now());
+      } catch (IOException e) {
+        System.out.print(e.getMessage());
+      }
+    }
+  }
+
+  @BeforeEach
+  void compile(@TempDir Path folder) throws IOException {
+    shim = new Shim(Shim.compile(folder), folder.resolve("controls"));
+    disk = new Disk(Files.createDirectory(folder.resolve("data")).toRealPath());
+  }
+
+  @Test
+  void clockOffset_movesTheWallClockOfAJvm() throws IOException {
+    shim.setClockOffset(Duration.ofDays(-400));
+
+    assertThat(Instant.parse(runGuest()))
+        .isCloseTo(Instant.now().minus(Duration.ofDays(400)), within(1, ChronoUnit.HOURS));
+  }
+
+  @Test
+  void fullDisk_failsWritesToTheDataFolderAlone() throws IOException {
+    shim.failWrites(Shim.ENOSPC);
+
+    assertThat(runGuest()).isEqualTo("No space left on device");
+  }
+
+  @Test
+  void slowDisk_delaysASync() throws IOException {
+    shim.delaySyncs(Duration.ofSeconds(1));
+    long startNanos = System.nanoTime();
+    runGuest();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void powerLoss_takesOnlyWhatWasNotSynced() throws IOException {
+    runGuest();
+    disk.backUp();
+    disk.wipe();
+    disk.restore();
+    disk.dropUnsynced(new SplittableRandom(1));
+
+    assertThat(Files.size(disk.folder().resolve("file"))).isBetween(1000L, 1999L);
+  }
+
+  private String runGuest() throws IOException {
+    var command = new ArrayList<>(shim.launcher(disk.folder()));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", "target/test-classes", Guest.class.getName()));
+    command.add(disk.folder().resolve("file").toString());
+    return new String(new ProcessBuilder(command).start().getInputStream().readAllBytes(), UTF_8);
+  }
+}
