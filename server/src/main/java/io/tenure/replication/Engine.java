@@ -40,6 +40,8 @@ final class Engine implements AutoCloseable {
   void start(List<String> members) throws IOException, InterruptedException {
     Path checkpoints = seat.folder().resolve("checkpoints");
     Folders.create(checkpoints);
+    // The last process may have died between renaming a checkpoint and syncing this folder.
+    Folders.sync(checkpoints);
     CheckpointFiles.checkLengths(checkpoints);
     vote = new VoteFile(seat.folder().resolve("meta"), fuse);
     log = new RaftLog(seat.shared().rocks(), seat.folder().resolve("log"), fuse);
@@ -73,6 +75,7 @@ final class Engine implements AutoCloseable {
   @Override
   public void close() {
     fuse.pull();
+    seat.runner().stop();
     stopRaft();
     calls.abandon();
     if (applier != null) {

@@ -71,7 +71,8 @@ final class Member {
     }
     if (now - probedNanos >= PROBE_EVERY_NANOS) {
       probedNanos = now;
-      probe(gate.toProbe());
+      probe(gate.nextProbes());
+      admitIfReady();
       lead(now);
     }
     boolean electionIsNear =
@@ -91,7 +92,7 @@ final class Member {
     List<String> voters = engine.raft.leads() ? engine.raft.settledVoters() : List.of();
     return new ReplicaStatus(
         seat.group(),
-        voter != null,
+        voter != null && gate.mayStand(),
         gate.waitingFor().orElse(""),
         engine.leader(),
         engine.term(),

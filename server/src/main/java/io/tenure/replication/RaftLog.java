@@ -83,9 +83,10 @@ final class RaftLog implements LogStorage, AutoCloseable {
   public LogEntry getEntry(long index) {
     closing.readLock().lock();
     try {
-      if (!db.isOwningHandle() || index < firstIndex || index > lastIndex) {
+      if (!db.isOwningHandle()) {
         return null;
       }
+      // The bounds come second: JRaft fails if a truncation overtakes a read that it has begun.
       byte[] stored = db.get(key(ENTRIES, index));
       return stored == null && (index < firstIndex || index > lastIndex) ? null : decode(stored);
     } catch (RocksDBException | DiskException e) {

@@ -60,6 +60,8 @@ final class RaftNode {
   }
 
   void shutDown() {
+    // First, so that a node that will not stop cannot keep its successor from starting.
+    NodeManager.getInstance().remove(node);
     node.shutdown();
   }
 

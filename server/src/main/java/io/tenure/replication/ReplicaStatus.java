@@ -5,6 +5,8 @@ import java.util.List;
 /**
  * How one replica is doing, as of a moment ago.
  *
+ * @param admitted whether it is through the restart gate and has caught up with what it heard
+ *     there, so that the group could now lose another replica
  * @param waitingFor why it has not been let in, as a sentence; empty once it has
  * @param leader empty if it knows of none
  * @param voters the committed, stable configuration if this replica leads; otherwise empty

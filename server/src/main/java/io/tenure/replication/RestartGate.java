@@ -44,6 +44,11 @@ public final class RestartGate {
    */
   public record Standing(long term, Position log, List<String> voters, List<String> oldVoters) {}
 
+  /**
+   * A peer is not given up on, even at an operator's word, before so many probes went unanswered.
+   */
+  static final int PATIENCE_PROBES = 5;
+
   private final String self;
   private final Set<String> known = new TreeSet<>();
   private final Set<String> excused = new TreeSet<>();
@@ -51,6 +56,7 @@ public final class RestartGate {
   private Placement placement;
   private Standing own;
   private long nonce;
+  private int probesThisRound;
   private long highestTerm;
   private boolean vouched;
   private boolean admitted;
@@ -85,24 +91,26 @@ public final class RestartGate {
     }
   }
 
-  /** Goes on without the peers that are silent now. Returns whether the replica was held back. */
+  /** Goes on without the peers that stay silent. Returns whether the replica was held back. */
   public boolean vouch() {
-    if (!isProbing()) {
-      return false;
-    }
-    vouched = true;
-    known.stream().filter(peer -> !heard.containsKey(peer)).forEach(excused::add);
+    boolean heldBack = !admitted || (isProbing() && isOverdue());
+    vouched |= heldBack;
     advance();
-    return true;
+    return heldBack;
   }
 
   public long nonce() {
     return nonce;
   }
 
-  /** Whom to probe, again and again; nobody once the replica is admitted and at the floor. */
-  public List<String> toProbe() {
-    return isProbing() ? known.stream().filter(peer -> !peer.equals(self)).toList() : List.of();
+  /** Whom to probe now, with {@link #nonce}. Ask at a steady pace; at the floor it is nobody. */
+  public List<String> nextProbes() {
+    advance();
+    if (!isProbing()) {
+      return List.of();
+    }
+    probesThisRound++;
+    return known.stream().filter(peer -> !peer.equals(self)).toList();
   }
 
   /** Whether it may send and take Raft messages, once it has saved {@link #fencedTerm}. */
@@ -125,23 +133,35 @@ public final class RestartGate {
     return admitted && floor.equals(Position.EMPTY);
   }
 
-  /** Why it is not admitted; empty if it is. */
+  /** What keeps it from being a full voter; empty if nothing does. */
   public Optional<String> waitingFor() {
-    if (admitted) {
+    String silent = String.join(" and ", neededButSilent());
+    if (mayStand()) {
       return Optional.empty();
+    } else if (admitted && (silent.isEmpty() || !isOverdue())) {
+      return Optional.of("Catching up to index %d.".formatted(floor.index));
+    } else if (admitted) {
+      return Optional.of(
+          "Catching up to index %d, which perhaps only %s can supply. If a peer is gone for good,"
+                  .formatted(floor.index, silent)
+              + " run ./tenure vouch to go on without what only it had.");
+    } else if (silent.isEmpty()) {
+      return Optional.of(
+          "The group has held data, but every replica's disk is empty. Restore one, or run"
+              + " ./tenure vouch to start again with nothing.");
     }
-    List<String> silent = neededButSilent();
     return Optional.of(
-        silent.isEmpty()
-            ? "The group has held data, but every replica's disk is empty. Restore one, or run"
-                + " ./tenure vouch to start again with nothing."
-            : "Waiting to hear from %s, in case this disk is old. If a peer is gone for good and"
-                    .formatted(String.join(" and ", silent))
-                + " this disk is current, run ./tenure vouch.");
+        "Waiting to hear from %s, in case this disk is old. If a peer is gone for good and this"
+                .formatted(silent)
+            + " disk is current, run ./tenure vouch.");
   }
 
   private boolean isProbing() {
     return !mayStand();
+  }
+
+  private boolean isOverdue() {
+    return probesThisRound > PATIENCE_PROBES;
   }
 
   private void note(Standing standing) {
@@ -154,6 +174,9 @@ public final class RestartGate {
   }
 
   private void advance() {
+    if (vouched && isOverdue()) {
+      known.stream().filter(peer -> !heard.containsKey(peer)).forEach(excused::add);
+    }
     if (isProbing() && neededButSilent().isEmpty() && !hasLostEverything()) {
       // Each complete round is safe by itself, so the lowest will do. A floor that was only ever in
       // the memory of a peer that has since crashed would otherwise bar every candidate for good.
@@ -162,6 +185,8 @@ public final class RestartGate {
       admitted = true;
       heard.clear();
       nonce++;
+      probesThisRound = 0;
+      vouched = false;
     }
     if (!own.log.isBelow(floor)) {
       // From here on its own log holds all that it may have acknowledged, as Raft expects.

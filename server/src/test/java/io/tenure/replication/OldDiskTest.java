@@ -43,10 +43,11 @@ class OldDiskTest extends GroupTestBase {
     // Now a cannot hear c, so it is never let in: it answers b's probe but sends no entries.
     group.network.cutOneWay("c", "a");
     group.start("a");
-    await().until(() -> group.status("b").admitted());
+    group.awaitWaitingFor("b", "Catching up");
     group.network.isolate("a");
 
     assertNobodyLeads("b", "c");
+    group.awaitWaitingFor("b", "only a can supply");
   }
 
   @Test

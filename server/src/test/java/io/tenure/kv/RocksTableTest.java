@@ -1,0 +1,112 @@
+package io.tenure.kv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** The table starts with the keys a, b, c and d, committed at index 1. */
+class RocksTableTest {
+  @TempDir Path folder;
+  private Rocks rocks;
+  private RocksTable table;
+
+  @BeforeEach
+  void fill() {
+    rocks = new Rocks(folder, 8 << 20);
+    table = RocksTable.open(rocks, folder.resolve("table"));
+    List.of("a", "b", "c", "d").forEach(key -> table.put(bytes(key), bytes("old")));
+    table.commit(1);
+  }
+
+  @AfterEach
+  void close() {
+    table.close();
+    rocks.close();
+  }
+
+  @Test
+  void writesAreStaged_noReadSeesThemBeforeTheCommit() {
+    table.put(bytes("a"), bytes("new"));
+    table.delete(bytes("b"));
+    assertThat(table.get(bytes("a"))).isEqualTo(bytes("old"));
+
+    table.commit(5);
+
+    assertThat(table.get(bytes("a"))).isEqualTo(bytes("new"));
+    assertThat(table.get(bytes("b"))).isNull();
+    assertThat(table.appliedIndex()).isEqualTo(5);
+  }
+
+  @Test
+  void scanning_includesFrom_excludesTo_andStopsWhenAsked() {
+    assertThat(keys("b", "d", false, 9)).containsExactly("b", "c");
+    assertThat(keys("b", "d", true, 9)).containsExactly("c", "b");
+    assertThat(keys("a", "z", true, 1)).containsExactly("d");
+    assertThat(keys("d", "b", false, 9)).isEmpty();
+  }
+
+  @Test
+  void keysAreReserved_noCallReachesThem() {
+    assertThat(keys("", "b", false, 9)).containsExactly("a");
+    assertThatIllegalArgumentException().isThrownBy(() -> table.put(new byte[] {0, 1}, bytes("")));
+
+    table.deleteRange(bytes(""), bytes("c"));
+    table.deleteRange(bytes("z"), bytes("a"));
+    table.commit(2);
+
+    assertThat(keys("", "z", false, 9)).containsExactly("c", "d");
+    assertThat(table.get(RocksTable.FORMAT_KEY)).isNotNull();
+  }
+
+  @Test
+  void checkpointIsMade_itHoldsTheCommitsSoFar_andNothingStaged() {
+    table.put(bytes("e"), bytes("staged"));
+    table.checkpoint(folder.resolve("checkpoint"));
+    table.commit(2);
+
+    assertThat(RocksTable.verify(rocks, folder.resolve("checkpoint"))).isEqualTo(1);
+    try (RocksTable copy = RocksTable.open(rocks, folder.resolve("checkpoint"))) {
+      assertThat(copy.get(bytes("d"))).isNotNull();
+      assertThat(copy.get(bytes("e"))).isNull();
+    }
+  }
+
+  @Test
+  void formatIsUnknown_theTableIsRefused_butNotCalledDamaged() throws RocksDBException {
+    table.close();
+    try (RocksDB db = rocks.openTable(folder.resolve("table"))) {
+      db.put(RocksTable.FORMAT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(2).array());
+    }
+
+    assertThatExceptionOfType(DiskException.class)
+        .isThrownBy(() -> RocksTable.open(rocks, folder.resolve("table")))
+        .withMessageContaining("has format 2")
+        .matches(refusal -> !refusal.isDamage());
+  }
+
+  private List<String> keys(String from, String to, boolean downwards, int most) {
+    List<String> keys = new ArrayList<>();
+    table.scan(
+        bytes(from),
+        bytes(to),
+        downwards,
+        (key, _) -> keys.add(new String(key, UTF_8)) && keys.size() < most);
+    return keys;
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
