@@ -51,6 +51,7 @@ public final class Application {
     if (classes.isEmpty() && !jars.isEmpty()) {
       throw new ApplicationException("no public class in " + jars + " extends DurableObject");
     }
+    Codec.warmUp();
     return new Application(classes);
   }
 

@@ -2,10 +2,12 @@ package io.tenure.app;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import java.io.OutputStream;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.List;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
@@ -38,6 +40,14 @@ final class Codec {
         exact && !type.hasRawClass(void.class) ? type : Object.class,
         "the result",
         Limits.RESULT_BYTES);
+  }
+
+  /** Loads Jackson's classes now, so that the first turn is not taken for a slow one. */
+  static void warmUp() {
+    record Sample(long number, List<String> texts, Json any) {}
+    ByteString json = EVENTS.encode(new Sample(1, List.of("text"), Json.parse("{}")));
+    forValues(Sample.class).decode(json);
+    JsonMapping.ARGUMENTS.readValue(json.toByteArray(), Sample.class);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The field that holds this knows the type.

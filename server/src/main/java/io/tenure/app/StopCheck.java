@@ -5,12 +5,23 @@ public final class StopCheck {
   /** How many threads have been told to stop and have not yet; nearly always none. */
   private static volatile int stopping;
 
+  private static final long MAX_ARRAY_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 30);
+
   private StopCheck() {}
 
   public static void check() {
-    if (stopping != 0 && Thread.currentThread() instanceof TurnThread thread && thread.mustStop()) {
-      throw new Stopped();
+    if (stopping != 0 && Thread.currentThread() instanceof TurnThread thread) {
+      thread.throwIfToldToStop();
     }
+  }
+
+  /** A node that runs out of memory exits, and one array is enough for that. */
+  public static int checkArray(int length, int elementBytes) {
+    if ((long) length * elementBytes > MAX_ARRAY_BYTES) {
+      throw new Violation("an array may not be larger than " + (MAX_ARRAY_BYTES >> 20) + " MiB");
+    }
+    return length;
   }
 
   @SuppressWarnings("DoNotCallSuggester") // Only woven code calls it.
@@ -24,12 +35,5 @@ public final class StopCheck {
 
   static synchronized void addStopping(int threads) {
     stopping += threads;
-  }
-
-  /** Its stack trace shows the author where the code was stuck. */
-  static final class Stopped extends Error {
-    Stopped() {
-      super("the turn was stopped here");
-    }
   }
 }

@@ -20,11 +20,7 @@ final class TurnBudget {
 
   private static final int ABANDONED_NICENESS = 19;
 
-  /**
-   * A loop that keeps what it allocates would fill the heap well within its time, and end the node.
-   * What a thread keeps cannot be measured, so this bounds what it allocates.
-   */
-  private static final long MAX_ALLOCATED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final Runtime RUNTIME = Runtime.getRuntime();
 
   private final Turn turn;
   private final Duration limit;
@@ -72,16 +68,22 @@ final class TurnBudget {
     if (ranNanos >= limit.toNanos()) {
       return "it ran for more than " + limit.toMillis() + " ms";
     }
-    if (turn.thread().allocatedBytes() - allocatedBeforeBytes > MAX_ALLOCATED_BYTES) {
-      return "it allocated more than " + (MAX_ALLOCATED_BYTES >> 20) + " MiB";
-    }
-    return null;
+    return threatensHeap() ? "it used too much memory" : null;
+  }
+
+  /**
+   * A loop that keeps what it allocates would fill the heap well within its time, and end the node.
+   * What one thread keeps cannot be measured, so this looks for a big allocator in a full heap.
+   */
+  private boolean threatensHeap() {
+    return turn.thread().allocatedBytes() - allocatedBeforeBytes > RUNTIME.maxMemory() / 4
+        && RUNTIME.totalMemory() - RUNTIME.freeMemory() > RUNTIME.maxMemory() / 2;
   }
 
   private void giveUp() {
+    turn.lowerPriority(ABANDONED_NICENESS);
     // Under the turn's lock, so that the loop hears of this before it hears of the turn's end.
     turn.ifRunning(() -> abandon.accept(turn));
-    turn.lowerPriority(ABANDONED_NICENESS);
     var where = new Throwable("it is here");
     where.setStackTrace(turn.thread().getStackTrace());
     LOG.warn("{} could not be stopped ({}), and keeps its thread", turn.kind(), stopReason, where);

@@ -13,6 +13,17 @@ final class TurnThread extends Thread {
   private volatile boolean mustStop;
   private volatile boolean spent;
   private boolean lostLoop;
+  private Stopped stop;
+
+  private static final class Stopped extends Error {
+    Stopped() {
+      super(
+          "the turn was stopped here",
+          null,
+          /* enableSuppression= */ false,
+          /* writableStackTrace= */ true);
+    }
+  }
 
   TurnThread(String name, Runnable work) {
     super(name);
@@ -30,8 +41,15 @@ final class TurnThread extends Thread {
     work.run();
   }
 
-  boolean mustStop() {
-    return mustStop;
+  void throwIfToldToStop() {
+    if (mustStop) {
+      // Made once: deep recursion passes thousands of checks on its way out, and a stack trace for
+      // each takes seconds. The first trace also shows the author where the code was stuck.
+      if (stop == null) {
+        stop = new Stopped();
+      }
+      throw stop;
+    }
   }
 
   void tellToStop() {

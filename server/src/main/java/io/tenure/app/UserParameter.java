@@ -32,6 +32,7 @@ final class UserParameter {
   private final String name;
   private final boolean optional;
   private final JavaType type;
+  private final Class<?> boxedClass;
   private final boolean textual;
 
   /** Made when first needed, because making it may run the user's code. */
@@ -41,7 +42,8 @@ final class UserParameter {
     this.name = name;
     this.optional = declared.hasRawClass(Optional.class);
     this.type = optional ? declared.containedTypeOrUnknown(0) : declared;
-    this.textual = isWrittenAsString(boxed(type.getRawClass()));
+    this.boxedClass = boxed(type.getRawClass());
+    this.textual = isWrittenAsString(boxedClass);
   }
 
   String name() {
@@ -93,6 +95,9 @@ final class UserParameter {
       reader = typed;
     }
     try {
+      if (slipsPastJackson(in)) {
+        throw wrongType();
+      }
       return typed.readValue(in);
     } catch (UnrecognizedPropertyException e) {
       throw new Misfit("argument '" + pathOf(e) + "' is unknown");
@@ -101,6 +106,18 @@ final class UserParameter {
     } catch (InputCoercionException e) {
       throw wrongType(e, e.getTargetType());
     }
+  }
+
+  /** Jackson would take 200 for a byte, and "NaN" or 1e999 for a double. */
+  private boolean slipsPastJackson(JsonParser in) {
+    if (boxedClass == Byte.class) {
+      return in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getIntValue() > Byte.MAX_VALUE;
+    }
+    if (boxedClass == Double.class || boxedClass == Float.class) {
+      double largest = boxedClass == Float.class ? Float.MAX_VALUE : Double.MAX_VALUE;
+      return !in.currentToken().isNumeric() || Math.abs(in.getDoubleValue()) > largest;
+    }
+    return false;
   }
 
   private Misfit wrongType() {

@@ -12,12 +12,15 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
@@ -33,7 +36,7 @@ import java.util.Set;
 /**
  * Makes one method stoppable: a {@link StopCheck} at its entry and before each backward jump, since
  * code cannot run for long without passing one or the other. Calls that would end the process go to
- * StopCheck too.
+ * StopCheck too, and so do the sizes of new arrays.
  *
  * <p>The check stands before the jump, not at its target, which may lie inside a {@code try}. A
  * compiler puts handlers after the code that they guard, so a failed check always moves the method
@@ -83,6 +86,10 @@ final class Weaver implements CodeTransform {
       passed.add(target.label());
     } else if (jumpsBack(element)) {
       code.invokestatic(STOP_CHECK, "check", MTD_void);
+    } else if (element instanceof NewPrimitiveArrayInstruction array) {
+      checkArray(code, array.typeKind());
+    } else if (element instanceof NewReferenceArrayInstruction) {
+      checkArray(code, TypeKind.REFERENCE);
     }
     switch (element) {
       case InvokeInstruction call when exits(call.owner().asSymbol(), call.name().stringValue()) ->
@@ -99,6 +106,18 @@ final class Weaver implements CodeTransform {
     original
         .findAttribute(Attributes.stackMapTable())
         .ifPresent(maps -> code.with(StackMapTableAttribute.of(maps.entries())));
+  }
+
+  private static void checkArray(CodeBuilder code, TypeKind element) {
+    int elementBytes =
+        switch (element) {
+          case BOOLEAN, BYTE -> 1;
+          case CHAR, SHORT -> 2;
+          case INT, FLOAT -> 4;
+          default -> 8;
+        };
+    code.loadConstant(elementBytes)
+        .invokestatic(STOP_CHECK, "checkArray", MethodTypeDesc.of(CD_int, CD_int, CD_int));
   }
 
   private boolean jumpsBack(CodeElement element) {
