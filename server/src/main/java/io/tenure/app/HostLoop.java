@@ -45,7 +45,7 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   /** Starts the loop. */
   public HostLoop(String threadName, Duration turnLimit) {
     name = threadName;
-    watchdog = new Watchdog(name + "-watchdog", turnLimit, inline::get, this::leave, this::abandon);
+    watchdog = new Watchdog(name + "-watchdog", turnLimit, new Watched());
     lanes = new SideLanes(this, new SideThreads(name + "-side", watchdog, this::endedAside)::run);
     watchdog.start();
     startThread(() -> {});
@@ -169,21 +169,34 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
     }
   }
 
-  /** Called by the watchdog. Returns false if the turn came back after all. */
-  private boolean leave(Turn turn) {
-    if (!inline.compareAndSet(turn, null)) {
-      return false;
-    }
-    turn.thread().setName(name + "-side");
-    startThread(() -> lanes.adopt(turn));
-    return true;
-  }
-
   private void endedAside(Turn turn, Outcome outcome) {
     execute(() -> lanes.ended(turn, outcome));
   }
 
-  private void abandon(Turn turn) {
-    execute(() -> lanes.abandon(turn));
+  private final class Watched implements Watchdog.Watched {
+    @Override
+    public Turn turnOnLoop() {
+      return inline.get();
+    }
+
+    @Override
+    public boolean leave(Turn turn) {
+      if (!inline.compareAndSet(turn, null)) {
+        return false;
+      }
+      turn.thread().setName(name + "-side");
+      startThread(() -> lanes.adopt(turn));
+      return true;
+    }
+
+    @Override
+    public void foundSlow(Turn turn) {
+      execute(() -> lanes.foundSlow(turn));
+    }
+
+    @Override
+    public void abandon(Turn turn) {
+      execute(() -> lanes.abandon(turn));
+    }
   }
 }

@@ -27,7 +27,14 @@ final class SideLanes {
   static final int MAX_LANE_THREADS = 64;
   static final int MAX_SHARED_THREADS = 256;
 
+  /**
+   * A turn is fresh until the watchdog has found it slow. Starting only a few at a time keeps a
+   * burst of endless ones from crowding out the loop before their priority is lowered.
+   */
+  static final int MAX_FRESH_TURNS = 2;
+
   private static final class Lane {
+    final Set<Turn> fresh = new HashSet<>();
     final Queue<Turn> waiting = new ArrayDeque<>();
     final Set<Turn> abandoned = new HashSet<>();
 
@@ -79,11 +86,18 @@ final class SideLanes {
 
   void ended(Turn turn, Outcome outcome) {
     Lane lane = lanes.get(turn.kind());
+    lane.fresh.remove(turn);
     lane.threads--;
     threads--;
     if (!lane.abandoned.remove(turn)) {
       turn.finish(outcome);
     }
+    advance(lane);
+  }
+
+  void foundSlow(Turn turn) {
+    Lane lane = lanes.get(turn.kind());
+    lane.fresh.remove(turn);
     advance(lane);
   }
 
@@ -95,10 +109,12 @@ final class SideLanes {
   }
 
   private void advance(Lane lane) {
-    while (!lane.waiting.isEmpty() && hasRoom(lane)) {
+    while (!lane.waiting.isEmpty() && lane.fresh.size() < MAX_FRESH_TURNS && hasRoom(lane)) {
+      Turn turn = lane.waiting.remove();
+      lane.fresh.add(turn);
       lane.threads++;
       threads++;
-      sideThread.accept(lane.waiting.remove());
+      sideThread.accept(turn);
     }
     // No thread of this lane can be expected back, so waiting would be for ever.
     while (!lane.waiting.isEmpty() && lane.abandoned.size() == lane.threads) {

@@ -1,7 +1,6 @@
 package io.tenure.app;
 
 import java.time.Duration;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,43 +11,62 @@ import org.slf4j.LoggerFactory;
 final class TurnBudget {
   private static final Logger LOG = LoggerFactory.getLogger(TurnBudget.class);
 
-  private static final long YIELD_AFTER_NANOS = Duration.ofMillis(100).toNanos();
+  /** How long a turn that may just be waiting for a core holds back the others of its kind. */
+  private static final long FRESH_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A tenth of an ordinary thread's share of a busy core. */
-  private static final int SLOW_NICENESS = 10;
+  /**
+   * Priority goes by the CPU that a kind's slow turns have used together, not by the clock. A turn
+   * that is slow only because the core is busy would otherwise be starved up to its time limit.
+   */
+  private static final long HUNGRY_CPU_NANOS = Duration.ofMillis(200).toNanos();
 
-  private static final int ABANDONED_NICENESS = 19;
+  private static final long GREEDY_CPU_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** A tenth of an ordinary thread's share of a busy core. */
+  private static final int HUNGRY_NICENESS = 10;
+
+  /** Little more than what nobody else wants. */
+  private static final int GREEDY_NICENESS = 19;
 
   private static final Runtime RUNTIME = Runtime.getRuntime();
 
   private final Turn turn;
   private final Duration limit;
-  private final Consumer<Turn> abandon;
+  private final Watchdog.Watched watched;
   private final long allocatedBeforeBytes;
+  private final long cpuBeforeNanos;
 
   private long ranNanos;
-  private boolean yielding;
+  private boolean fresh = true;
+  private int niceness;
   private String stopReason;
   private long stoppingNanos;
 
-  TurnBudget(Turn turn, Duration limit, Consumer<Turn> abandon) {
+  TurnBudget(Turn turn, Duration limit, Watchdog.Watched watched) {
     this.turn = turn;
     this.limit = limit;
-    this.abandon = abandon;
+    this.watched = watched;
     this.allocatedBeforeBytes = turn.thread().allocatedBytes();
+    this.cpuBeforeNanos = turn.thread().cpuNanos();
+  }
+
+  String kind() {
+    return turn.kind();
+  }
+
+  long cpuNanos() {
+    return turn.hasEnded() ? 0 : Math.max(0, turn.thread().cpuNanos() - cpuBeforeNanos);
   }
 
   /** Returns whether the turn still needs watching. */
-  boolean charge(long elapsedNanos, boolean closing) {
+  boolean charge(long elapsedNanos, long kindCpuNanos, boolean closing) {
     if (turn.hasEnded()) {
       return false;
     }
     ranNanos += elapsedNanos;
-    if (!yielding && ranNanos >= YIELD_AFTER_NANOS) {
-      yielding = true;
-      turn.lowerPriority(SLOW_NICENESS);
-    }
+    yieldToOthers(kindCpuNanos);
     if (stopReason == null) {
       stopReason = closing ? "the host is closing" : overdraft();
     } else {
@@ -62,6 +80,24 @@ final class TurnBudget {
     }
     giveUp();
     return false;
+  }
+
+  private void yieldToOthers(long kindCpuNanos) {
+    if (kindCpuNanos >= HUNGRY_CPU_NANOS) {
+      lowerPriority(kindCpuNanos < GREEDY_CPU_NANOS ? HUNGRY_NICENESS : GREEDY_NICENESS);
+    }
+    boolean waiting = turn.thread().getState() != Thread.State.RUNNABLE;
+    if (fresh && (niceness > 0 || waiting || ranNanos >= FRESH_NANOS)) {
+      fresh = false;
+      turn.ifRunning(() -> watched.foundSlow(turn));
+    }
+  }
+
+  private void lowerPriority(int deserved) {
+    if (deserved > niceness) {
+      niceness = deserved;
+      turn.lowerPriority(deserved);
+    }
   }
 
   private String overdraft() {
@@ -81,9 +117,9 @@ final class TurnBudget {
   }
 
   private void giveUp() {
-    turn.lowerPriority(ABANDONED_NICENESS);
+    lowerPriority(GREEDY_NICENESS);
     // Under the turn's lock, so that the loop hears of this before it hears of the turn's end.
-    turn.ifRunning(() -> abandon.accept(turn));
+    turn.ifRunning(() -> watched.abandon(turn));
     var where = new Throwable("it is here");
     where.setStackTrace(turn.thread().getStackTrace());
     LOG.warn("{} could not be stopped ({}), and keeps its thread", turn.kind(), stopReason, where);

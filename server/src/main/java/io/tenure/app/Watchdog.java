@@ -2,19 +2,34 @@ package io.tenure.app;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * A thread that looks at the running turns now and then. It frees the loop from one that stays on
  * it, and keeps a {@link TurnBudget} for each that runs aside. While no turns run, it sleeps.
  */
 final class Watchdog {
+  /** The loop, as the watchdog's thread sees it. */
+  interface Watched {
+    /** Null between turns. */
+    Turn turnOnLoop();
+
+    /** Moves the loop to a new thread. Returns false if the turn came back after all. */
+    boolean leave(Turn turn);
+
+    /**
+     * The turn, which runs aside, is slow, and need not hold back others of its kind any longer.
+     */
+    void foundSlow(Turn turn);
+
+    /** The turn could not be stopped. */
+    void abandon(Turn turn);
+  }
+
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
   /**
@@ -30,9 +45,7 @@ final class Watchdog {
 
   private final Thread thread;
   private final Duration turnLimit;
-  private final Supplier<Turn> inline;
-  private final Predicate<Turn> leave;
-  private final Consumer<Turn> abandon;
+  private final Watched watched;
 
   private final Queue<Turn> arrived = new ConcurrentLinkedQueue<>();
   private final List<TurnBudget> budgets = new ArrayList<>();
@@ -43,22 +56,10 @@ final class Watchdog {
   private long suspectCpuNanos;
   private int suspectTicks;
 
-  /**
-   * @param inline gives the turn that is on the loop, if any
-   * @param leave moves the loop away from that turn, unless it has just ended
-   * @param abandon takes a turn that could not be stopped
-   */
-  Watchdog(
-      String name,
-      Duration turnLimit,
-      Supplier<Turn> inline,
-      Predicate<Turn> leave,
-      Consumer<Turn> abandon) {
+  Watchdog(String name, Duration turnLimit, Watched watched) {
     this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::keepWatch);
     this.turnLimit = turnLimit;
-    this.inline = inline;
-    this.leave = leave;
-    this.abandon = abandon;
+    this.watched = watched;
   }
 
   void start() {
@@ -102,7 +103,7 @@ final class Watchdog {
   }
 
   private boolean isIdle() {
-    return inline.get() == null && arrived.isEmpty() && budgets.isEmpty();
+    return watched.turnOnLoop() == null && arrived.isEmpty() && budgets.isEmpty();
   }
 
   private static long awaitTick() {
@@ -117,12 +118,12 @@ final class Watchdog {
 
   @SuppressWarnings("ReferenceEquality")
   private void lookAtLoop() {
-    Turn turn = inline.get();
+    Turn turn = watched.turnOnLoop();
     if (turn != suspect) {
       suspect = turn;
       suspectTicks = 0;
       suspectCpuNanos = turn == null ? 0 : turn.thread().cpuNanos();
-    } else if (turn != null && holdsUpLoop(turn.thread()) && leave.test(turn)) {
+    } else if (turn != null && holdsUpLoop(turn.thread()) && watched.leave(turn)) {
       arrived.add(turn);
     }
   }
@@ -134,10 +135,13 @@ final class Watchdog {
   }
 
   private void lookAside(long elapsedNanos) {
-    budgets.removeIf(budget -> !budget.charge(elapsedNanos, closed));
+    var cpuNanosByKind = new HashMap<String, Long>();
+    budgets.forEach(budget -> cpuNanosByKind.merge(budget.kind(), budget.cpuNanos(), Long::sum));
+    budgets.removeIf(
+        budget -> !budget.charge(elapsedNanos, cpuNanosByKind.get(budget.kind()), closed));
     for (Turn turn = arrived.poll(); turn != null; turn = arrived.poll()) {
       if (!turn.hasEnded()) {
-        budgets.add(new TurnBudget(turn, turnLimit, abandon));
+        budgets.add(new TurnBudget(turn, turnLimit, watched));
       }
     }
   }

@@ -176,6 +176,23 @@ class RunawayTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void turnThatIsSlowWithoutComputing_keepsItsPriority() throws Exception {
+    try (var patient = new HostLoop("patient", Duration.ofMinutes(1))) {
+      var outcome = new CompletableFuture<Outcome>();
+      patient.run(
+          "work",
+          () -> {
+            new TestObject(type).call("work");
+            return returned("" + nicenessOfThisThread());
+          },
+          outcome::complete,
+          () -> {});
+      assertThat(outcome.get()).isEqualTo(returned("" + nicenessOfThisThread()));
+    }
+  }
+
+  @Test
   void turnThatHoardsMemory_isStoppedBeforeTheProcessRunsOut() throws Exception {
     Process child = startChild("hoard");
     assertThat(child.inputReader().readLine()).contains("hoard was stopped");

@@ -74,7 +74,9 @@ class SideLanesTest {
   private void flood(String kind) {
     stallOnce(kind);
     for (int i = 0; i < MAX_LANE_THREADS + 1; i++) {
-      assertThat(lanes.divert(turn(kind))).isTrue();
+      Turn turn = turn(kind);
+      assertThat(lanes.divert(turn)).isTrue();
+      lanes.foundSlow(turn);
     }
   }
 
@@ -94,6 +96,18 @@ class SideLanesTest {
     stallOnce("slow");
     loop.pass(FIRST_SPELL_NANOS);
     assertThat(goesAside("slow")).isFalse();
+  }
+
+  @Test
+  void burstOfTurns_startsOnlyAsEarlierOnesEndOrAreFoundSlow() {
+    stallOnce("slow");
+    for (int i = 0; i < 10; i++) {
+      lanes.divert(turn("slow"));
+    }
+    assertThat(running).hasSize(SideLanes.MAX_FRESH_TURNS);
+    lanes.foundSlow(running.get(0));
+    lanes.ended(running.get(1), DONE);
+    assertThat(running).hasSize(SideLanes.MAX_FRESH_TURNS + 2);
   }
 
   @Test

@@ -49,7 +49,7 @@ final class TurnCosts {
   static void main(String[] arguments) throws Exception {
     try (var loop = new HostLoop("host")) {
       switch (arguments[0]) {
-        case "turn" -> repeat("Counter.add", 1_000_000, new TestObject(COUNTER), "add", ADD_ONE);
+        case "turn" -> repeat("Counter.add", 300_000, new TestObject(COUNTER), "add", ADD_ONE);
         case "memory" -> memory();
         case "loop" -> schedule(loop);
         case "virtual" ->
@@ -69,19 +69,17 @@ final class TurnCosts {
 
   /** Each object's next turn starts when its last has finished, as in the host. */
   private static void schedule(Turns turns) throws Exception {
-    int total = 200_000;
-    for (int objects : List.of(1, 100)) {
-      measure(
-          objects + " objects",
-          total,
-          () -> {
-            var done = new CountDownLatch(objects);
-            for (int i = 0; i < objects; i++) {
-              chain(turns, new TestObject(COUNTER), total / objects, done);
-            }
-            done.await();
-          });
+    for (int objects : List.of(100, 1)) {
+      measure(objects + " objects", 100_000, () -> chains(turns, objects, 100_000));
     }
+  }
+
+  private static void chains(Turns turns, int objects, int total) throws InterruptedException {
+    var done = new CountDownLatch(objects);
+    for (int i = 0; i < objects; i++) {
+      chain(turns, new TestObject(COUNTER), total / objects, done);
+    }
+    done.await();
   }
 
   private static void chain(Turns turns, TestObject object, int left, CountDownLatch done) {
@@ -98,15 +96,15 @@ final class TurnCosts {
     var plain = TestObject.of(plainLoader.loadClass("App$Work"));
     var woven = new TestObject(Application.load(List.of(jar)).type("work").orElseThrow());
     for (String method : List.of("sum", "fibonacci", "words")) {
-      repeat(method + ", plain", 10_000, plain, method, TestObject.body(""));
-      repeat(method + ", woven", 10_000, woven, method, TestObject.body(""));
+      repeat(method + ", plain", 5_000, plain, method, TestObject.body(""));
+      repeat(method + ", woven", 5_000, woven, method, TestObject.body(""));
     }
   }
 
   /** How long a counter's turns wait, one due every millisecond, while other objects spin. */
   private static void spinners(HostLoop loop, int count) throws Exception {
     ObjectType work = Application.load(List.of(workJar())).type("work").orElseThrow();
-    schedule(loop);
+    measure("warm-up", 100_000, () -> chains(loop, 100, 100_000));
     var counter = new TestObject(COUNTER);
     var waits = new long[6_000];
     var done = new CountDownLatch(waits.length);
@@ -171,13 +169,16 @@ final class TurnCosts {
   private static void measure(String label, int turns, Round round) throws Exception {
     var wall = new ArrayList<Long>();
     var cpu = new ArrayList<Long>();
-    for (int i = 0; i < ROUNDS; i++) {
+    for (int i = 0; i < 2 * ROUNDS; i++) {
       long cpuBefore = cpuNanos();
       long start = System.nanoTime();
       round.run();
       wall.add((System.nanoTime() - start) / turns);
       cpu.add((cpuNanos() - cpuBefore) / turns);
     }
+    // The first half was warm-up.
+    wall.subList(0, ROUNDS).clear();
+    cpu.subList(0, ROUNDS).clear();
     wall.sort(null);
     cpu.sort(null);
     System.out.printf(
