@@ -24,26 +24,23 @@ import java.util.function.Consumer;
  * JRaft calls it on one thread.
  */
 final class Applier extends StateMachineAdapter implements AutoCloseable {
-  /** What an entry costs in the log beyond its data, roughly. */
-  private static final int ENTRY_OVERHEAD_BYTES = 48;
-
   private final Seat seat;
   private final Fuse fuse;
   private final RaftNode raft;
+  private final CheckpointSchedule schedule;
   private final Proposals proposals;
   private final Path tableFolder;
   private volatile RocksTable table;
   private volatile String leader = "";
   private volatile long appliedIndex;
-  private volatile boolean checkpointing;
   private boolean hasMachine;
   private long term;
-  private long bytesSinceCheckpoint;
 
-  Applier(Seat seat, Fuse fuse, RaftNode raft) {
+  Applier(Seat seat, Fuse fuse, RaftNode raft, CheckpointSchedule schedule) {
     this.seat = seat;
     this.fuse = fuse;
     this.raft = raft;
+    this.schedule = schedule;
     this.proposals = new Proposals(raft::propose);
     this.tableFolder = seat.folder().resolve("table");
     openTable();
@@ -76,7 +73,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
     for (; entries.hasNext(); entries.next()) {
       long index = entries.getIndex();
       ByteString entry = UnsafeByteOperations.unsafeWrap(entries.getData());
-      bytesSinceCheckpoint += entry.size() + ENTRY_OVERHEAD_BYTES;
+      schedule.applied(entry.size());
       if (entries.done() != null) {
         entries.done().run(Status.OK());
       }
@@ -88,10 +85,9 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
             });
       }
     }
-    if (bytesSinceCheckpoint >= seat.shared().settings().checkpointBytes() && !checkpointing) {
-      checkpointing = true;
+    if (schedule.begin(seat.loop().nanoTime())) {
       // Not from this thread: JRaft's request would wait on a queue that only this thread drains.
-      seat.shared().background().execute(() -> raft.checkpoint(_ -> checkpointing = false));
+      seat.shared().background().execute(() -> raft.checkpoint(_ -> schedule.ended()));
     }
   }
 
@@ -100,7 +96,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
    */
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    bytesSinceCheckpoint = 0;
+    schedule.covered();
     long index = writer.getCurrentMeta().getLastIncludedIndex();
     RocksTable saved = table;
     callMachine(
@@ -125,7 +121,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
 
   @Override
   public synchronized boolean onSnapshotLoad(SnapshotReader reader) {
-    bytesSinceCheckpoint = 0;
+    schedule.covered();
     attempt(
         () -> {
           if (appliedIndex < CheckpointFiles.sealedIndex(reader)) {

@@ -25,6 +25,7 @@ final class Engine implements AutoCloseable {
   final Fuse fuse;
   final Calls calls;
   final RaftNode raft;
+  final CheckpointSchedule schedule;
   private VoteFile vote;
   private RaftLog log;
   private Applier applier;
@@ -34,6 +35,8 @@ final class Engine implements AutoCloseable {
     this.fuse = fuse;
     this.calls = new Calls(seat, fuse, firstCallId);
     this.raft = new RaftNode(seat.shared().node(), seat.group());
+    this.schedule =
+        new CheckpointSchedule(seat.shared().settings().checkpointBytes(), seat.loop().nanoTime());
   }
 
   /** Close the engine even if this throws. */
@@ -45,7 +48,7 @@ final class Engine implements AutoCloseable {
     CheckpointFiles.checkLengths(checkpoints);
     vote = new VoteFile(seat.folder().resolve("meta"), fuse);
     log = new RaftLog(seat.shared().rocks(), seat.folder().resolve("log"), fuse);
-    applier = new Applier(seat, fuse, raft);
+    applier = new Applier(seat, fuse, raft, schedule);
 
     Tuning tuning = new Tuning(calls);
     tuning.setFsm(applier);

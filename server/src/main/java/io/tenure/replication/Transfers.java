@@ -41,6 +41,7 @@ final class Transfers {
 
   void serve(GetFileRequest request, Responder responder) {
     engine.calls.fetching(responder.peer());
+    engine.schedule.peerIsFetching(engine.seat.loop().nanoTime());
     boolean isFirst = request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE);
     if (isFirst && !verifying.getAndSet(true)) {
       shared.background().execute(this::verifyOwn);

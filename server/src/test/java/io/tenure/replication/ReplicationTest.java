@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.StringValue;
 import io.tenure.wire.Address;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,22 @@ class ReplicationTest extends GroupTestBase {
     group.awaitAllSavedOn("c");
     await().until(() -> group.status("c").appliedIndex() > 40);
     assertThat(group.status("c").checkpointsInstalled()).isZero();
+  }
+
+  @Test
+  void leaderWritesFasterThanACheckpointTravels_theFollowerStillGetsBackOnTheLog() {
+    group.stop("c");
+    group.writePastCheckpoints("a", 3);
+    group.network.roundTrip("a", "c", 150);
+    group.start("c");
+
+    await()
+        .pollInterval(Duration.ofMillis(50))
+        .until(
+            () -> {
+              group.write("a", 20);
+              return group.status("c").checkpoints() > 0; // Made only by applying entries.
+            });
   }
 
   @Test
