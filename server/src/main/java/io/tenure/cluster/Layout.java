@@ -1,0 +1,115 @@
+package io.tenure.cluster;
+
+import static java.util.Comparator.comparingInt;
+
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Distance;
+import io.tenure.wire.Group;
+import io.tenure.wire.Hashes;
+import io.tenure.wire.NodeInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** One version of the cluster map, indexed for the questions that roles ask of it. */
+public final class Layout {
+  public static final Layout NONE = new Layout(ClusterMap.getDefaultInstance());
+  public static final int MAP_GROUP = 0;
+  public static final int UNKNOWN_DISTANCE = Integer.MAX_VALUE;
+
+  private final ClusterMap map;
+  private final Map<String, NodeInfo> nodes = new HashMap<>();
+  private final Map<Integer, Group> groups = new HashMap<>();
+  private final Map<List<String>, Integer> distances = new HashMap<>();
+  private final Map<String, List<Group>> openShards = new TreeMap<>();
+  private final List<Group> partitions = new ArrayList<>();
+  private final SortedSet<String> regions = new TreeSet<>();
+
+  public Layout(ClusterMap map) {
+    this.map = map;
+    for (NodeInfo node : map.getNodesList()) {
+      nodes.put(node.getId(), node);
+      regions.add(node.getRegion());
+    }
+    for (Group group : map.getGroupsList()) {
+      groups.put(group.getId(), group);
+      if (group.getKind() == Group.Kind.PARTITION) {
+        partitions.add(group);
+      } else if (group.getFounded() && group.getHostsCount() > 0) {
+        openShards.computeIfAbsent(group.getHome(), _ -> new ArrayList<>()).add(group);
+      }
+    }
+    for (Distance distance : map.getDistancesList()) {
+      int millis = distance.getRoundTripMillis();
+      distances.put(List.of(distance.getFromRegion(), distance.getToRegion()), millis);
+      distances.put(List.of(distance.getToRegion(), distance.getFromRegion()), millis);
+    }
+  }
+
+  public ClusterMap map() {
+    return map;
+  }
+
+  public Optional<NodeInfo> node(String id) {
+    return Optional.ofNullable(nodes.get(id));
+  }
+
+  /** Empty if the node is not in this version of the map. */
+  public String regionOf(String node) {
+    return nodes.getOrDefault(node, NodeInfo.getDefaultInstance()).getRegion();
+  }
+
+  public SortedSet<String> regions() {
+    return Collections.unmodifiableSortedSet(regions);
+  }
+
+  /** A group with no members and no hosts if it is not in this version of the map. */
+  public Group group(int id) {
+    return groups.getOrDefault(id, Group.getDefaultInstance());
+  }
+
+  public List<Group> groups(Group.Kind kind) {
+    return map.getGroupsList().stream().filter(group -> group.getKind() == kind).toList();
+  }
+
+  /** Whether there is a directory, and a shard with hosts. Only then can a name be placed. */
+  public boolean canServe() {
+    return !partitions.isEmpty() && !openShards.isEmpty();
+  }
+
+  public boolean hasOpenShardIn(String region) {
+    return openShards.containsKey(region);
+  }
+
+  /** The number of partitions never changes, so neither does this. */
+  public int partitionOf(String object) {
+    return partitions.get(Math.floorMod(Hashes.of(object), partitions.size())).getId();
+  }
+
+  /** A shard for a new name: in this region, or else in the nearest that has one. */
+  public int shardForNew(String object, String region) {
+    List<Group> shards = openShards.get(region);
+    if (shards == null) {
+      String nearest =
+          Collections.min(openShards.keySet(), comparingInt(home -> roundTripMillis(region, home)));
+      shards = openShards.get(nearest);
+    }
+    return shards.get(Math.floorMod(Hashes.mix(Hashes.of(object)), shards.size())).getId();
+  }
+
+  public int roundTripMillis(String from, String to) {
+    return from.equals(to) ? 0 : distances.getOrDefault(List.of(from, to), UNKNOWN_DISTANCE);
+  }
+
+  public List<String> nearestFirst(String region, List<String> candidates) {
+    return candidates.stream()
+        .sorted(comparingInt(node -> roundTripMillis(region, regionOf(node))))
+        .toList();
+  }
+}

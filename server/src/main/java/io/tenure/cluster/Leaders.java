@@ -1,0 +1,56 @@
+package io.tenure.cluster;
+
+import io.tenure.wire.Address;
+import io.tenure.wire.Leader;
+import io.tenure.wire.WhoLeads;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The best guess at each group's leader. It is asked for only when a guess seems wrong. */
+public final class Leaders {
+  private static final long DOUBT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Context context;
+  private final Map<Integer, Leader> known = new HashMap<>();
+  private final Map<Integer, Long> doubtedNanos = new HashMap<>();
+
+  Leaders(Context context) {
+    this.context = context;
+  }
+
+  /** Empty only if the map does not have the group yet. */
+  public Optional<String> guess(int group) {
+    Leader leader = known.get(group);
+    return leader != null ? Optional.of(leader.getNode()) : members(group).stream().findFirst();
+  }
+
+  /** Returns whether this is news: a leader of a later term than any heard of. */
+  boolean learn(Leader leader) {
+    Leader previous = known.get(leader.getGroup());
+    if (leader.getNode().isEmpty()
+        || (previous != null && previous.getTerm() >= leader.getTerm())) {
+      return false;
+    }
+    known.put(leader.getGroup(), leader);
+    return true;
+  }
+
+  /** Asks every replica who leads. */
+  public void doubt(int group) {
+    long nowNanos = context.nanoTime();
+    Long lastNanos = doubtedNanos.get(group);
+    if (lastNanos == null || nowNanos - lastNanos >= DOUBT_INTERVAL_NANOS) {
+      doubtedNanos.put(group, nowNanos);
+      for (String member : members(group)) {
+        context.outbox().send(Address.replica(member, group), WhoLeads.getDefaultInstance());
+      }
+    }
+  }
+
+  private List<String> members(int group) {
+    return context.layout().group(group).getMembersList();
+  }
+}

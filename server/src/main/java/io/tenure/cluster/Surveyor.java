@@ -1,0 +1,83 @@
+package io.tenure.cluster;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tenure.wire.Address;
+import io.tenure.wire.Distance;
+import io.tenure.wire.Echo;
+import io.tenure.wire.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Measures the round trips from this node's region that the map does not have yet. */
+final class Surveyor {
+  /** The first sample pays for the connection, and any may meet a pause, so the least counts. */
+  private static final int SAMPLES = 3;
+
+  private record Samples(int count, long leastNanos) {}
+
+  private final Context context;
+  private final Map<String, Samples> byRegion = new TreeMap<>();
+
+  Surveyor(Context context) {
+    this.context = context;
+  }
+
+  void tick() {
+    Layout layout = context.layout();
+    for (String region : layout.regions()) {
+      if (isMissing(region) && !isMeasured(region)) {
+        List<NodeInfo> there =
+            layout.map().getNodesList().stream().filter(n -> n.getRegion().equals(region)).toList();
+        send(Address.member(there.get(context.random().nextInt(there.size())).getId()));
+      }
+    }
+  }
+
+  void receive(Address from, Echo echo) {
+    if (!echo.getReturning()) {
+      context.outbox().send(from, echo.toBuilder().setReturning(true).build());
+      return;
+    }
+    String region = context.layout().regionOf(from.node());
+    byRegion.merge(
+        region,
+        new Samples(1, context.nanoTime() - echo.getSentNanos()),
+        (old, fresh) ->
+            new Samples(old.count() + 1, Math.min(old.leastNanos(), fresh.leastNanos())));
+    if (!isMeasured(region)) {
+      send(from);
+    }
+  }
+
+  List<Distance> findings() {
+    List<Distance> findings = new ArrayList<>();
+    byRegion.forEach(
+        (region, samples) -> {
+          if (isMissing(region) && isMeasured(region)) {
+            findings.add(
+                Distance.newBuilder()
+                    .setFromRegion(context.self().getRegion())
+                    .setToRegion(region)
+                    .setRoundTripMillis((int) NANOSECONDS.toMillis(samples.leastNanos()))
+                    .build());
+          }
+        });
+    return findings;
+  }
+
+  private void send(Address to) {
+    context.outbox().send(to, Echo.newBuilder().setSentNanos(context.nanoTime()).build());
+  }
+
+  private boolean isMissing(String region) {
+    return context.layout().roundTripMillis(context.self().getRegion(), region)
+        == Layout.UNKNOWN_DISTANCE;
+  }
+
+  private boolean isMeasured(String region) {
+    return byRegion.containsKey(region) && byRegion.get(region).count() >= SAMPLES;
+  }
+}

@@ -1,0 +1,78 @@
+package io.tenure.edge;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import io.tenure.cluster.Context;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.stream.IntStream;
+
+/** All of a lane's unanswered calls. It bounds how many there are, and how long each may take. */
+final class Calls {
+  /** As long as a failover may take, so that a client usually waits one out instead of failing. */
+  private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final int MAX_CALLS = 100_000;
+  private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  final KeyMaker keys;
+
+  private final Context context;
+  private final SequencedSet<Pending> open = new LinkedHashSet<>();
+  private final Map<Code, Counter> answers = new EnumMap<>(Code.class);
+  private final Counter taken;
+  private final Timer waits;
+  private long bytes;
+
+  Calls(Context context) {
+    this.context = context;
+    this.keys = new KeyMaker(context);
+    this.taken = context.meters().counter("tenure.edge.calls");
+    this.waits =
+        Timer.builder("tenure.edge.wait")
+            .serviceLevelObjectives(
+                IntStream.range(0, 14)
+                    .mapToObj(i -> Duration.ofMillis(1L << i))
+                    .toArray(Duration[]::new))
+            .register(context.meters());
+    for (Code code : Code.values()) {
+      answers.put(code, context.meters().counter("tenure.edge.answers", "code", code.word));
+    }
+  }
+
+  long nanoTime() {
+    return context.nanoTime();
+  }
+
+  /** If there is no room, the call has been answered when this returns false. */
+  boolean admit(Pending call) {
+    taken.increment();
+    if (open.size() >= MAX_CALLS || bytes >= MAX_BYTES) {
+      call.fail(Code.OVERLOADED, "this edge has too many calls waiting");
+      return false;
+    }
+    open.add(call);
+    bytes += call.invocation.arguments().size();
+    return true;
+  }
+
+  void finished(Pending call, Code code) {
+    if (open.remove(call)) {
+      bytes -= call.invocation.arguments().size();
+    }
+    answers.get(code).increment();
+    waits.record(nanoTime() - call.startedNanos, NANOSECONDS);
+  }
+
+  void tick() {
+    long nowNanos = nanoTime();
+    while (!open.isEmpty() && nowNanos - open.getFirst().startedNanos > DEADLINE_NANOS) {
+      open.getFirst().timeOut();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.tenure.edge;
+
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Group;
+import io.tenure.wire.Hashes;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Picks the host that should claim an object. Every edge that sees the same hosts alive picks the
+ * same one, so hundreds of edges cause one claim; edges that disagree cost only a redirect.
+ */
+final class Candidates {
+  /** A link that merely blinked should not send objects to another region. */
+  private static final long WAIT_FOR_DOWN_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private record Shunned(int shard, String host) {}
+
+  private final Context context;
+  private final Hosts hosts;
+  private final Map<Shunned, Long> shunnedSinceNanos = new HashMap<>();
+
+  Candidates(Context context, Hosts hosts) {
+    this.context = context;
+    this.hosts = hosts;
+  }
+
+  /** The host is running, but cannot reach this shard. */
+  void shun(int shard, String host) {
+    shunnedSinceNanos.put(new Shunned(shard, host), context.nanoTime());
+  }
+
+  /** Of the usable hosts nearest the shard's home, the one that the name hashes highest with. */
+  Optional<String> choose(String object, int shard) {
+    Layout layout = context.layout();
+    Group group = layout.group(shard);
+    long objectHash = Hashes.of(object);
+    String best = null;
+    int bestMillis = 0;
+    long bestScore = 0;
+    for (String host : group.getHostsList()) {
+      int millis = layout.roundTripMillis(group.getHome(), layout.regionOf(host));
+      // Regions on one machine are no distance apart, and home must win even then.
+      millis = layout.regionOf(host).equals(group.getHome()) ? -1 : millis;
+      long score = Hashes.mix(objectHash ^ Hashes.of(host));
+      boolean isBetter =
+          best == null || millis < bestMillis || (millis == bestMillis && score > bestScore);
+      if (isBetter && isUsable(shard, host)) {
+        best = host;
+        bestMillis = millis;
+        bestScore = score;
+      }
+    }
+    return Optional.ofNullable(best).filter(host -> !hosts.isDown(host));
+  }
+
+  private boolean isUsable(int shard, String host) {
+    Long sinceNanos = shunnedSinceNanos.get(new Shunned(shard, host));
+    return (sinceNanos == null || context.nanoTime() - sinceNanos > SHUN_NANOS)
+        && hosts.downForNanos(host) < WAIT_FOR_DOWN_NANOS;
+  }
+}

@@ -1,0 +1,24 @@
+package io.tenure.edge;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Function;
+
+/** One of an object's events, on its way to a room's members. */
+public final class Event {
+  public final long number;
+  public final ByteString json;
+  private byte[] encoded;
+
+  Event(long number, ByteString json) {
+    this.number = number;
+    this.json = json;
+  }
+
+  /** Encodes once, however many members there are. */
+  public byte[] encodedBy(Function<Event, byte[]> encoder) {
+    if (encoded == null) {
+      encoded = encoder.apply(this);
+    }
+    return encoded;
+  }
+}

@@ -1,0 +1,150 @@
+package io.tenure.edge;
+
+import io.tenure.cluster.Asker;
+import io.tenure.wire.Events;
+import io.tenure.wire.Question;
+import io.tenure.wire.ReadEvents;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Gives each seat of a room every event once, in order. New events come from the owner. Whatever a
+ * seat has missed, by joining late or through a failover, comes from storage.
+ */
+final class Feed {
+  private static final long MAX_RECENT_BYTES = 4 << 20;
+  private static final int EVENT_OVERHEAD_BYTES = 100;
+
+  private final String object;
+  private final Asker asker;
+  private final Set<Seat> seats = new LinkedHashSet<>();
+  private final Set<Seat> behind = new LinkedHashSet<>();
+
+  /** New events, kept only while somebody is behind, who would otherwise chase them for ever. */
+  private final TreeMap<Long, Event> recent = new TreeMap<>();
+
+  private long recentBytes;
+  private int shard;
+  private long latest;
+  private boolean fetching;
+
+  Feed(String object, Asker asker) {
+    this.object = object;
+    this.asker = asker;
+  }
+
+  boolean isEmpty() {
+    return seats.isEmpty();
+  }
+
+  /** The owner has said that the events up to this one are durable. */
+  void reached(int shard, long number) {
+    this.shard = shard;
+    if (number > latest) {
+      latest = number;
+      seats.stream().filter(seat -> seat.next <= latest).forEachOrdered(behind::add);
+    }
+  }
+
+  void add(Seat seat) {
+    seat.next = seat.after.orElse(latest) + 1;
+    seats.add(seat);
+    seat.subscriber.joined(seat.next - 1);
+    if (seat.next <= latest) {
+      behind.add(seat);
+    }
+  }
+
+  void remove(Seat seat) {
+    seats.remove(seat);
+    behind.remove(seat);
+  }
+
+  void publish(Events events) {
+    for (Event event : unpack(events)) {
+      latest = Math.max(latest, event.number);
+      for (Seat seat : seats) {
+        if (!offer(seat, event) && seat.next < event.number) {
+          behind.add(seat);
+        }
+      }
+      if (!behind.isEmpty()) {
+        keep(event);
+      }
+    }
+    catchUp();
+  }
+
+  private void keep(Event event) {
+    if (recent.put(event.number, event) == null) {
+      recentBytes += event.json.size() + EVENT_OVERHEAD_BYTES;
+    }
+    while (recentBytes > MAX_RECENT_BYTES) {
+      recentBytes -= recent.pollFirstEntry().getValue().json.size() + EVENT_OVERHEAD_BYTES;
+    }
+  }
+
+  void catchUp() {
+    long oldestWanted = Long.MAX_VALUE;
+    for (Seat seat : behind) {
+      while (seat.subscriber.isReady() && recent.containsKey(seat.next)) {
+        offer(seat, recent.get(seat.next));
+      }
+      if (seat.subscriber.isReady() && seat.next <= latest) {
+        oldestWanted = Math.min(oldestWanted, seat.next);
+      }
+    }
+    behind.removeIf(seat -> seat.next > latest);
+    if (behind.isEmpty()) {
+      recent.clear();
+      recentBytes = 0;
+    } else if (oldestWanted != Long.MAX_VALUE && !fetching) {
+      fetchFrom(oldestWanted);
+    }
+  }
+
+  private void fetchFrom(long first) {
+    fetching = true;
+    ReadEvents.Builder read = ReadEvents.newBuilder().setAfter(first - 1).setUpTo(latest);
+    asker.ask(
+        shard,
+        Question.newBuilder().setObject(object).setReadEvents(read),
+        () -> fetching = !behind.isEmpty(),
+        answer -> fetched(first, answer.getEvents()));
+  }
+
+  private void fetched(long firstWanted, Events page) {
+    fetching = false;
+    List<Event> events = unpack(page);
+    for (Seat seat : behind) {
+      if (seat.subscriber.isReady()) {
+        if (page.getFirst() > firstWanted && seat.next < page.getFirst()) {
+          seat.next = page.getFirst();
+          seat.subscriber.reset(seat.next - 1);
+        }
+        events.forEach(event -> offer(seat, event));
+      }
+    }
+    catchUp();
+  }
+
+  private static boolean offer(Seat seat, Event event) {
+    if (seat.next != event.number) {
+      return false;
+    }
+    seat.next++;
+    seat.subscriber.event(event);
+    return true;
+  }
+
+  private static List<Event> unpack(Events events) {
+    List<Event> unpacked = new ArrayList<>(events.getDataCount());
+    for (int i = 0; i < events.getDataCount(); i++) {
+      unpacked.add(new Event(events.getFirst() + i, events.getData(i)));
+    }
+    return unpacked;
+  }
+}

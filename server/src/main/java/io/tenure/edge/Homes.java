@@ -1,0 +1,78 @@
+package io.tenure.edge;
+
+import io.tenure.cluster.Asker;
+import io.tenure.cluster.Context;
+import io.tenure.wire.Question;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+
+/** Asks the directory which shard a name lives in. Each answer is a shard, or 0 for none. */
+final class Homes {
+  private record Lookup(String object, boolean creates) {}
+
+  private record Waiter(BooleanSupplier wanted, IntConsumer then) {}
+
+  private final Context context;
+  private final Asker asker;
+  private final Map<Lookup, List<Waiter>> inFlight = new HashMap<>();
+
+  Homes(Context context, Asker asker) {
+    this.context = context;
+    this.asker = asker;
+  }
+
+  /** Asks the nearest replica, which may be behind, so a miss proves nothing. */
+  void find(String object, BooleanSupplier wanted, IntConsumer then) {
+    Question.Builder question =
+        Question.newBuilder().setFindHome(Question.Plain.getDefaultInstance());
+    share(new Lookup(object, false), question, new Waiter(wanted, then));
+  }
+
+  /** Gives the name a home in this region, unless it has one. */
+  void create(String object, String region, BooleanSupplier wanted, IntConsumer then) {
+    int shard = context.layout().shardForNew(object, region);
+    share(
+        new Lookup(object, true),
+        Question.newBuilder().setCreateHome(shard),
+        new Waiter(wanted, then));
+  }
+
+  /** A miss is the truth at some moment after this call, so this one is never shared. */
+  void confirm(String object, BooleanSupplier wanted, IntConsumer then) {
+    ask(
+        object,
+        Question.newBuilder().setConfirmHome(Question.Plain.getDefaultInstance()),
+        wanted,
+        then);
+  }
+
+  private void share(Lookup lookup, Question.Builder question, Waiter waiter) {
+    List<Waiter> waiters = inFlight.computeIfAbsent(lookup, _ -> new ArrayList<>(1));
+    waiters.add(waiter);
+    if (waiters.size() > 1) {
+      return;
+    }
+    ask(
+        lookup.object(),
+        question,
+        () -> {
+          waiters.removeIf(each -> !each.wanted().getAsBoolean());
+          if (waiters.isEmpty()) {
+            inFlight.remove(lookup);
+          }
+          return !waiters.isEmpty();
+        },
+        shard -> inFlight.remove(lookup).forEach(each -> each.then().accept(shard)));
+  }
+
+  private void ask(
+      String object, Question.Builder question, BooleanSupplier wanted, IntConsumer then) {
+    int partition = context.layout().partitionOf(object);
+    asker.ask(
+        partition, question.setObject(object), wanted, answer -> then.accept(answer.getHome()));
+  }
+}

@@ -1,0 +1,172 @@
+package io.tenure.edge;
+
+import com.google.protobuf.Message;
+import io.tenure.cluster.Context;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.Events;
+import io.tenure.wire.Ping;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Unsubscribe;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What a lane has out with each host, attempts and subscriptions, and when to give up on them. */
+final class Hosts {
+  private static final long SLOW_NANOS = Duration.ofMillis(700).toNanos();
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Resending to a host that is merely slow makes it slower, so only one call in ten may. */
+  private static final int CALLS_PER_RESEND = 10;
+
+  private static final int MAX_BUDGET = 1000 * CALLS_PER_RESEND;
+
+  interface Listener {
+    default void replied(Reply reply) {}
+
+    default void events(Events events) {}
+
+    /** Nothing more will be heard. If the route is to blame, its hint should go. */
+    void lost(boolean blameRoute);
+  }
+
+  /** An attempt, or the subscription that one has started. */
+  record Sent(long id, Hint route, long sentNanos, Listener listener, Map<Long, Sent> among) {
+    void forget() {
+      among.remove(id);
+    }
+
+    private void lose(boolean blameRoute) {
+      if (among.remove(id) != null) {
+        listener.lost(blameRoute);
+      }
+    }
+  }
+
+  private record Peer(Pulse pulse, Map<Long, Sent> attempts, Map<Long, Sent> subscriptions) {
+    Stream<Sent> all() {
+      return Stream.concat(attempts.values().stream(), subscriptions.values().stream());
+    }
+  }
+
+  private final Context context;
+  private final Rosters rosters;
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private long nextId;
+  private int budget = MAX_BUDGET;
+
+  Hosts(Context context, Rosters rosters) {
+    this.context = context;
+    this.rosters = rosters;
+    this.nextId = context.firstId();
+  }
+
+  boolean isDown(String host) {
+    return peerOf(host).pulse().isDown();
+  }
+
+  long downForNanos(String host) {
+    return peerOf(host).pulse().downForNanos(context.nanoTime());
+  }
+
+  Sent send(Hint route, Call.Builder call, Listener listener) {
+    budget = Math.min(MAX_BUDGET, budget + 1);
+    var sent = track(nextId++, route, listener, peerOf(route.host()).attempts());
+    context.outbox().send(Address.host(route.host()), call.setId(sent.id()).build());
+    return sent;
+  }
+
+  Sent subscribed(long id, Hint route, Listener listener) {
+    return track(id, route, listener, peerOf(route.host()).subscriptions());
+  }
+
+  private Sent track(long id, Hint route, Listener listener, Map<Long, Sent> among) {
+    var sent = new Sent(id, route, context.nanoTime(), listener, among);
+    among.put(id, sent);
+    return sent;
+  }
+
+  void unsubscribe(String host, long id) {
+    context.outbox().send(Address.host(host), Unsubscribe.newBuilder().setSubscription(id).build());
+  }
+
+  void receive(String host, Message message) {
+    Peer peer = peerOf(host);
+    peer.pulse().heard(context.nanoTime());
+    switch (message) {
+      case Reply reply when peer.attempts().containsKey(reply.getId()) ->
+          peer.attempts().remove(reply.getId()).listener().replied(reply);
+      case Events events when peer.subscriptions().containsKey(events.getSubscription()) ->
+          peer.subscriptions().get(events.getSubscription()).listener().events(events);
+      case Unsubscribe end when peer.subscriptions().containsKey(end.getSubscription()) ->
+          peer.subscriptions().get(end.getSubscription()).lose(false);
+      // A subscription that we had given up on has started after all.
+      case Reply reply when reply.getSubscribed() -> unsubscribe(host, reply.getId());
+      case Events events -> unsubscribe(host, events.getSubscription());
+      default -> {}
+    }
+  }
+
+  void linkLost(String host) {
+    Peer peer = peers.get(host);
+    if (peer != null) {
+      peer.pulse().markDown(context.nanoTime());
+      lose(peer.all(), _ -> true);
+    }
+  }
+
+  /** Gives up on everything that was sent under a tenancy that has since ended. */
+  void rosterChanged() {
+    lose(peers.values().stream().flatMap(Peer::all), sent -> rosters.hasEnded(sent.route()));
+  }
+
+  void tick() {
+    long nowNanos = context.nanoTime();
+    budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
+    for (var entry : List.copyOf(peers.entrySet())) {
+      Peer peer = entry.getValue();
+      if (peer.pulse()
+          .tick(nowNanos, !peer.attempts().isEmpty(), !peer.subscriptions().isEmpty())) {
+        context.outbox().send(Address.host(entry.getKey()), Ping.getDefaultInstance());
+      }
+      if (peer.pulse().isDown()) {
+        // What it holds a lease for can go nowhere else until its tenancy ends. The rest can.
+        peer.all().forEach(sent -> rosters.check(sent.route().shard()));
+        lose(peer.all(), sent -> sent.route().tenancy() == 0);
+      } else {
+        chaseSlowAttempts(peer, nowNanos);
+      }
+    }
+  }
+
+  private void chaseSlowAttempts(Peer peer, long nowNanos) {
+    List<Sent> timedOut = new ArrayList<>();
+    for (Sent sent : peer.attempts().values()) {
+      long ageNanos = nowNanos - sent.sentNanos();
+      if (ageNanos < SLOW_NANOS) {
+        break;
+      }
+      rosters.check(sent.route().shard());
+      if (ageNanos > TIMEOUT_NANOS && budget >= CALLS_PER_RESEND) {
+        budget -= CALLS_PER_RESEND;
+        timedOut.add(sent);
+      }
+    }
+    timedOut.forEach(sent -> sent.lose(true));
+  }
+
+  private static void lose(Stream<Sent> candidates, Predicate<Sent> which) {
+    candidates.filter(which).toList().forEach(sent -> sent.lose(false));
+  }
+
+  private Peer peerOf(String host) {
+    return peers.computeIfAbsent(
+        host,
+        _ -> new Peer(new Pulse(context.nanoTime()), new LinkedHashMap<>(), new LinkedHashMap<>()));
+  }
+}

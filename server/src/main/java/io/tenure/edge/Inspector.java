@@ -1,0 +1,142 @@
+package io.tenure.edge;
+
+import io.tenure.cluster.Asker;
+import io.tenure.cluster.Context;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Group;
+import io.tenure.wire.Leader;
+import io.tenure.wire.Question;
+import io.tenure.wire.WhoLeads;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+
+/** Answers an operator's questions from the replicas themselves, and activates nothing. */
+public final class Inspector {
+  private static final long OBJECT_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long LEADER_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** For a name with no home, everything is null and the epoch is 0. */
+  public record ObjectInfo(String owner, long epoch, String home, Integer shard) {}
+
+  /** The leader is null if no replica claims to be it. */
+  public record ShardInfo(
+      int id, String kind, String home, String leader, List<String> replicas, List<String> hosts) {}
+
+  /** What each replica has said, by group and then by node. */
+  private record Poll(
+      List<Group> groups,
+      Map<Integer, Map<String, Leader>> said,
+      CompletableFuture<List<ShardInfo>> done) {}
+
+  private final Context context;
+  private final Asker asker;
+  private final Homes homes;
+  private final List<Poll> polls = new ArrayList<>();
+
+  Inspector(Context context, Asker asker, Homes homes) {
+    this.context = context;
+    this.asker = asker;
+    this.homes = homes;
+  }
+
+  public CompletableFuture<ObjectInfo> object(String object) {
+    var done = new CompletableFuture<ObjectInfo>();
+    BooleanSupplier wanted = () -> !done.isDone();
+    context
+        .loop()
+        .after(OBJECT_WAIT_NANOS, () -> done.completeExceptionally(new TimeoutException()));
+    if (context.layout().canServe()) {
+      homes.find(
+          object,
+          wanted,
+          shard -> {
+            if (shard != 0) {
+              describe(object, shard, done);
+            } else {
+              homes.confirm(object, wanted, confirmed -> describe(object, confirmed, done));
+            }
+          });
+    }
+    return done;
+  }
+
+  private void describe(String object, int shard, CompletableFuture<ObjectInfo> done) {
+    if (shard == 0) {
+      done.complete(new ObjectInfo(null, 0, null, null));
+      return;
+    }
+    asker.ask(
+        shard,
+        Question.newBuilder().setObject(object).setDescribe(Question.Plain.getDefaultInstance()),
+        () -> !done.isDone(),
+        answer -> {
+          ClaimResult held = answer.getDescription();
+          String owner = held.getHolder().isEmpty() ? null : held.getHolder();
+          String home = context.layout().group(shard).getHome();
+          done.complete(new ObjectInfo(owner, held.getLease().getEpoch(), home, shard));
+        });
+  }
+
+  public CompletableFuture<List<ShardInfo>> shards() {
+    List<Group> groups =
+        context.layout().map().getGroupsList().stream()
+            .filter(group -> group.getKind() != Group.Kind.MAP)
+            .toList();
+    var poll = new Poll(groups, new HashMap<>(), new CompletableFuture<>());
+    polls.add(poll);
+    for (Group group : groups) {
+      poll.said().put(group.getId(), new HashMap<>());
+      for (String member : group.getMembersList()) {
+        context
+            .outbox()
+            .send(Address.replica(member, group.getId()), WhoLeads.getDefaultInstance());
+      }
+    }
+    context.loop().after(LEADER_WAIT_NANOS, () -> finish(poll));
+    return poll.done();
+  }
+
+  void heard(String node, Leader leader) {
+    for (Poll poll : List.copyOf(polls)) {
+      poll.said().getOrDefault(leader.getGroup(), new HashMap<>()).put(node, leader);
+      if (poll.said().values().stream()
+          .allMatch(said -> said.size() > 1 && leaderIn(said) != null)) {
+        finish(poll);
+      }
+    }
+  }
+
+  private void finish(Poll poll) {
+    polls.remove(poll);
+    poll.done()
+        .complete(poll.groups().stream().map(g -> info(g, poll.said().get(g.getId()))).toList());
+  }
+
+  private static ShardInfo info(Group group, Map<String, Leader> said) {
+    return new ShardInfo(
+        group.getId(),
+        group.getKind().name().toLowerCase(Locale.ROOT),
+        group.getHome(),
+        leaderIn(said),
+        group.getMembersList(),
+        group.getHostsList());
+  }
+
+  /** A follower may name a leader that is dead, so only a replica's word for itself counts. */
+  private static String leaderIn(Map<String, Leader> said) {
+    long term = said.values().stream().mapToLong(Leader::getTerm).max().orElse(0);
+    return said.entrySet().stream()
+        .filter(e -> e.getValue().getTerm() == term && e.getValue().getNode().equals(e.getKey()))
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,31 @@
+package io.tenure.edge;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * What a client asks of an object.
+ *
+ * @param object "type/name"
+ * @param fromQuery it came as a GET, so it may not write and every argument is a string
+ * @param key the client's idempotency key, or empty
+ * @param home the region for the object if it is new, or empty for the edge's own
+ * @param quorum a read is to be confirmed by storage instead of by the lease
+ */
+public record Invocation(
+    String object,
+    String method,
+    ByteString arguments,
+    boolean fromQuery,
+    String key,
+    String home,
+    boolean quorum) {
+
+  /** Runs no code: it creates the object if need be, and learns the number of its last event. */
+  static Invocation join(String object, String home) {
+    return new Invocation(object, "", ByteString.EMPTY, false, "", home, false);
+  }
+
+  boolean mayWrite() {
+    return !fromQuery && !method.isEmpty();
+  }
+}

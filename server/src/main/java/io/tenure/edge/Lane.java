@@ -1,0 +1,98 @@
+package io.tenure.edge;
+
+import com.google.protobuf.Message;
+import io.tenure.cluster.Asker;
+import io.tenure.cluster.Context;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Leader;
+import io.tenure.wire.Receiver;
+import io.tenure.wire.Suspended;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The edge role on one thread. Call it only from its loop. */
+public final class Lane implements Receiver {
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  private final Context context;
+  private final Asker asker;
+  private final Rosters rosters;
+  private final Hosts hosts;
+  private final Calls calls;
+  private final Router router;
+  private final Inspector inspector;
+  private final Map<String, Room> rooms = new HashMap<>();
+
+  public Lane(Context context, Hints hints) {
+    this.context = context;
+    asker = new Asker(context);
+    rosters = new Rosters(context, asker, this::rosterChanged);
+    hosts = new Hosts(context, rosters);
+    calls = new Calls(context);
+    var homes = new Homes(context, asker);
+    router = new Router(context, calls, hints, homes, hosts, rosters);
+    inspector = new Inspector(context, asker, homes);
+    context.loop().every(TICK, this::tick);
+  }
+
+  /** Answers exactly once, within the time that a failover may take. */
+  public void call(Invocation invocation, Consumer<Result> then) {
+    new Journey(router, invocation, null, (result, _, _) -> then.accept(result)).start();
+  }
+
+  /**
+   * Subscribes to an object's events, creating the object if it is new.
+   *
+   * @param after the last event that the subscriber has; if empty, it wants only new ones
+   */
+  public Seat join(String object, String home, OptionalLong after, Subscriber subscriber) {
+    return rooms
+        .computeIfAbsent(object, _ -> new Room(object, router, asker, () -> rooms.remove(object)))
+        .join(subscriber, home, after);
+  }
+
+  /** The regions that a new object may be asked to live in; none until the node has a map. */
+  public Set<String> regions() {
+    return context.layout().regions();
+  }
+
+  public Inspector inspector() {
+    return inspector;
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Answer answer -> asker.answered(answer);
+      case Leader leader -> {
+        asker.heardOf(leader);
+        inspector.heard(from.node(), leader);
+      }
+      case Suspended suspended -> rosters.check(suspended.getShard());
+      default -> hosts.receive(from.node(), message);
+    }
+  }
+
+  @Override
+  public void linkLost(String node) {
+    asker.linkLost(node);
+    hosts.linkLost(node);
+  }
+
+  private void rosterChanged() {
+    hosts.rosterChanged();
+    router.unpark();
+  }
+
+  private void tick() {
+    calls.tick();
+    asker.tick();
+    hosts.tick();
+    router.unpark();
+  }
+}

@@ -1,0 +1,94 @@
+package io.tenure.edge;
+
+import com.google.protobuf.ByteString;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+
+/**
+ * A client's call, from when the edge takes it until it is answered, over however many attempts.
+ */
+abstract class Pending {
+  final Invocation invocation;
+  final long startedNanos;
+
+  /** The attempt that is out now, or null. */
+  Hosts.Sent sent;
+
+  private final Calls calls;
+  private final String key;
+  private final boolean isEdgeKey;
+  private boolean hasUnknownAttempt;
+  private boolean finished;
+
+  Pending(Invocation invocation, Calls calls) {
+    this.invocation = invocation;
+    this.calls = calls;
+    this.startedNanos = calls.nanoTime();
+    this.isEdgeKey = invocation.key().isEmpty() && invocation.mayWrite();
+    this.key = isEdgeKey ? calls.keys.next() : invocation.key();
+  }
+
+  /** Takes the one and only answer. The reply is null if no host gave one. */
+  abstract void answered(Result result, Reply reply);
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  Call.Builder toCall(int shard) {
+    return Call.newBuilder()
+        .setObject(invocation.object())
+        .setShard(shard)
+        .setMethod(invocation.method())
+        .setArguments(invocation.arguments())
+        .setFromQuery(invocation.fromQuery())
+        .setKey(key)
+        .setEdgeKey(isEdgeKey)
+        .setQuorum(invocation.quorum());
+  }
+
+  /** Stops waiting for the attempt that is out, which may have run or may yet. */
+  void giveUpAttempt() {
+    if (sent != null) {
+      // An attempt for a name with no home is only a trial, and cannot apply.
+      hasUnknownAttempt |= invocation.mayWrite() && sent.route().shard() != 0;
+      sent.forget();
+      sent = null;
+    }
+  }
+
+  void finish(Code code, Reply reply, String host) {
+    if (code == Code.KEY_EXPIRED && isEdgeKey) {
+      calls.keys.catchUpWith(reply.getKeyClockMillis());
+      fail(Code.UNAVAILABLE, "this edge's clock was behind the cluster's, and has been corrected");
+      return;
+    }
+    // These outcomes are recorded under the key, so every other attempt gets the same.
+    boolean isRecorded = code == Code.REJECTED || code == Code.OBJECT_FAILED;
+    String owner = reply.getEpoch() == 0 ? "" : host;
+    finish(
+        new Result(
+            code, reply.getValue(), owner, reply.getEpoch(), hasUnknownAttempt && !isRecorded),
+        reply);
+  }
+
+  void fail(Code code, String detail) {
+    giveUpAttempt();
+    finish(new Result(code, ByteString.copyFromUtf8(detail), "", 0, hasUnknownAttempt), null);
+  }
+
+  void timeOut() {
+    giveUpAttempt();
+    if (hasUnknownAttempt) {
+      fail(Code.TIMEOUT, "the object's owner did not answer in time");
+    } else {
+      fail(Code.UNAVAILABLE, "the object cannot be reached just now");
+    }
+  }
+
+  private void finish(Result result, Reply reply) {
+    finished = true;
+    calls.finished(this, result.code());
+    answered(result, reply);
+  }
+}

@@ -1,0 +1,19 @@
+package io.tenure.edge;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * A call's answer.
+ *
+ * @param value the result as JSON if the code is OK, and otherwise what went wrong, as text
+ * @param owner the host that answered; empty, with an epoch of 0, if no activation did
+ * @param mayHaveApplied for an error: false is a guarantee that the call had and will have no
+ *     effect
+ */
+public record Result(
+    Code code, ByteString value, String owner, long epoch, boolean mayHaveApplied) {
+
+  public static Result refusal(Code code, String detail) {
+    return new Result(code, ByteString.copyFromUtf8(detail), "", 0, false);
+  }
+}

@@ -1,0 +1,41 @@
+package io.tenure.edge;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** One subscriber's place in a room. */
+public final class Seat {
+  final Subscriber subscriber;
+  final String home;
+  final OptionalLong after;
+
+  /** The number of the event that it is owed next. */
+  long next;
+
+  /** Its latest call that may write, and has been sent, by the room's count of calls. */
+  long lastWriteSent;
+
+  private final Room room;
+
+  Seat(Room room, Subscriber subscriber, String home, OptionalLong after) {
+    this.room = room;
+    this.subscriber = subscriber;
+    this.home = home;
+    this.after = after;
+  }
+
+  /** Of the calls made here, those that apply do so in the order made. */
+  public void call(String method, ByteString arguments, String key, Consumer<Result> then) {
+    room.call(this, new Invocation(room.object, method, arguments, false, key, "", false), then);
+  }
+
+  /** The subscriber has become {@link Subscriber#isReady ready} again. */
+  public void resume() {
+    room.feed.catchUp();
+  }
+
+  public void leave() {
+    room.leave(this);
+  }
+}

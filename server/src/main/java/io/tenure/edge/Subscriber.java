@@ -1,0 +1,17 @@
+package io.tenure.edge;
+
+/** A client's connection to a room. None of these methods may call back into the lane. */
+public interface Subscriber {
+  /** The first call, unless it is {@link #refused}. Events follow from the next number. */
+  void joined(long number);
+
+  void refused(Result why);
+
+  void event(Event event);
+
+  /** Events up to this number are no longer kept. */
+  void reset(long number);
+
+  /** Whether it could take old events now. New ones come regardless. */
+  boolean isReady();
+}

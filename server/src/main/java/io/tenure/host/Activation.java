@@ -1,0 +1,288 @@
+package io.tenure.host;
+
+import io.tenure.app.Outcome;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Events;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** One object on this host, from its claim to its release. It runs its calls one at a time. */
+final class Activation {
+  private static final int MAX_WAITING = 20_000;
+  private static final long QUARANTINE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final Outcome UNSTOPPABLE =
+      new Outcome.Failed("its code would not stop, so the object is kept from running for a while");
+
+  private static final Outcome READS_TOO_MUCH =
+      new Outcome.Failed("the call reads more state than one turn may hold in memory");
+
+  final Tenancy tenancy;
+  final String object;
+  final long claimedNanos;
+
+  private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+  private List<Subscriptions.Id> subscribers = List.of();
+
+  /** Both null until the claim has been granted. */
+  private LiveObject live;
+
+  private KeyCheck keys;
+
+  /** The first waiting call is running, or loading what it needs. */
+  private boolean busy;
+
+  private boolean retiring;
+  private boolean closed;
+  private long lastUsedNanos;
+  private long quarantineEndsNanos;
+
+  Activation(Tenancy tenancy, String object) {
+    this.tenancy = tenancy;
+    this.object = object;
+    this.claimedNanos = tenancy.nanoTime();
+    this.lastUsedNanos = claimedNanos;
+    this.quarantineEndsNanos = claimedNanos;
+  }
+
+  boolean isFull() {
+    return waiting.size() >= MAX_WAITING;
+  }
+
+  boolean isGranted() {
+    return live != null;
+  }
+
+  boolean isInUse() {
+    return !waiting.isEmpty() || !subscribers.isEmpty();
+  }
+
+  long epoch() {
+    return live.epoch;
+  }
+
+  long lastUsedNanos() {
+    return lastUsedNanos;
+  }
+
+  void markUsed() {
+    lastUsedNanos = tenancy.nanoTime();
+  }
+
+  void offer(Request request) {
+    markUsed();
+    waiting.add(request);
+    if (isGranted()) {
+      lookUpKeyIfNeeded(request);
+      advance();
+    }
+  }
+
+  void granted(ClaimResult grant) {
+    live = new LiveObject(grant);
+    keys = new KeyCheck(tenancy.recentKeys, grant.getLease());
+    waiting.forEach(this::lookUpKeyIfNeeded);
+    advance();
+  }
+
+  /** Gives up the lease as soon as no call is running. */
+  void retire() {
+    retiring = true;
+    advance();
+  }
+
+  /** None of the waiting calls has had any effect, so all can be sent elsewhere. */
+  void close(Reply refusal) {
+    closed = true;
+    refuseWaiting(refusal);
+    subscribers.forEach(tenancy.shared.subscriptions()::end);
+  }
+
+  void refuseWaiting(Reply refusal) {
+    waiting.forEach(request -> request.reply(refusal.toBuilder()));
+    waiting.clear();
+  }
+
+  void subscribed(Subscriptions.Id id) {
+    subscribers = Stream.concat(subscribers.stream(), Stream.of(id)).toList();
+  }
+
+  void unsubscribed(Subscriptions.Id id) {
+    subscribers = subscribers.stream().filter(other -> !other.equals(id)).toList();
+  }
+
+  void outputSent() {
+    live.appliedUpTo(tenancy.lastAppliedBatch());
+  }
+
+  /** Starts the next call, unless something has to happen first; that will call this again. */
+  void advance() {
+    if (retiring && !busy && !closed) {
+      tenancy.release(this);
+    }
+    while (!busy && !waiting.isEmpty() && tenancy.mayRun(this)) {
+      Request request = waiting.element();
+      FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
+      if (seen == null) {
+        if (!keys.hasFreshLookup(request)) {
+          // Those behind it have waited nearly as long, and should not ask one after another.
+          waiting.forEach(this::lookUpKeyIfNeeded);
+        }
+        return;
+      }
+      if (seen.hasRecord() || seen.getExpired()) {
+        respond(repeat(request, seen), null);
+      } else if (request.call.getMethod().isEmpty()) {
+        join(request);
+      } else if (tenancy.nanoTime() - quarantineEndsNanos < 0) {
+        commit(live.newTurn(), UNSTOPPABLE);
+      } else {
+        run(request);
+      }
+    }
+  }
+
+  private FoundKey checkKey(Request request) {
+    return keys.check(request, tenancy.keyClock().getHorizonMillis());
+  }
+
+  private void lookUpKeyIfNeeded(Request request) {
+    if (!request.isKeyed() || keys.hasFreshLookup(request) || checkKey(request) != null) {
+      return;
+    }
+    long batch = tenancy.lastAppliedBatch();
+    request.found = null;
+    request.lookedUpAtBatch = batch;
+    tenancy.shared.keyLookups().increment();
+    tenancy.ask(
+        Question.newBuilder().setObject(object).setFindKey(request.call.getKey()),
+        () -> !closed && request.lookedUpAtBatch == batch,
+        answer -> {
+          request.found = answer.getKey();
+          advance();
+        });
+  }
+
+  private Reply.Builder repeat(Request request, FoundKey seen) {
+    KeyRecord first = seen.getRecord();
+    if (seen.getExpired()) {
+      return Replies.error(Status.KEY_EXPIRED, "the idempotency key is older than the key window")
+          .setKeyClockMillis(tenancy.keyClock().getNowMillis());
+    }
+    return first.getFingerprint() == Fingerprints.of(request.call)
+        ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
+        : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
+  }
+
+  private void join(Request request) {
+    Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK).setLastEvent(live.lastEvent());
+    if (request.call.hasSubscribe()) {
+      tenancy.shared.subscriptions().start(request, this);
+      reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
+    }
+    respond(reply, null);
+  }
+
+  private void run(Request request) {
+    busy = true;
+    Turn turn = live.newTurn();
+    Supplier<Outcome> code = live.code(request, turn);
+    tenancy
+        .shared
+        .turns()
+        .run(
+            request.kind(),
+            // The process may have been frozen since the check above.
+            () -> tenancy.isValid() ? code.get() : turn.callOff(),
+            outcome -> ran(turn, outcome),
+            this::abandoned);
+  }
+
+  private void ran(Turn turn, Outcome outcome) {
+    if (closed) {
+      return;
+    }
+    if (turn.missing() != null && !live.isOverfull()) {
+      live.discardInstance();
+      load(turn);
+      return;
+    }
+    busy = false;
+    if (!turn.wasCalledOff()) {
+      commit(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
+    }
+    advance();
+  }
+
+  private void load(Turn turn) {
+    tenancy.shared.loads().increment();
+    tenancy.ask(
+        Question.newBuilder().setObject(object).setLoad(turn.missing()),
+        () -> !closed,
+        answer -> {
+          live.loaded(answer.getPage());
+          busy = false;
+          advance();
+        });
+  }
+
+  /** The code still runs somewhere, and may still read the old cache. It can commit nothing. */
+  private void abandoned() {
+    if (!closed) {
+      live.discardInstance();
+      live.emptyCache();
+      quarantineEndsNanos = tenancy.nanoTime() + QUARANTINE_NANOS;
+      busy = false;
+      advance();
+    }
+  }
+
+  /** Refusals and failures are recorded too, or a delayed copy of the call might yet succeed. */
+  private void commit(Turn turn, Outcome outcome) {
+    Request request = waiting.element();
+    Reply.Builder reply = Replies.of(outcome);
+    Commit.Builder commit = live.nextCommit();
+    if (outcome instanceof Outcome.Returned) {
+      commit.addAllWrites(turn.writes()).addAllEvents(turn.events());
+    } else {
+      live.discardInstance();
+    }
+    if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
+      commit.setKey(
+          KeyRecord.newBuilder()
+              .setKey(request.call.getKey())
+              .setFingerprint(Fingerprints.of(request.call))
+              .setStatus(reply.getStatus())
+              .setValue(reply.getValue())
+              .setRecordedMillis(tenancy.shared.context().loop().wallMillis()));
+    }
+    Events events = null;
+    if (commit.getEventsCount() > 0 && !subscribers.isEmpty()) {
+      events = Events.newBuilder().setFirst(live.lastEvent() + 1).addAllData(turn.events()).build();
+    }
+    if (commit.hasKey() || commit.getWritesCount() > 0 || commit.getEventsCount() > 0) {
+      Commit built = commit.build();
+      live.committed(built, tenancy.commit(object, built, keys));
+    }
+    live.trimCache();
+    respond(reply, events);
+  }
+
+  private void respond(Reply.Builder reply, Events events) {
+    Request request = waiting.remove();
+    reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
+    // A later batch that is applied proves, without any clock, that the lease was still ours.
+    // A write has such a batch already, and its events must not fall behind those of the next.
+    boolean confirm = request.call.getQuorum() && events == null;
+    long batch = confirm ? tenancy.nextBatch() : live.lastBatch();
+    tenancy.hold(batch, new Response(request, reply, this, events, subscribers));
+  }
+}

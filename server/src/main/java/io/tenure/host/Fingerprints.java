@@ -1,0 +1,50 @@
+package io.tenure.host;
+
+import io.tenure.wire.Call;
+import io.tenure.wire.Hashes;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Tells a repeat of a call from another call under the same key. Spacing and the order of members
+ * make no difference, since a client may well encode its retry afresh.
+ */
+final class Fingerprints {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final long EMPTY_OBJECT = 1;
+
+  private Fingerprints() {}
+
+  static long of(Call call) {
+    long method = Hashes.of(call.getMethod());
+    try (JsonParser parser =
+        JSON.createParser(ObjectReadContext.empty(), call.getArguments().toByteArray())) {
+      return Hashes.mix(method + (parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser)));
+    } catch (JacksonException malformed) {
+      return method;
+    }
+  }
+
+  private static long ofValue(JsonParser parser) {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.START_OBJECT) {
+      long sum = EMPTY_OBJECT;
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        parser.nextToken();
+        sum += Hashes.mix(Hashes.of(name) * 31 + ofValue(parser));
+      }
+      return sum;
+    }
+    if (token == JsonToken.START_ARRAY) {
+      long chain = 2;
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        chain = Hashes.mix(chain * 31 + ofValue(parser));
+      }
+      return chain;
+    }
+    return Hashes.of(parser.getString()) + (token == JsonToken.VALUE_STRING ? 1 : 0);
+  }
+}

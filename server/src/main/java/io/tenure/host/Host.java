@@ -1,0 +1,176 @@
+package io.tenure.host;
+
+import com.google.protobuf.Message;
+import io.micrometer.core.instrument.Gauge;
+import io.tenure.app.ObjectType;
+import io.tenure.app.Turns;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.Group;
+import io.tenure.wire.Leader;
+import io.tenure.wire.Ping;
+import io.tenure.wire.Receiver;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.Unsubscribe;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * The host role. Renewals are sent from the same loop that serves calls, so a host whose loop is
+ * stuck loses its leases.
+ */
+public final class Host implements Receiver {
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  private final Context context;
+  private final Function<String, Optional<ObjectType>> types;
+  private final Duration idleRelease;
+  private final Shared shared;
+  private final Admission admission;
+  private final Trials trials;
+  private final Map<Integer, Residence> residences = new TreeMap<>();
+  private long mapVersion;
+  private volatile int activationCount;
+  private volatile Optional<String> obstacle = Optional.of("no shard has been given to this host");
+
+  public Host(
+      Context context,
+      Function<String, Optional<ObjectType>> types,
+      Turns turns,
+      Duration idleRelease) {
+    this.context = context;
+    this.types = types;
+    this.idleRelease = idleRelease;
+    this.shared = new Shared(context, turns);
+    this.admission = new Admission(context);
+    this.trials = new Trials(turns);
+    Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
+    context.loop().every(TICK, this::tick);
+  }
+
+  /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
+  public Optional<String> obstacle() {
+    return obstacle;
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Call call -> take(from, call);
+      case BatchResult result -> residenceOf(result.getShard()).receive(result);
+      case Answer answer -> shared.asker().answered(answer);
+      case Leader leader -> heardOf(from, leader);
+      case Unsubscribe end ->
+          shared.subscriptions().remove(new Subscriptions.Id(from, end.getSubscription()));
+      case Ping ping -> context.outbox().send(from, ping);
+      default -> {}
+    }
+  }
+
+  private void take(Address edge, Call call) {
+    if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
+      refuse(edge, call, Tenancy.NOT_HERE.toBuilder());
+      return;
+    }
+    String typeName = call.getObject().substring(0, Math.max(0, call.getObject().indexOf('/')));
+    ObjectType type = types.apply(typeName).orElse(null);
+    Reply.Builder mistake = mistakeIn(call, typeName, type);
+    if (mistake != null) {
+      refuse(edge, call, mistake);
+    } else if (!admission.admit(call)) {
+      refuse(edge, call, overloaded(edge, call, "the object's host has too many calls waiting"));
+    } else {
+      var request = new Request(edge, call, typeName, type, admission);
+      if (call.getShard() == 0) {
+        trials.run(request);
+      } else if (!residenceOf(call.getShard()).offer(request)) {
+        request.reply(overloaded(edge, call, "the object has too many calls waiting"));
+      }
+    }
+  }
+
+  private static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
+    String method = call.getMethod();
+    if (type == null) {
+      return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
+    }
+    if (!method.isEmpty() && !type.methods().contains(method)) {
+      return Replies.error(
+          Status.UNKNOWN_METHOD,
+          "%s has no method '%s'; it has %s"
+              .formatted(typeName, method, new TreeSet<>(type.methods())));
+    }
+    if (call.getFromQuery() && !type.readOnlyMethods().contains(method)) {
+      return Replies.error(
+          Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
+    }
+    return null;
+  }
+
+  private Reply.Builder overloaded(Address edge, Call call, String detail) {
+    if (call.hasOrder()) {
+      // If this refusal were lost and later calls ran, the resent call would apply after them.
+      shared.subscriptions().remove(new Subscriptions.Id(edge, call.getOrder().getSubscription()));
+    }
+    return Replies.error(Status.OVERLOADED, detail);
+  }
+
+  private void refuse(Address edge, Call call, Reply.Builder reply) {
+    context.outbox().send(edge, reply.setId(call.getId()).build());
+  }
+
+  private void heardOf(Address from, Leader leader) {
+    if (shared.asker().heardOf(leader)) {
+      residenceOf(leader.getGroup()).leaderChanged();
+    } else if (shared.asker().leaders().guess(leader.getGroup()).orElse("").equals(from.node())
+        && !leader.getNode().equals(from.node())) {
+      // The replica that we send to does not lead, or not yet, and so has dropped our batches.
+      residenceOf(leader.getGroup()).suspectLoss();
+    }
+  }
+
+  @Override
+  public void linkLost(String node) {
+    shared.asker().linkLost(node);
+    shared.subscriptions().endAllOf(node);
+    residences.forEach(
+        (shard, residence) -> {
+          if (shared.asker().leaders().guess(shard).orElse("").equals(node)) {
+            residence.suspectLoss();
+          }
+        });
+  }
+
+  private Residence residenceOf(int shard) {
+    return residences.computeIfAbsent(shard, _ -> new Residence(shared, shard, idleRelease));
+  }
+
+  private void tick() {
+    Layout layout = context.layout();
+    if (layout.map().getVersion() != mapVersion) {
+      mapVersion = layout.map().getVersion();
+      layout.groups(Group.Kind.SHARD).stream()
+          .filter(shard -> shard.getHostsList().contains(context.self().getId()))
+          .forEach(shard -> residenceOf(shard.getId()));
+    }
+    shared.asker().tick();
+    residences.values().forEach(Residence::tick);
+    activationCount = residences.values().stream().mapToInt(Residence::activationCount).sum();
+    if (!residences.isEmpty()) {
+      obstacle =
+          residences.entrySet().stream()
+              .filter(entry -> entry.getValue().isAtHome() && !entry.getValue().isReady())
+              .map(entry -> "this host has no tenancy on shard " + entry.getKey())
+              .findFirst();
+    }
+  }
+}

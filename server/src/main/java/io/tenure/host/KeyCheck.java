@@ -1,0 +1,55 @@
+package io.tenure.host;
+
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Lease;
+
+/**
+ * Decides whether one object has seen a key before, if possible without asking storage.
+ *
+ * <p>A key is either among the {@link RecentKeys}, or only in storage, or new. Of those only in
+ * storage, this knows the latest time that any carries. So a key with a later time, which is nearly
+ * every key, is certainly new.
+ */
+final class KeyCheck {
+  private final RecentKeys recent;
+  private long newestStoredMillis;
+  private boolean hasStoredOpaqueKeys;
+  private long lastForgottenBatch;
+
+  KeyCheck(RecentKeys recent, Lease lease) {
+    this.recent = recent;
+    this.newestStoredMillis = lease.getNewestKeyMillis();
+    this.hasStoredOpaqueKeys = lease.getHasOpaqueKeys();
+  }
+
+  /** Returns null if storage has to be asked, or has been and has not answered yet. */
+  FoundKey check(Request request, long horizonMillis) {
+    String key = request.call.getKey();
+    KeyRecord record = recent.find(this, key);
+    if (record != null) {
+      return FoundKey.newBuilder().setRecord(record).build();
+    }
+    long millis = Keys.timeOf(key);
+    if (millis != Keys.NO_TIME && millis < horizonMillis) {
+      return FoundKey.newBuilder().setExpired(true).build();
+    }
+    if (millis == Keys.NO_TIME ? !hasStoredOpaqueKeys : millis > newestStoredMillis) {
+      return FoundKey.getDefaultInstance();
+    }
+    return hasFreshLookup(request) ? request.found : null;
+  }
+
+  /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */
+  boolean hasFreshLookup(Request request) {
+    return request.lookedUpAtBatch >= lastForgottenBatch;
+  }
+
+  void forgotten(String key, long batch) {
+    long millis = Keys.timeOf(key);
+    hasStoredOpaqueKeys |= millis == Keys.NO_TIME;
+    newestStoredMillis = Math.max(newestStoredMillis, millis);
+    lastForgottenBatch = batch;
+  }
+}

@@ -1,0 +1,56 @@
+package io.tenure.host;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Nothing leaves an object until all that it saw is durable, and nothing leaves while the tenancy
+ * has run out. Turns do not wait for their commits; only their output does, here.
+ */
+final class OutputGate {
+  interface Output {
+    void send();
+
+    /** The tenancy has ended, and whether the batch was applied will never be known here. */
+    void abandon();
+  }
+
+  private final CommitStream stream;
+  private final BooleanSupplier tenancyIsValid;
+  private final TreeMap<Long, List<Output>> held = new TreeMap<>();
+
+  OutputGate(CommitStream stream, BooleanSupplier tenancyIsValid) {
+    this.stream = stream;
+    this.tenancyIsValid = tenancyIsValid;
+  }
+
+  /** Sends the output once this batch has been applied, and after those of earlier batches. */
+  void hold(long batch, Output output) {
+    boolean isClear = batch <= stream.lastApplied() && held.floorKey(batch) == null;
+    if (isClear && tenancyIsValid.getAsBoolean()) {
+      output.send();
+    } else {
+      held.computeIfAbsent(batch, _ -> new ArrayList<>()).add(output);
+    }
+  }
+
+  /** To be called whenever a batch has been applied. */
+  void release() {
+    while (!held.isEmpty()
+        && held.firstKey() <= stream.lastApplied()
+        && tenancyIsValid.getAsBoolean()) {
+      held.pollFirstEntry().getValue().forEach(Output::send);
+    }
+  }
+
+  boolean isEmpty() {
+    return held.isEmpty();
+  }
+
+  void abandon() {
+    held.values().forEach(outputs -> outputs.forEach(Output::abandon));
+    held.clear();
+  }
+}

@@ -1,0 +1,23 @@
+package io.tenure.host;
+
+import com.google.protobuf.ByteString;
+import io.tenure.app.Outcome;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+
+final class Replies {
+  private Replies() {}
+
+  static Reply.Builder of(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Returned(var json) -> Reply.newBuilder().setStatus(Status.OK).setValue(json);
+      case Outcome.BadArguments(var detail) -> error(Status.BAD_REQUEST, detail);
+      case Outcome.Rejected(var detail) -> error(Status.REJECTED, detail);
+      case Outcome.Failed(var detail) -> error(Status.OBJECT_FAILED, detail);
+    };
+  }
+
+  static Reply.Builder error(Status status, String detail) {
+    return Reply.newBuilder().setStatus(status).setValue(ByteString.copyFromUtf8(detail));
+  }
+}

@@ -1,0 +1,60 @@
+package io.tenure.host;
+
+import io.tenure.app.Arguments;
+import io.tenure.app.ObjectType;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+
+/** A call that the host has taken on, and owes exactly one reply. */
+final class Request {
+  final Address edge;
+  final Call call;
+  final String typeName;
+  final ObjectType type;
+  final boolean readOnly;
+
+  /** What storage said about the key; null until it has been asked and has answered. */
+  FoundKey found;
+
+  /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
+  long lookedUpAtBatch = -1;
+
+  private final Admission admission;
+
+  Request(Address edge, Call call, String typeName, ObjectType type, Admission admission) {
+    this.edge = edge;
+    this.call = call;
+    this.typeName = typeName;
+    this.type = type;
+    this.readOnly = call.getMethod().isEmpty() || type.readOnlyMethods().contains(call.getMethod());
+    this.admission = admission;
+  }
+
+  /** Whether the outcome is recorded under the key. A client's own key counts even for a read. */
+  boolean isKeyed() {
+    return !call.getKey().isEmpty() && !(readOnly && call.getEdgeKey());
+  }
+
+  String name() {
+    return call.getObject().substring(typeName.length() + 1);
+  }
+
+  String kind() {
+    return typeName + "." + call.getMethod();
+  }
+
+  Arguments arguments() {
+    return new Arguments(call.getArguments(), call.getFromQuery());
+  }
+
+  void reply(Reply.Builder reply) {
+    admission.finish(edge, call, reply);
+  }
+
+  void reply(Status status) {
+    reply(Reply.newBuilder().setStatus(status));
+  }
+}

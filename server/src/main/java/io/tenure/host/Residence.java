@@ -1,0 +1,226 @@
+package io.tenure.host;
+
+import io.tenure.wire.Address;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.OpenTenancy;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.Suspended;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This host's dealings with one shard, over one tenancy after another. At home it always keeps one.
+ * As a standby it takes one only when it is called on, and hands the objects back when it can.
+ */
+final class Residence {
+  private static final Logger log = LoggerFactory.getLogger(Residence.class);
+
+  /** Longer than an election, so that an election does not scatter new objects over standbys. */
+  private static final long UNREACHABLE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int RELEASES_PER_TICK = 500;
+  private static final Reply UNREACHABLE =
+      Reply.newBuilder().setStatus(Status.SHARD_UNREACHABLE).build();
+
+  private final Shared shared;
+  private final int shard;
+  private final long idleNanos;
+  private final List<Request> awaitingTenancy = new ArrayList<>();
+  private Tenancy tenancy;
+  private boolean opening;
+  private long openingSinceNanos;
+  private long lastClaimNanos;
+  private long warnedNanos;
+
+  Residence(Shared shared, int shard, Duration idleRelease) {
+    this.shared = shared;
+    this.shard = shard;
+    this.idleNanos = idleRelease.toNanos();
+    this.warnedNanos = nanoTime();
+  }
+
+  boolean isReady() {
+    return tenancy != null && tenancy.isValid();
+  }
+
+  boolean isAtHome() {
+    var context = shared.context();
+    return context.layout().group(shard).getHome().equals(context.self().getRegion());
+  }
+
+  int activationCount() {
+    return tenancy == null ? 0 : tenancy.activations.size();
+  }
+
+  /** Returns false if the object has too many calls waiting. */
+  boolean offer(Request request) {
+    Activation activation =
+        tenancy == null ? null : tenancy.activations.get(request.call.getObject());
+    if (activation != null && activation.isFull()) {
+      return false;
+    }
+    if (activation != null && activation.isGranted()) {
+      activation.offer(request);
+    } else if (isUnreachable()) {
+      request.reply(Status.SHARD_UNREACHABLE);
+    } else if (activation != null) {
+      activation.offer(request);
+    } else if (request.call.hasOrder() || !(request.call.getChosen() || isAtHome())) {
+      request.reply(Status.NOT_HERE);
+    } else if (tenancy == null) {
+      awaitingTenancy.add(request);
+      open();
+    } else {
+      lastClaimNanos = nanoTime();
+      tenancy.claim(request.call.getObject()).offer(request);
+    }
+    return true;
+  }
+
+  private boolean isUnreachable() {
+    return tenancy != null
+        ? tenancy.stream.unansweredNanos() > UNREACHABLE_NANOS
+        : opening && nanoTime() - openingSinceNanos > UNREACHABLE_NANOS;
+  }
+
+  private void open() {
+    if (opening) {
+      return;
+    }
+    opening = true;
+    openingSinceNanos = nanoTime();
+    OpenTenancy.Builder terms =
+        OpenTenancy.newBuilder()
+            .setLengthMillis((int) TenancyClock.LENGTH.toMillis())
+            .setAtHome(isAtHome());
+    Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
+    shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy()));
+  }
+
+  private void opened(long id) {
+    opening = false;
+    tenancy = new Tenancy(shared, shard, id);
+    tenancy.nextBatch();
+    lastClaimNanos = nanoTime();
+    List<Request> requests = List.copyOf(awaitingTenancy);
+    awaitingTenancy.clear();
+    for (Request request : requests) {
+      if (!offer(request)) {
+        request.reply(Status.OVERLOADED);
+      }
+    }
+  }
+
+  void receive(BatchResult result) {
+    if (tenancy == null || result.getTenancy() != tenancy.id()) {
+      return;
+    }
+    long next = tenancy.lastAppliedBatch() + 1;
+    switch (result.getVerdict()) {
+      case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
+      case APPLIED -> {
+        if (result.getNumber() == next) {
+          tenancy.applied(result);
+        } else if (result.getNumber() > next) {
+          // The answers in between carried the outcomes of claims.
+          suspectLoss();
+        }
+      }
+      default -> suspectLoss();
+    }
+  }
+
+  private void lose(BatchResult.Verdict why) {
+    log.warn("Shard {} says {}: dropping {} objects", shard, why, activationCount());
+    shared.tenanciesLost().increment();
+    Tenancy ended = tenancy;
+    tenancy = null;
+    ended.end();
+  }
+
+  void suspectLoss() {
+    if (tenancy != null) {
+      tenancy.stream.suspectLoss();
+    }
+  }
+
+  void leaderChanged() {
+    if (tenancy != null) {
+      tenancy.stream.resend();
+    }
+  }
+
+  void tick() {
+    if (isUnreachable()) {
+      turnAwayClaimants();
+    }
+    if (tenancy == null) {
+      if (isAtHome()) {
+        open();
+      }
+      return;
+    }
+    boolean isNeeded =
+        isAtHome() || !tenancy.isUnused() || nanoTime() - lastClaimNanos < STAY_NANOS;
+    tenancy.stream.tick(isNeeded);
+    if (!isNeeded && tenancy.stream.isEmpty()) {
+      // It holds no lease, so it can simply be left to run out.
+      tenancy = null;
+    } else if (tenancy.isValid()) {
+      releaseUnwanted();
+    } else {
+      warnSubscribers();
+    }
+  }
+
+  private void turnAwayClaimants() {
+    awaitingTenancy.forEach(request -> request.reply(Status.SHARD_UNREACHABLE));
+    awaitingTenancy.clear();
+    if (tenancy != null) {
+      tenancy.activations.values().stream()
+          .filter(activation -> !activation.isGranted())
+          .forEach(activation -> activation.refuseWaiting(UNREACHABLE));
+    }
+  }
+
+  private void warnSubscribers() {
+    if (nanoTime() - warnedNanos >= WARN_NANOS) {
+      warnedNanos = nanoTime();
+      Suspended warning = Suspended.newBuilder().setShard(shard).build();
+      for (Address edge : shared.subscriptions().edgesOf(tenancy)) {
+        shared.context().outbox().send(edge, warning);
+      }
+    }
+  }
+
+  private void releaseUnwanted() {
+    boolean handBack = !isAtHome() && tenancy.isServedAtHome();
+    int most = Math.min(RELEASES_PER_TICK, activationCount());
+    for (int i = 0; i < most; i++) {
+      Activation oldest = tenancy.activations.firstEntry().getValue();
+      if (!handBack && nanoTime() - oldest.lastUsedNanos() < idleNanos) {
+        return;
+      }
+      // An edge that cannot reach the host at home brings its objects straight back.
+      boolean hasStayed = nanoTime() - oldest.claimedNanos > STAY_NANOS;
+      if (oldest.isGranted() && (handBack ? hasStayed : !oldest.isInUse())) {
+        oldest.retire();
+      }
+      if (tenancy.activations.get(oldest.object) != null) {
+        // The lookup has moved it to the back of the queue.
+        oldest.markUsed();
+      }
+    }
+  }
+
+  private long nanoTime() {
+    return shared.context().nanoTime();
+  }
+}

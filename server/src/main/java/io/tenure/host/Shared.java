@@ -1,0 +1,32 @@
+package io.tenure.host;
+
+import io.micrometer.core.instrument.Counter;
+import io.tenure.app.Turns;
+import io.tenure.cluster.Asker;
+import io.tenure.cluster.Context;
+
+/** What all of a host's tenancies and activations use. */
+record Shared(
+    Context context,
+    Turns turns,
+    Asker asker,
+    Subscriptions subscriptions,
+    Counter claims,
+    Counter commits,
+    Counter loads,
+    Counter keyLookups,
+    Counter tenanciesLost) {
+
+  Shared(Context context, Turns turns) {
+    this(
+        context,
+        turns,
+        new Asker(context),
+        new Subscriptions(context),
+        context.meters().counter("tenure.host.claims"),
+        context.meters().counter("tenure.host.commits"),
+        context.meters().counter("tenure.host.loads"),
+        context.meters().counter("tenure.host.key.lookups"),
+        context.meters().counter("tenure.host.tenancies.lost"));
+  }
+}

@@ -1,0 +1,175 @@
+package io.tenure.host;
+
+import io.tenure.wire.Answer;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Claim;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
+import io.tenure.wire.KeyClock;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Question;
+import io.tenure.wire.Release;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * This host's hold on one shard, and with it on every lease that it has there.
+ *
+ * <p>When its clock runs out it is suspended: no turn starts and no output leaves. If a later batch
+ * is applied, then nobody replaced it, and it carries on with everything still in memory.
+ */
+final class Tenancy {
+  static final Reply NOT_HERE = Reply.newBuilder().setStatus(Status.NOT_HERE).build();
+
+  final Shared shared;
+  final CommitStream stream;
+  final RecentKeys recentKeys = new RecentKeys();
+
+  /** The one that was called longest ago comes first. */
+  final SequencedMap<String, Activation> activations = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final int shard;
+  private final long id;
+  private final TenancyClock clock;
+  private final OutputGate gate;
+  private final SequencedSet<Activation> stalled = new LinkedHashSet<>();
+  private BatchResult lastResult = BatchResult.getDefaultInstance();
+
+  Tenancy(Shared shared, int shard, long id) {
+    this.shared = shared;
+    this.shard = shard;
+    this.id = id;
+    this.clock = new TenancyClock(nanoTime());
+    this.stream = new CommitStream(shared.context(), shared.asker().leaders(), shard, id);
+    this.gate = new OutputGate(stream, this::isValid);
+  }
+
+  long id() {
+    return id;
+  }
+
+  long nanoTime() {
+    return shared.context().nanoTime();
+  }
+
+  /** Any thread may ask. */
+  boolean isValid() {
+    return clock.isValid(nanoTime());
+  }
+
+  boolean isUnused() {
+    return activations.isEmpty() && gate.isEmpty();
+  }
+
+  boolean isServedAtHome() {
+    return lastResult.getServedAtHome();
+  }
+
+  KeyClock keyClock() {
+    return lastResult.getKeyClock();
+  }
+
+  long lastAppliedBatch() {
+    return stream.lastApplied();
+  }
+
+  long nextBatch() {
+    return stream.nextBatch();
+  }
+
+  Activation claim(String object) {
+    var activation = new Activation(this, object);
+    activations.put(object, activation);
+    sendClaim(object);
+    return activation;
+  }
+
+  private void sendClaim(String object) {
+    shared.claims().increment();
+    stream.add(
+        Operation.newBuilder().setObject(object).setClaim(Claim.getDefaultInstance()).build());
+  }
+
+  void release(Activation activation) {
+    activations.remove(activation.object);
+    activation.close(NOT_HERE);
+    Release release = Release.newBuilder().setEpoch(activation.epoch()).build();
+    stream.add(Operation.newBuilder().setObject(activation.object).setRelease(release).build());
+  }
+
+  /** Whether a turn may start now. If not, the activation is advanced when one may. */
+  boolean mayRun(Activation activation) {
+    if (isValid() && stream.hasRoom()) {
+      return true;
+    }
+    stalled.add(activation);
+    return false;
+  }
+
+  /** Returns the number of the batch that carries the commit. */
+  long commit(String object, Commit commit, KeyCheck keys) {
+    shared.commits().increment();
+    long batch = stream.add(Operation.newBuilder().setObject(object).setCommit(commit).build());
+    if (commit.hasKey()) {
+      recentKeys.add(keys, commit.getKey(), batch, nanoTime());
+    }
+    return batch;
+  }
+
+  void hold(long batch, OutputGate.Output output) {
+    gate.hold(batch, output);
+  }
+
+  /** Asks the shard, to be answered only from state that has all of our applied batches. */
+  void ask(Question.Builder question, BooleanSupplier wanted, Consumer<Answer> then) {
+    shared.asker().ask(shard, question.setMinIndex(lastResult.getIndex()), wanted, then);
+  }
+
+  /** The shard has applied the oldest batch in flight. */
+  void applied(BatchResult result) {
+    clock.renewed(stream.applied());
+    lastResult = result;
+    gate.release();
+    recentKeys.forgetOld(stream.lastApplied(), nanoTime());
+    result.getClaimsList().forEach(this::decided);
+    while (!stalled.isEmpty() && isValid() && stream.hasRoom()) {
+      stalled.removeFirst().advance();
+    }
+    if (!isValid()) {
+      // The answer took too long to be of use, so renew at once.
+      stream.nextBatch();
+    }
+  }
+
+  private void decided(ClaimResult claim) {
+    Activation activation = activations.get(claim.getObject());
+    if (claim.getLease().getTenancy() == id) {
+      activation.granted(claim);
+    } else if (claim.getHolder().isEmpty()) {
+      sendClaim(claim.getObject());
+    } else {
+      activations.remove(claim.getObject());
+      activation.close(
+          Reply.newBuilder()
+              .setStatus(Status.REDIRECT)
+              .setHolder(claim.getHolder())
+              .setTenancy(claim.getLease().getTenancy())
+              .setEpoch(claim.getLease().getEpoch())
+              .build());
+    }
+  }
+
+  /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
+  void end() {
+    gate.abandon();
+    List.copyOf(activations.values()).forEach(activation -> activation.close(NOT_HERE));
+    activations.clear();
+  }
+}

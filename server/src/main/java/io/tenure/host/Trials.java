@@ -1,0 +1,49 @@
+package io.tenure.host;
+
+import io.tenure.app.ObjectType;
+import io.tenure.app.Outcome;
+import io.tenure.app.Turns;
+import io.tenure.wire.Status;
+
+/**
+ * Calls to names that have no home yet. A read is answered from empty state, and a write is only
+ * checked, so that neither a read nor a mistake leaves anything behind in the directory.
+ */
+record Trials(Turns turns) {
+  private static final Outcome UNSTOPPABLE = new Outcome.Failed("its code would not stop");
+
+  void run(Request request) {
+    String method = request.call.getMethod();
+    Runnable abandoned = () -> request.reply(Replies.of(UNSTOPPABLE));
+    if (method.isEmpty()) {
+      request.reply(Status.NEEDS_HOME);
+    } else if (request.readOnly && !request.isKeyed()) {
+      ObjectType.Instance instance = request.type.newInstance(request.name());
+      Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
+      turns.run(
+          request.kind(),
+          () -> instance.run(method, request.arguments(), turn),
+          outcome -> request.reply(Replies.of(outcome)),
+          abandoned);
+    } else {
+      turns.run(
+          request.kind(), () -> check(request), outcome -> checked(request, outcome), abandoned);
+    }
+  }
+
+  private static Outcome check(Request request) {
+    return request
+        .type
+        .check(request.call.getMethod(), request.arguments())
+        .map(Outcome.class::cast)
+        .orElse(new Outcome.Rejected("the arguments fit, but the name has no home"));
+  }
+
+  private static void checked(Request request, Outcome outcome) {
+    if (outcome instanceof Outcome.BadArguments) {
+      request.reply(Replies.of(outcome));
+    } else {
+      request.reply(Status.NEEDS_HOME);
+    }
+  }
+}

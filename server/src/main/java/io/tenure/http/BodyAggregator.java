@@ -1,0 +1,39 @@
+package io.tenure.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tenure.edge.Code;
+
+/**
+ * Gathers a request's body. One that is too large is skipped, and passed on as a failed request, so
+ * that its refusal has the usual form and takes its turn among the connection's responses.
+ */
+final class BodyAggregator extends HttpObjectAggregator {
+  BodyAggregator() {
+    super(Inputs.MAX_BODY_BYTES);
+  }
+
+  @Override
+  protected Object newContinueResponse(HttpMessage start, int limit, ChannelPipeline pipeline) {
+    return HttpUtil.getContentLength(start, -1L) > limit
+        ? null
+        : super.newContinueResponse(start, limit, pipeline);
+  }
+
+  @Override
+  protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+    var failed = new DefaultFullHttpRequest(oversized.protocolVersion(), HttpMethod.POST, "/");
+    // A client that waits to be asked for its body will not send it, and we would be out of step.
+    HttpUtil.setKeepAlive(
+        failed, HttpUtil.isKeepAlive(oversized) && !HttpUtil.is100ContinueExpected(oversized));
+    failed.setDecoderResult(
+        DecoderResult.failure(new Refusal(Code.TOO_LARGE, "a body is at most 1 MiB")));
+    context.fireChannelRead(failed);
+  }
+}

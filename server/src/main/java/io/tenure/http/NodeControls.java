@@ -1,0 +1,15 @@
+package io.tenure.http;
+
+import java.util.List;
+
+/** What any node tells, and lets be done, over HTTP. Any thread may call it. */
+public interface NodeControls {
+  /** Why the node cannot serve; empty if it can. */
+  List<String> obstacles();
+
+  /** In Prometheus's text format. */
+  String metrics();
+
+  /** Takes the operator's word for this node's disk, and returns the groups that were waiting. */
+  List<Integer> vouch();
+}

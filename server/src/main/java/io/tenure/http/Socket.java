@@ -1,0 +1,189 @@
+package io.tenure.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.tenure.edge.Code;
+import io.tenure.edge.Event;
+import io.tenure.edge.Result;
+import io.tenure.edge.Seat;
+import io.tenure.edge.Subscriber;
+
+/** One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. */
+final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber {
+  /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
+  private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
+
+  private static final int MAX_UNANSWERED = 4096;
+  private static final byte[] NOTHING = new byte[0];
+
+  private final Channel channel;
+  private final SocketWriter.Flusher flusher;
+  private final ChannelFutureListener leaveOnClose = _ -> leave();
+  private FullHttpRequest upgrade;
+  private HttpConnection connection;
+  private SocketWriter writer;
+  private Seat seat;
+  private int unanswered;
+
+  Socket(FullHttpRequest request, HttpConnection connection, SocketWriter.Flusher flusher)
+      throws Refusal {
+    HttpHeaders headers = request.headers();
+    if (!request.method().equals(HttpMethod.GET)
+        || !headers.containsValue(CONNECTION, HttpHeaderValues.UPGRADE, true)
+        || !headers.contains(UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+        || !headers.contains(SEC_WEBSOCKET_VERSION, "13", false)
+        || !headers.contains(SEC_WEBSOCKET_KEY)) {
+      throw Refusal.badRequest("this path takes a WebSocket; for a call, add /{method}");
+    }
+    this.upgrade = request.replace(Unpooled.EMPTY_BUFFER);
+    this.connection = connection;
+    this.channel = connection.context().channel();
+    this.flusher = flusher;
+  }
+
+  void seated(Seat seat) {
+    this.seat = seat;
+    channel.closeFuture().addListener(leaveOnClose);
+  }
+
+  /** Later, because a write that fails can close the channel while the room is going round. */
+  private void leave() {
+    channel.eventLoop().execute(seat::leave);
+  }
+
+  @Override
+  public void joined(long number) {
+    ChannelPipeline pipeline = channel.pipeline();
+    if (channel.isActive()) {
+      new WebSocketServerHandshaker13(upgrade.uri(), null, false, MAX_FRAME_BYTES)
+          .handshake(channel, upgrade);
+    }
+    if (channel.isActive()) {
+      pipeline.remove(connection);
+      pipeline.addLast(new WebSocketFrameAggregator(MAX_FRAME_BYTES), this);
+      channel.config().setAutoRead(true);
+      writer =
+          new SocketWriter(pipeline.context(WebSocketFrameEncoder.class), flusher, seat::resume);
+      write(SocketWriter.frame("{\"t\":\"hello\",\"seq\":" + number, NOTHING));
+    }
+    upgrade = null;
+    connection = null;
+  }
+
+  @Override
+  public void refused(Result why) {
+    channel.closeFuture().removeListener(leaveOnClose);
+    channel.eventLoop().execute(() -> connection.respond(Responses.of(why)));
+  }
+
+  @Override
+  public void event(Event event) {
+    write(event.encodedBy(Socket::encode));
+  }
+
+  private static byte[] encode(Event event) {
+    String start = "{\"t\":\"event\",\"seq\":" + event.number + ",\"data\":";
+    return SocketWriter.frame(start, event.json.toByteArray());
+  }
+
+  @Override
+  public void reset(long number) {
+    write(SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, NOTHING));
+  }
+
+  @Override
+  public boolean isReady() {
+    return writer != null && writer.isReady();
+  }
+
+  private void write(byte[] frame) {
+    if (writer != null) {
+      writer.write(frame);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    switch (frame) {
+      case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
+      case CloseWebSocketFrame _ -> writer.answerClose(frame.retain());
+      case WebSocketFrame _ when writer.isClosing() -> {}
+      case TextWebSocketFrame _ -> call(ByteBufUtil.getBytes(frame.content()));
+      case PingWebSocketFrame _ -> {
+        if (channel.isWritable()) {
+          context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+        }
+      }
+      case PongWebSocketFrame _ -> {}
+      default ->
+          answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
+    }
+  }
+
+  private void call(byte[] text) {
+    var frame = new CallFrame();
+    try {
+      frame.read(text);
+    } catch (Refusal refusal) {
+      answer(frame.id, refusal.result());
+      return;
+    }
+    countUnanswered(1);
+    String id = frame.id;
+    seat.call(
+        frame.method,
+        frame.arguments,
+        frame.key,
+        result -> {
+          answer(id, result);
+          countUnanswered(-1);
+        });
+  }
+
+  private void countUnanswered(int change) {
+    unanswered += change;
+    channel.config().setAutoRead(unanswered < MAX_UNANSWERED);
+  }
+
+  private void answer(String id, Result result) {
+    write(
+        result.code() == Code.OK
+            ? SocketWriter.frame(
+                "{\"t\":\"result\",\"id\":" + id + ",\"value\":", result.value().toByteArray())
+            : SocketWriter.frame(
+                "{\"t\":\"error\",\"id\":" + id + ",\"error\":", Responses.problem(result)));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException) {
+      writer.close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a call's arguments are at most 1 MiB");
+    } else {
+      HttpConnection.close(context, cause);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.tenure.net;
+
+import com.google.protobuf.Message;
+import io.tenure.loop.Loop;
+import io.tenure.wire.Address;
+import io.tenure.wire.Receiver;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jctools.queues.MpscChunkedArrayQueue;
+
+/**
+ * Takes messages on any thread and hands them to a receiver on its loop, with one wake-up for all
+ * that are waiting. When it is full it drops them, and says that the sender's link was lost.
+ */
+public final class Mailbox implements Receiver {
+  private static final int CAPACITY = 1 << 17;
+  private static final int LETTERS_PER_TASK = 256;
+
+  /** With no message, news of a lost link, which has to keep its place among the messages. */
+  private record Letter(Address from, Message message) {}
+
+  private final Loop loop;
+  private final Receiver receiver;
+  private final Queue<Letter> letters = new MpscChunkedArrayQueue<>(1024, CAPACITY);
+  private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+
+  public Mailbox(Loop loop, Receiver receiver) {
+    this.loop = loop;
+    this.receiver = receiver;
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (!letters.offer(new Letter(from, message))) {
+      droppedFrom.add(from.node());
+    }
+    schedule();
+  }
+
+  @Override
+  public void linkLost(String node) {
+    receive(new Address(node, 0), null);
+  }
+
+  private void schedule() {
+    if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
+      loop.execute(this::drain);
+    }
+  }
+
+  private void drain() {
+    scheduled.set(false);
+    for (int i = 0; i < LETTERS_PER_TASK && !letters.isEmpty(); i++) {
+      Letter letter = letters.remove();
+      if (letter.message() == null) {
+        receiver.linkLost(letter.from().node());
+      } else {
+        receiver.receive(letter.from(), letter.message());
+      }
+    }
+    if (!droppedFrom.isEmpty()) {
+      for (String node : List.copyOf(droppedFrom)) {
+        droppedFrom.remove(node);
+        receiver.linkLost(node);
+      }
+    }
+    if (!letters.isEmpty()) {
+      schedule();
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.tenure.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.tenure.wire.Address;
+import io.tenure.wire.Hello;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Outbox;
+import io.tenure.wire.Receiver;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's end of the network. Receivers are called on its thread, and must not block. */
+public final class Transport {
+  private static final Logger log = LoggerFactory.getLogger(Transport.class);
+  private static final int CONNECT_MILLIS = 1500;
+  private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
+
+  private final NodeInfo self;
+  private final EventLoop loop;
+  private final ToLongFunction<String> delayNanosByRegion;
+  private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Map<String, String> addresses = new ConcurrentHashMap<>();
+  private volatile String cluster = "";
+  private String lastStranger = "";
+
+  /** The delays make regions on one machine seem far apart; in production they are zero. */
+  public Transport(NodeInfo self, EventLoop loop, ToLongFunction<String> delayNanosByRegion) {
+    this.self = self;
+    this.loop = loop;
+    this.delayNanosByRegion = delayNanosByRegion;
+  }
+
+  public void listen(InetSocketAddress address) {
+    Sockets.bind(
+        new ServerBootstrap()
+            .group(loop)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
+            .childHandler(pipeline(null)),
+        address);
+  }
+
+  public void register(Address address, Receiver receiver) {
+    receivers.put(address.mailbox(), receiver);
+  }
+
+  public Outbox outbox(Address from) {
+    return (to, message) -> {
+      if (to.node().equals(self.getId())) {
+        Receiver receiver = receivers.get(to.mailbox());
+        if (receiver != null) {
+          receiver.receive(from, message);
+        }
+      } else {
+        linkTo(to.node()).send(new Frame(to.mailbox(), from.mailbox(), message));
+      }
+    };
+  }
+
+  /** From now on, nodes of any other cluster are turned away. */
+  public void belongTo(String cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Notes where a node is. Its hello, if it dials us, does the same. */
+  public void locate(NodeInfo node) {
+    Sockets.parse(node.getAddress()); // A bad address fails here, and not at every later dial.
+    addresses.put(node.getId(), node.getAddress());
+  }
+
+  /** Makes one attempt to connect, and says which node is at the address. */
+  public CompletableFuture<NodeInfo> meet(String address) {
+    var met = new CompletableFuture<NodeInfo>();
+    new Bootstrap()
+        .group(loop)
+        .channelFactory(Sockets::newChannel)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
+        .handler(pipeline(met::complete))
+        .connect(Sockets.parse(address))
+        .channel()
+        .closeFuture()
+        .addListener(_ -> met.cancel(false));
+    return met;
+  }
+
+  CompletableFuture<NodeInfo> dial(String peer) {
+    String address = addresses.get(peer);
+    return address != null
+        ? meet(address)
+        : CompletableFuture.failedFuture(new UnknownHostException(peer));
+  }
+
+  Hello hello() {
+    return Hello.newBuilder().setNode(self).setCluster(cluster).build();
+  }
+
+  /** Returns the link that a new connection belongs to, or null if it should be closed. */
+  Link admit(Hello hello) {
+    NodeInfo peer = hello.getNode();
+    String theirs = hello.getCluster();
+    if (!cluster.isEmpty() && !theirs.isEmpty() && !theirs.equals(cluster)) {
+      if (!lastStranger.equals(theirs)) {
+        lastStranger = theirs;
+        log.warn(
+            "Turning away {} at {}: it is of another cluster", peer.getId(), peer.getAddress());
+      }
+      return null;
+    }
+    if (peer.getId().equals(self.getId())) {
+      return null;
+    }
+    locate(peer);
+    return linkTo(peer.getId());
+  }
+
+  void deliver(String peer, Frame frame) {
+    Receiver receiver = receivers.get(frame.to());
+    if (receiver != null) {
+      receiver.receive(new Address(peer, frame.from()), frame.message());
+    }
+  }
+
+  void reportLoss(String peer) {
+    receivers.values().forEach(receiver -> receiver.linkLost(peer));
+  }
+
+  long delayNanosTo(String region) {
+    return delayNanosByRegion.applyAsLong(region);
+  }
+
+  private Link linkTo(String peer) {
+    Link link = links.get(peer);
+    return link != null ? link : links.computeIfAbsent(peer, _ -> new Link(this, peer, loop));
+  }
+
+  private ChannelInitializer<Channel> pipeline(Consumer<NodeInfo> met) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel
+            .pipeline()
+            .addLast(new FrameDecoder(met == null), new Connection(Transport.this, met));
+      }
+    };
+  }
+}

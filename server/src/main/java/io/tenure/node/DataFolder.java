@@ -1,0 +1,108 @@
+package io.tenure.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.NodeInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's folder. It says whose it is, and only one process at a time may have it. */
+final class DataFolder {
+  private static final Logger log = LoggerFactory.getLogger(DataFolder.class);
+  private static final int FORMAT = 1;
+
+  private final Path path;
+
+  @SuppressWarnings("FieldCanBeLocal") // The lock would go when its channel was collected.
+  private final FileChannel lock;
+
+  DataFolder(Path path, NodeInfo self) {
+    this.path = path;
+    String identity =
+        "format %d, node %s, region %s".formatted(FORMAT, self.getId(), self.getRegion());
+    try {
+      Files.createDirectories(path);
+      lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+      if (lock.tryLock() == null) {
+        throw new IllegalArgumentException(
+            "the data folder " + path + " is in use by another process");
+      }
+      Path file = path.resolve("identity");
+      if (!Files.exists(file)) {
+        replace(file, (identity + "\n").getBytes(UTF_8));
+      }
+      String found = new String(Files.readAllBytes(file), UTF_8).strip();
+      if (!found.equals(identity)) {
+        throw new IllegalArgumentException(
+            "the data folder %s belongs to another node (%s), not to this one (%s)"
+                .formatted(path, found, identity));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);
+    }
+  }
+
+  Path groups() {
+    return path.resolve("groups");
+  }
+
+  /** The last map that this node saw. Without a sound one it simply asks the seeds. */
+  ClusterMap savedMap() {
+    Path file = path.resolve("map");
+    try {
+      if (Files.exists(file)) {
+        ByteBuffer saved = ByteBuffer.wrap(Files.readAllBytes(file));
+        if (saved.remaining() > Integer.BYTES && saved.getInt() == checksum(saved.slice())) {
+          return ClusterMap.parseFrom(saved);
+        }
+        log.warn("Ignoring {}, which is damaged", file);
+      }
+    } catch (IOException e) {
+      log.warn("Ignoring {}: {}", file, e.toString());
+    }
+    return ClusterMap.getDefaultInstance();
+  }
+
+  void save(ClusterMap map) {
+    byte[] bytes = map.toByteArray();
+    ByteBuffer saved = ByteBuffer.allocate(Integer.BYTES + bytes.length);
+    try {
+      replace(
+          path.resolve("map"), saved.putInt(checksum(ByteBuffer.wrap(bytes))).put(bytes).array());
+    } catch (IOException e) {
+      log.warn("Cannot save the cluster map: {}", e.toString());
+    }
+  }
+
+  private static int checksum(ByteBuffer bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  private void replace(Path file, byte[] content) throws IOException {
+    Path next = path.resolve(file.getFileName() + ".next");
+    try (FileChannel channel = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      Channels.newOutputStream(channel).write(content);
+      channel.force(true);
+    }
+    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel folder = FileChannel.open(path, READ)) {
+      folder.force(true);
+    }
+  }
+}

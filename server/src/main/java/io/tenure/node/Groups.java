@@ -1,0 +1,100 @@
+package io.tenure.node;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.coordinator.Coordinator;
+import io.tenure.directory.Partition;
+import io.tenure.group.Machine;
+import io.tenure.net.Transport;
+import io.tenure.replication.Placement;
+import io.tenure.replication.ReplicaStatus;
+import io.tenure.replication.Replicas;
+import io.tenure.storage.Shard;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.Report;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** The store and coordinator roles: this node's replicas, kept in step with the cluster map. */
+final class Groups {
+  private final NodeOptions options;
+  private final Path folder;
+  private final Transport transport;
+  private final Replicas replicas;
+
+  Groups(NodeOptions options, Path folder, Transport transport, MeterRegistry meters) {
+    this.options = options;
+    this.folder = folder;
+    this.transport = transport;
+    var settings = new Replicas.Settings(folder, options.checkpointBytes, options.cacheBytes);
+    this.replicas = new Replicas(options.id, settings, transport::outbox);
+    transport.register(Address.raft(options.id), replicas);
+    total(meters, "tenure.store.replicas", _ -> 1);
+    total(meters, "tenure.store.replicas.waiting", replica -> replica.admitted() ? 0 : 1);
+    total(meters, "tenure.store.replicas.leading", replica -> leads(replica) ? 1 : 0);
+    total(meters, "tenure.store.entries.applied", ReplicaStatus::appliedIndex);
+    total(meters, "tenure.store.checkpoints", ReplicaStatus::checkpoints);
+    total(meters, "tenure.store.checkpoints.installed", ReplicaStatus::checkpointsInstalled);
+  }
+
+  private void total(MeterRegistry meters, String name, ToLongFunction<ReplicaStatus> each) {
+    Gauge.builder(name, () -> replicas.status().stream().mapToLong(each).sum()).register(meters);
+  }
+
+  void follow(ClusterMap map) {
+    for (Group group : map.getGroupsList()) {
+      int id = group.getId();
+      if (group.getMembersList().contains(options.id) || group.getLeaving().equals(options.id)) {
+        var placement =
+            new Placement(id, group.getMembersList(), group.getFounded(), group.getRevision());
+        transport.register(
+            Address.replica(options.id, id), replicas.ensure(placement, machinesFor(group, map)));
+      } else if (group.getLeaving().isEmpty()
+          && Files.exists(folder.resolve(Integer.toString(id)))) {
+        replicas.remove(id);
+      }
+    }
+  }
+
+  private Machine.Factory machinesFor(Group group, ClusterMap map) {
+    return switch (group.getKind()) {
+      case MAP -> parts -> new Coordinator(parts, options.policy(), map);
+      case PARTITION -> Partition::new;
+      case SHARD -> parts -> new Shard(parts, options.keyWindow);
+      case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
+    };
+  }
+
+  List<Report.Led> led() {
+    return replicas.status().stream()
+        .filter(replica -> leads(replica) && !replica.voters().isEmpty())
+        .map(
+            led -> Report.Led.newBuilder().setGroup(led.group()).addAllVoters(led.voters()).build())
+        .toList();
+  }
+
+  List<String> obstacles() {
+    List<String> obstacles = new ArrayList<>();
+    for (ReplicaStatus replica : replicas.status()) {
+      if (!replica.admitted() || !replica.waitingFor().isEmpty()) {
+        obstacles.add("group " + replica.group() + ": " + replica.waitingFor());
+      } else if (replica.leader().isEmpty()) {
+        obstacles.add("group " + replica.group() + " has no leader");
+      }
+    }
+    return obstacles;
+  }
+
+  List<Integer> vouch() {
+    return replicas.vouch();
+  }
+
+  private boolean leads(ReplicaStatus replica) {
+    return replica.leader().equals(options.id);
+  }
+}

@@ -1,0 +1,28 @@
+package io.tenure.node;
+
+import io.tenure.dev.DevCommand;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "tenure",
+    subcommands = {DevCommand.class, NodeCommand.class, VouchCommand.class})
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    var commands =
+        new CommandLine(new Main())
+            .registerConverter(Duration.class, Durations::parse)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setOverwrittenOptionsAllowed(true)
+            .setParameterExceptionHandler(
+                (mistake, _) -> {
+                  String command = mistake.getCommandLine().getCommandSpec().qualifiedName();
+                  System.err.printf("%s: %s (see --help)%n", command, mistake.getMessage());
+                  return CommandLine.ExitCode.USAGE;
+                });
+    System.exit(commands.execute(args));
+  }
+}

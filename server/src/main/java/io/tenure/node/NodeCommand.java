@@ -1,0 +1,48 @@
+package io.tenure.node;
+
+import io.tenure.app.ApplicationException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    sortOptions = false,
+    description = "Runs one node. Flags can also come from a file, as in: tenure node @node.conf")
+final class NodeCommand implements Callable<Integer> {
+  @Mixin private NodeOptions options;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help.")
+  boolean help;
+
+  @Override
+  public Integer call() {
+    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
+    try {
+      options.check();
+      return fail(new Node(options).run());
+    } catch (IllegalArgumentException | UncheckedIOException | ApplicationException e) {
+      return fail(e.getMessage());
+    }
+  }
+
+  private static int fail(String why) {
+    System.err.println("tenure node: " + why);
+    return 1;
+  }
+
+  /** The cluster is built to survive a node that stops, and not one that is confused. */
+  private static void halt(Thread thread, Throwable bug) {
+    try {
+      LoggerFactory.getLogger(Node.class).error("Halting after a bug on {}", thread.getName(), bug);
+    } finally {
+      Runtime.getRuntime().halt(70);
+    }
+  }
+}

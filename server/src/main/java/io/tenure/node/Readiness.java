@@ -1,0 +1,46 @@
+package io.tenure.node;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
+import java.util.List;
+import java.util.Optional;
+
+/** What the map lacks before a node can serve, in words for an operator. */
+final class Readiness {
+  private Readiness() {}
+
+  static Optional<String> obstacle(Layout layout, NodeInfo self, List<String> silentSeeds) {
+    if (layout.map().getVersion() == 0) {
+      return Optional.of("there is no cluster map yet; seeds not heard from: " + silentSeeds);
+    }
+    if (layout.node(self.getId()).isEmpty()) {
+      return Optional.of("the coordinator has not taken this node in yet");
+    }
+    List<Group> shards = layout.groups(Group.Kind.SHARD);
+    if (shards.isEmpty()) {
+      List<String> regions =
+          layout.map().getNodesList().stream()
+              .filter(node -> node.getRolesList().contains(Role.STORE))
+              .map(NodeInfo::getRegion)
+              .toList();
+      return Optional.of(
+          "there are no shards yet: they need stores in three regions, and as many as"
+              + " --initial-stores; so far the stores are in "
+              + regions);
+    }
+    if (!self.getRolesList().contains(Role.EDGE)) {
+      return Optional.empty();
+    }
+    if (!layout.groups(Group.Kind.PARTITION).stream().allMatch(Group::getFounded)) {
+      return Optional.of("the directory has not elected its first leaders yet");
+    }
+    // A new store's shards take no names until they are ready, so only a region's first ones count.
+    return shards.stream()
+        .map(Group::getHome)
+        .filter(home -> !layout.hasOpenShardIn(home))
+        .map(home -> "no shard in region " + home + " has both a leader and a host yet")
+        .findFirst();
+  }
+}

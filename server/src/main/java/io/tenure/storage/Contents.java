@@ -1,0 +1,114 @@
+package io.tenure.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.kv.Table;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Events;
+import io.tenure.wire.Load;
+import io.tenure.wire.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+
+/** The state and events of a shard's objects. Whether a write is allowed is not decided here. */
+final class Contents {
+  static final int EVENTS_KEPT = 4096;
+
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int PRELOAD_BYTES = 8 << 10;
+  private static final Load PRELOAD =
+      Load.newBuilder()
+          .setTo(ByteString.copyFrom(new byte[] {(byte) 0x80}))
+          .setLimit(Integer.MAX_VALUE)
+          .build();
+
+  private final Table table;
+
+  Contents(Table table) {
+    this.table = table;
+  }
+
+  void write(String object, Commit commit, long lastEventBefore) {
+    for (Entry write : commit.getWritesList()) {
+      byte[] row = Rows.state(object, write.getKey());
+      if (write.hasValue()) {
+        table.put(row, write.getValue().toByteArray());
+      } else {
+        table.delete(row);
+      }
+    }
+    long number = lastEventBefore;
+    for (ByteString event : commit.getEventsList()) {
+      table.put(Rows.event(object, ++number), event.toByteArray());
+      if (number > EVENTS_KEPT) {
+        table.delete(Rows.event(object, number - EVENTS_KEPT));
+      }
+    }
+  }
+
+  /** The keys that an object wants with its activation, as far as they are small. */
+  Page preload(String object) {
+    return read(object, PRELOAD, PRELOAD_BYTES, 0);
+  }
+
+  Page load(String object, Load load) {
+    return read(object, load, PAGE_BYTES, 1);
+  }
+
+  private Page read(String object, Load load, int maxBytes, int minEntries) {
+    int prefixBytes = Rows.state(object, ByteString.EMPTY).length;
+    Page.Builder page = Page.newBuilder().setFrom(load.getFrom()).setTo(load.getTo());
+    var visitor =
+        new BiPredicate<byte[], byte[]>() {
+          private long bytes;
+
+          @Override
+          public boolean test(byte[] row, byte[] value) {
+            ByteString key = ByteString.copyFrom(row, prefixBytes, row.length - prefixBytes);
+            bytes += key.size() + value.length;
+            int count = page.getEntriesCount();
+            if (count < minEntries || (count < load.getLimit() && bytes <= maxBytes)) {
+              page.addEntries(
+                  Entry.newBuilder().setKey(key).setValue(UnsafeByteOperations.unsafeWrap(value)));
+              return true;
+            }
+            // The page reaches right up to the first entry that it leaves out.
+            if (load.getDownwards()) {
+              page.setFrom(key.concat(ByteString.copyFrom(new byte[1])));
+            } else {
+              page.setTo(key);
+            }
+            return false;
+          }
+        };
+    table.scan(
+        Rows.state(object, load.getFrom()),
+        Rows.state(object, load.getTo()),
+        load.getDownwards(),
+        visitor);
+    return page.build();
+  }
+
+  /**
+   * A page of the events in (after, upTo]. It starts later if the first ones are no longer kept.
+   */
+  Events events(String object, long after, long upTo, long lastEvent) {
+    long first = Math.max(after, lastEvent - EVENTS_KEPT) + 1;
+    List<ByteString> data = new ArrayList<>();
+    long[] bytes = {0};
+    if (first <= upTo) {
+      table.scan(
+          Rows.event(object, first),
+          Rows.event(object, upTo + 1),
+          false,
+          (_, event) -> {
+            data.add(UnsafeByteOperations.unsafeWrap(event));
+            bytes[0] += event.length;
+            return bytes[0] < PAGE_BYTES;
+          });
+    }
+    return Events.newBuilder().setFirst(first).addAllData(data).build();
+  }
+}

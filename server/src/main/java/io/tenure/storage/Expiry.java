@@ -1,0 +1,94 @@
+package io.tenure.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.wire.Command;
+import io.tenure.wire.TenancyRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One replica's count of how long each tenancy has gone without renewal.
+ *
+ * <p>The count starts when this replica applied the renewal, or started, which is after the host
+ * sent it. So a replica always believes in a tenancy for longer than its host does. Followers count
+ * too, so that a new leader need not wait out a whole tenancy again.
+ */
+final class Expiry {
+  /** Time for living hosts to find a new leader and renew, before any is taken for dead. */
+  private static final long GRACE_NANOS = SECONDS.toNanos(1);
+
+  private static final long PROPOSE_AGAIN_NANOS = MILLISECONDS.toNanos(500);
+  private static final long STEADY_AFTER_NANOS = SECONDS.toNanos(3);
+  private static final long STEADY_GAP_NANOS = SECONDS.toNanos(1);
+
+  private static final class Count {
+    long batch;
+    long renewedNanos;
+    long steadySinceNanos;
+    long endProposedNanos;
+    boolean atHome;
+  }
+
+  private final Map<Long, Count> counts = new HashMap<>();
+  private long graceEndsNanos;
+
+  /** Notes renewals. To be called at the start, and after every entry. */
+  void observe(Collection<TenancyRecord> alive, long nowNanos) {
+    for (TenancyRecord tenancy : alive) {
+      Count count = counts.get(tenancy.getId());
+      if (count == null) {
+        count = new Count();
+        count.atHome = tenancy.getTerms().getAtHome();
+        count.steadySinceNanos = nowNanos;
+        count.endProposedNanos = nowNanos - PROPOSE_AGAIN_NANOS;
+        counts.put(tenancy.getId(), count);
+      } else if (count.batch == tenancy.getLastBatch()) {
+        continue;
+      } else if (nowNanos - count.renewedNanos > STEADY_GAP_NANOS) {
+        count.steadySinceNanos = nowNanos;
+      }
+      count.batch = tenancy.getLastBatch();
+      count.renewedNanos = nowNanos;
+    }
+    if (counts.size() > alive.size()) {
+      counts.keySet().retainAll(alive.stream().map(TenancyRecord::getId).toList());
+    }
+  }
+
+  void startGrace(long nowNanos) {
+    graceEndsNanos = nowNanos + GRACE_NANOS;
+  }
+
+  /** The tenancies whose end the leader should propose now. */
+  List<Command.End> overdue(Collection<TenancyRecord> alive, long nowNanos) {
+    List<Command.End> ends = new ArrayList<>();
+    for (TenancyRecord tenancy : alive) {
+      Count count = counts.get(tenancy.getId());
+      long lengthNanos = MILLISECONDS.toNanos(tenancy.getTerms().getLengthMillis());
+      if (nowNanos - graceEndsNanos >= 0
+          && nowNanos - count.renewedNanos >= lengthNanos
+          && nowNanos - count.endProposedNanos >= PROPOSE_AGAIN_NANOS) {
+        count.endProposedNanos = nowNanos;
+        ends.add(
+            Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(count.batch).build());
+      }
+    }
+    return ends;
+  }
+
+  boolean isServedAtHome(long nowNanos) {
+    for (Count count : counts.values()) {
+      if (count.atHome
+          && nowNanos - count.renewedNanos < STEADY_GAP_NANOS
+          && count.renewedNanos - count.steadySinceNanos > STEADY_AFTER_NANOS) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

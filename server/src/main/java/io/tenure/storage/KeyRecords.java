@@ -1,0 +1,76 @@
+package io.tenure.storage;
+
+import io.tenure.group.Records;
+import io.tenure.kv.Table;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyClock;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Lease;
+import java.nio.ByteBuffer;
+
+/**
+ * What each idempotency key got. Results are dropped as the horizon passes them. A key that carries
+ * its time is then refused by that time alone; any other leaves a mark by which to refuse it.
+ */
+final class KeyRecords {
+  private final Table table;
+  private KeyClock clock;
+
+  KeyRecords(Table table) {
+    this.table = table;
+    this.clock = Records.parse(KeyClock.parser(), table.get(Rows.keyClock()));
+  }
+
+  KeyClock clock() {
+    return clock;
+  }
+
+  /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
+  void add(String object, KeyRecord record, Lease.Builder lease) {
+    String key = record.getKey();
+    long millis = Keys.timeOf(key);
+    if (millis == Keys.NO_TIME) {
+      millis = Math.max(record.getRecordedMillis(), clock.getNowMillis());
+      table.put(Rows.keyMark(object, key), ByteBuffer.allocate(Long.BYTES).putLong(millis).array());
+      lease.setHasOpaqueKeys(true);
+    } else {
+      lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), millis));
+    }
+    if (millis >= clock.getHorizonMillis()) {
+      byte[] result = record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray();
+      table.put(Rows.keyResult(millis, object, key), result);
+    }
+  }
+
+  FoundKey find(String object, String key) {
+    long millis = Keys.timeOf(key);
+    if (millis == Keys.NO_TIME) {
+      byte[] mark = table.get(Rows.keyMark(object, key));
+      if (mark == null) {
+        return FoundKey.getDefaultInstance();
+      }
+      millis = ByteBuffer.wrap(mark).getLong();
+    }
+    if (millis < clock.getHorizonMillis()) {
+      return FoundKey.newBuilder().setExpired(true).build();
+    }
+    byte[] result = table.get(Rows.keyResult(millis, object, key));
+    return result == null
+        ? FoundKey.getDefaultInstance()
+        : FoundKey.newBuilder().setRecord(Records.parse(KeyRecord.parser(), result)).build();
+  }
+
+  void advance(KeyClock next) {
+    if (next.getNowMillis() <= clock.getNowMillis()) {
+      return;
+    }
+    long horizon = Math.max(clock.getHorizonMillis(), next.getHorizonMillis());
+    if (horizon > clock.getHorizonMillis()) {
+      table.deleteRange(
+          Rows.firstKeyResultAt(clock.getHorizonMillis()), Rows.firstKeyResultAt(horizon));
+    }
+    clock = next.toBuilder().setHorizonMillis(horizon).build();
+    table.put(Rows.keyClock(), clock.toByteArray());
+  }
+}

@@ -1,0 +1,206 @@
+package io.tenure.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.group.Leadership;
+import io.tenure.group.Machine;
+import io.tenure.group.Records;
+import io.tenure.loop.Loop;
+import io.tenure.loop.Pacer;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.BatchResult.Verdict;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Command;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Question;
+import io.tenure.wire.ShardEntry;
+import io.tenure.wire.WhoLeads;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
+public final class Shard implements Machine {
+  /** A log entry costs far more than a commit within one, so all hosts' batches share entries. */
+  private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
+
+  private static final int ENTRY_BYTES = 1 << 20;
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Parts parts;
+  private final Loop loop;
+  private final Ledger ledger;
+  private final Queries queries;
+  private final Leadership leadership;
+  private final Expiry expiry = new Expiry();
+  private final KeyClockKeeper keyClock;
+  private final Pacer pacer;
+  private final ShardEntry.Builder nextEntry = ShardEntry.newBuilder();
+  private int nextEntryBytes;
+  private long lastTickNanos;
+
+  /** The key window is how long the result of a call is kept under its idempotency key. */
+  public Shard(Parts parts, Duration keyWindow) {
+    this.parts = parts;
+    this.loop = parts.loop();
+    this.ledger = new Ledger(parts.table());
+    this.queries = new Queries(parts.table(), ledger);
+    this.leadership = new Leadership(parts);
+    this.keyClock = new KeyClockKeeper(loop, keyWindow);
+    this.pacer = new Pacer(loop, ENTRY_INTERVAL, this::propose);
+    this.lastTickNanos = loop.nanoTime();
+    observe();
+    loop.every(TICK, this::tick);
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Batch batch -> submit(from, batch);
+      case Question question -> consider(from, question);
+      case WhoLeads _ -> leadership.tell(from);
+      default -> {}
+    }
+  }
+
+  private void submit(Address host, Batch batch) {
+    if (!leadership.leads()) {
+      leadership.tell(host);
+      return;
+    }
+    Optional<Verdict> verdict = ledger.settled(batch);
+    if (verdict.isPresent()) {
+      report(host.node(), batch, verdict.get());
+    } else {
+      log(Command.newBuilder().setHost(host.node()).setBatch(batch));
+    }
+  }
+
+  private void consider(Address asker, Question question) {
+    if (!leadership.leads()) {
+      leadership.decline(asker, question);
+    } else if (question.hasOpenTenancy()) {
+      log(
+          Command.newBuilder()
+              .setHost(asker.node())
+              .setQuestion(question.getId())
+              .setOpen(question.getOpenTenancy()));
+    } else {
+      queries
+          .answer(question)
+          .ifPresentOrElse(
+              answer -> leadership.answer(asker, question.getId(), answer),
+              () -> leadership.decline(asker, question));
+    }
+  }
+
+  private void log(Command.Builder builder) {
+    Command command = builder.build();
+    nextEntry.addCommands(command);
+    nextEntryBytes += command.getSerializedSize();
+    if (nextEntryBytes >= ENTRY_BYTES) {
+      propose();
+    } else {
+      pacer.request();
+    }
+  }
+
+  private void propose() {
+    if (nextEntryBytes > 0) {
+      parts.log().propose(nextEntry.build().toByteString());
+      nextEntry.clear();
+      nextEntryBytes = 0;
+    }
+  }
+
+  @Override
+  public void apply(long index, ByteString entry) {
+    List<Runnable> answers = new ArrayList<>();
+    for (Command command : Records.parse(ShardEntry.parser(), entry).getCommandsList()) {
+      String host = command.getHost();
+      switch (command.getKindCase()) {
+        case BATCH -> {
+          Verdict verdict = ledger.apply(command.getBatch());
+          answers.add(() -> report(host, command.getBatch(), verdict));
+        }
+        case OPEN -> {
+          var answer =
+              Answer.newBuilder().setTenancy(ledger.tenancies.open(host, command.getOpen()));
+          answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
+        }
+        case END ->
+            ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+        case ADVANCE -> ledger.keys.advance(command.getAdvance());
+        case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
+      }
+    }
+    ledger.commit(index);
+    observe();
+    if (leadership.leads()) {
+      answers.forEach(Runnable::run);
+    }
+  }
+
+  private void observe() {
+    expiry.observe(ledger.tenancies.alive(), loop.nanoTime());
+    keyClock.observe(ledger.keys.clock());
+  }
+
+  /**
+   * Claims are answered from the leases as they are now, so that a resent batch gets its answer
+   * too. A host does nothing more with an object until it has that answer.
+   */
+  private void report(String host, Batch batch, Verdict verdict) {
+    BatchResult.Builder result =
+        BatchResult.newBuilder()
+            .setShard(parts.group())
+            .setTenancy(batch.getTenancy())
+            .setNumber(batch.getNumber())
+            .setVerdict(verdict)
+            .setIndex(parts.table().appliedIndex())
+            .setKeyClock(ledger.keys.clock())
+            .setServedAtHome(expiry.isServedAtHome(loop.nanoTime()));
+    for (Operation operation : batch.getOperationsList()) {
+      if (verdict == Verdict.APPLIED && operation.hasClaim()) {
+        ClaimResult.Builder claim = ledger.describe(operation.getObject());
+        if (claim.getLease().getTenancy() == batch.getTenancy()
+            && claim.getLease().getSequence() > 0) {
+          claim.setState(ledger.contents.preload(operation.getObject()));
+        }
+        result.addClaims(claim);
+      }
+    }
+    parts.outbox().send(Address.host(host), result.build());
+  }
+
+  @Override
+  public void leaderChanged(String leader, long term) {
+    leadership.changed(leader, term);
+    if (leadership.leads()) {
+      expiry.startGrace(loop.nanoTime());
+      ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
+    }
+  }
+
+  private void tick() {
+    long nowNanos = loop.nanoTime();
+    if (nowNanos - lastTickNanos > STALL_NANOS) {
+      // It was this replica that stood still, and the renewals may be waiting to be read.
+      expiry.startGrace(nowNanos);
+    }
+    lastTickNanos = nowNanos;
+    if (leadership.leads()) {
+      expiry
+          .overdue(ledger.tenancies.alive(), nowNanos)
+          .forEach(end -> log(Command.newBuilder().setEnd(end)));
+      keyClock
+          .due(ledger.keys.clock())
+          .ifPresent(next -> log(Command.newBuilder().setAdvance(next)));
+    }
+  }
+}

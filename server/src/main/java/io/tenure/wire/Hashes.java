@@ -1,0 +1,24 @@
+package io.tenure.wire;
+
+/**
+ * Hashes that decide where things are stored, so every node and every version must agree on them.
+ */
+public final class Hashes {
+  private Hashes() {}
+
+  /** FNV-1a over the UTF-16 units, then {@link #mix}. */
+  public static long of(String text) {
+    long hash = 0xcbf29ce484222325L;
+    for (int i = 0; i < text.length(); i++) {
+      hash = (hash ^ text.charAt(i)) * 0x100000001b3L;
+    }
+    return mix(hash);
+  }
+
+  /** The finishing step of SplitMix64: every bit of the input reaches every bit of the output. */
+  public static long mix(long value) {
+    value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    value = (value ^ (value >>> 27)) * 0x94d049bb133111ebL;
+    return value ^ (value >>> 31);
+  }
+}
