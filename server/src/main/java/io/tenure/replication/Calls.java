@@ -32,6 +32,11 @@ import java.util.function.Predicate;
  * else, JRaft's callbacks included, runs on the raft loop.
  */
 final class Calls {
+  /**
+   * Lost pieces of a checkpoint must be asked for again, a second later, before its offer lapses.
+   */
+  private static final long PIECE_TIMEOUT_MILLIS = Tuning.CHECKPOINT_OFFER_MILLIS - 2000;
+
   private static final class Pending {
     String peer;
     Kind kind;
@@ -72,7 +77,9 @@ final class Calls {
     call.peer = peer;
     call.done = done;
     call.bytes = message.getBody().size();
-    call.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    call.timeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            call.kind == Kind.GET_FILE ? PIECE_TIMEOUT_MILLIS : timeoutMillis);
     call.sinceNanos = seat.loop().nanoTime();
     long id = nextId.getAndIncrement();
     seat.shared().window().add(peer, seat.group(), call.bytes);

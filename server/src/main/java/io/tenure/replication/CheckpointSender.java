@@ -43,8 +43,9 @@ final class CheckpointSender implements AutoCloseable {
             LockSupport.parkNanos(
                 TimeUnit.SECONDS.toNanos(piece.getData().size()) / BYTES_PER_SECOND);
           } catch (IOException | RetryAgainException | RuntimeException e) {
-            // Not EIO, which the other replica would take for a failure of its own disk.
-            reply.run(new Status(RaftError.ENOENT, "%s", e));
+            // The other replica would take EIO for a failure of its own disk, and after any other
+            // error it would spend seconds on each remaining file before it took a new offer.
+            reply.run(new Status(RaftError.ECANCELED, "%s", e));
           }
         });
   }

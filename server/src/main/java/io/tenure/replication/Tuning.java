@@ -6,6 +6,9 @@ import java.util.Map;
 
 /** JRaft's settings. They also carry a replica's {@link Calls} to where JRaft makes its client. */
 final class Tuning extends NodeOptions {
+  /** Counted afresh from each piece that the other replica fetches. */
+  static final int CHECKPOINT_OFFER_MILLIS = 6000;
+
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
 
   final Calls calls;
@@ -14,8 +17,7 @@ final class Tuning extends NodeOptions {
     this.calls = calls;
     setElectionTimeoutMs((int) Stagger.ELECTION_TIMEOUT.toMillis());
     setRpcDefaultTimeout(3000);
-    // Calls extends this for as long as the other replica keeps fetching.
-    setRpcInstallSnapshotTimeout(5000);
+    setRpcInstallSnapshotTimeout(CHECKPOINT_OFFER_MILLIS);
     // Checkpoints go by size, not by time.
     setSnapshotIntervalSecs(0);
     setSharedTimerPool(true);
