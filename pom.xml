@@ -22,6 +22,7 @@
     <module>testkit</module>
     <module>bench</module>
     <module>torture</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>

@@ -52,6 +52,16 @@ public final class Socket implements AutoCloseable {
     webSocket.sendText(frame, true).join();
   }
 
+  /** Stops reading from the connection after one more frame, as a stalled browser tab does. */
+  public void stall() {
+    inbox.stalled = true;
+  }
+
+  public void resume() {
+    inbox.stalled = false;
+    webSocket.request(1);
+  }
+
   public JsonNode nextInFeed() {
     return next(inbox.feed);
   }
@@ -89,6 +99,7 @@ public final class Socket implements AutoCloseable {
     final BlockingQueue<JsonNode> feed = new LinkedBlockingQueue<>();
     final BlockingQueue<JsonNode> answers = new LinkedBlockingQueue<>();
     final CompletableFuture<Integer> closeCode = new CompletableFuture<>();
+    volatile boolean stalled;
     private final StringBuilder text = new StringBuilder();
 
     @Override
@@ -102,7 +113,9 @@ public final class Socket implements AutoCloseable {
           default -> feed.add(frame);
         }
       }
-      from.request(1);
+      if (!stalled) {
+        from.request(1);
+      }
       return null;
     }
 

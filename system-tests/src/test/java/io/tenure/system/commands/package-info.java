@@ -1,0 +1,2 @@
+/** The command line: what starts, what stops, and what is refused. */
+package io.tenure.system.commands;

@@ -1,0 +1,89 @@
+package io.tenure.system.faults;
+
+import static io.tenure.system.Quillroom.add;
+import static io.tenure.system.Quillroom.assertEvent;
+import static io.tenure.system.Quillroom.assertHello;
+import static io.tenure.system.Quillroom.assertJson;
+import static io.tenure.system.Quillroom.post;
+import static io.tenure.system.Quillroom.totalOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.system.Clusters;
+import io.tenure.system.Increments;
+import io.tenure.testkit.Call;
+import io.tenure.testkit.Client;
+import io.tenure.testkit.Keys;
+import io.tenure.testkit.Name;
+import io.tenure.testkit.Reply;
+import io.tenure.testkit.Socket;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+/** Whole regions die: owner, shard leader, directory partition and coordinator in one instant. */
+@Order(1)
+class RegionLossTest extends FaultTest {
+  RegionLossTest() {
+    super(Clusters.start("region-loss", Clusters.FAR_APART));
+  }
+
+  /** Losing region a is the worst case: the two that remain are 150 ms apart. */
+  @Test
+  void homeRegionIsKilled_theOthersServeWithin10sAndNothingIsLost() {
+    try (Increments increments = incrementsThrough("b", "c")) {
+      assertRecovers(
+          () -> cluster.kill(cluster.region("a")),
+          () -> increments.addOne(cluster.edge("b"), Keys.timed()));
+
+      for (int i = 0; i < 6; i++) {
+        Call toNewName = add(Name.fresh("counter"), 1).withKey(Keys.timed());
+        assertJson(cluster.edge("c").insist(toNewName).value(), "1");
+      }
+      assertLeadershipAndObjectGoHome(increments.counter());
+      increments.finishAndAssertEachAppliedOnce();
+    }
+  }
+
+  @Test
+  void everythingIsKilledAndRestarted_nothingIsLost() {
+    Name chat = Name.fresh("chat");
+    Call firstPost = post(chat, "kept").withKey(Keys.timed());
+    Reply before = cluster.edge("c").insist(firstPost);
+    try (Increments increments = incrementsThrough("a", "b", "c")) {
+      cluster.kill(cluster.nodes());
+      cluster.restartTheDead();
+
+      increments.awaitMore(20);
+      increments.finishAndAssertEachAppliedOnce();
+    }
+    Reply after = cluster.edge("a").insist(firstPost);
+    assertJson(after.value(), "{\"seq\": 1}");
+    assertThat(after.epoch()).isGreaterThan(before.epoch());
+    try (Socket socket = cluster.edge("b").openAfter(chat, 0)) {
+      assertHello(socket, 0);
+      assertThat(assertEvent(socket, 1).get("text").stringValue()).isEqualTo("kept");
+    }
+  }
+
+  @Test
+  void twoRegionsAreGone_nothingIsAcknowledgedAndTheErrorsSayToRetry() {
+    Name counter = Name.fresh("counter");
+    Client edge = cluster.edge("a");
+    edge.insist(add(counter, 1).withKey(Keys.timed())).value();
+    Call write = add(counter, 1).withKey(Keys.timed());
+
+    cluster.kill(Stream.of("b", "c").flatMap(region -> cluster.region(region).stream()).toList());
+    var replies = Stream.of(write, counter.get("get").byQuorum()).map(edge::sendAsync).toList();
+
+    for (Reply reply : replies.stream().map(CompletableFuture::join).toList()) {
+      assertThat(reply.status() + " " + reply.json().path("code").asString())
+          .isIn("503 unavailable", "504 timeout");
+      assertThat(reply.isRetryable()).isTrue();
+      assertThat(reply.header("Retry-After")).isPresent();
+    }
+    cluster.restartTheDead();
+    assertJson(edge.insist(write).value(), "2");
+    assertThat(totalOf(counter, edge)).isEqualTo(2);
+  }
+}
