@@ -61,8 +61,8 @@ b and c alone, the story above cannot be told from an honest restart.
 
 `OldDiskTest` plays the story above. With the wait taken out, four of its five tests fail; with only the floor taken out, one does.
 
-We also ran three groups under load for two minutes a seed, with cuts, restarts of one and of all, wiped and rolled-back disks and
-replaced members, and compared a running hash of every entry applied anywhere. Four seeds gave 280 faults and 149,000 entries with
+We also ran three groups under load for 150 s a seed, with cuts, restarts of one and of all, wiped and rolled-back disks and
+replaced members, and compared a running hash of every entry applied anywhere. Six seeds gave 505 faults and 260,000 entries with
 no difference, and every group recovered. With the gate taken out, the first seed diverged.
 
 ## Not covered
