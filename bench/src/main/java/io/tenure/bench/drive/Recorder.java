@@ -15,6 +15,7 @@ final class Recorder implements Call.Owner {
   private final Plan plan;
   private final LongSupplier clockNanos;
   private final Tally tally = new Tally();
+  private final Tally[] measuredAndNot = {tally, new Tally()};
   private long startNanos;
   private long measuredFromNanos = Long.MAX_VALUE;
   private long measuredToNanos = Long.MAX_VALUE;
@@ -35,14 +36,13 @@ final class Recorder implements Call.Owner {
   }
 
   void sending(Call call) {
-    if (isMeasured(call.dueNanos)) {
-      Request request = call.request;
-      tally.lateness().record(clockNanos.getAsLong() - call.dueNanos);
-      tally.add(Count.REQUESTS, 1);
-      tally.add(Count.WRITES, request.write() ? 1 : 0);
-      tally.add(Count.OVER_SOCKETS, request.seat() == Request.OVER_HTTP ? 0 : 1);
-      tally.add(Count.REMOTE, request.region() == home(request.object()) ? 0 : 1);
-    }
+    Request request = call.request;
+    Tally into = tallyAt(call.dueNanos);
+    into.lateness().record(clockNanos.getAsLong() - call.dueNanos);
+    into.add(Count.REQUESTS, 1);
+    into.add(Count.WRITES, request.write() ? 1 : 0);
+    into.add(Count.OVER_SOCKETS, request.seat() == Request.OVER_HTTP ? 0 : 1);
+    into.add(Count.REMOTE, request.region() == home(request.object()) ? 0 : 1);
   }
 
   void retried(Call call) {
@@ -56,14 +56,13 @@ final class Recorder implements Call.Owner {
     boolean cold = isCold(call, epoch);
     tally.timeline().answered(call.dueNanos - startNanos, nowNanos - startNanos);
     count(Count.ANSWERED_IN_TIME, nowNanos);
-    if (isMeasured(call.dueNanos)) {
-      Geography geography = plan.geography();
-      long floorNanos =
-          request.write()
-              ? geography.writeFloorNanos(request.region(), home(request.object()))
-              : geography.readFloorNanos(request.region(), home(request.object()));
-      tally.waited(Kind.of(request.write(), cold), nowNanos - call.dueNanos, floorNanos);
-    }
+    Geography geography = plan.geography();
+    long floorNanos =
+        request.write()
+            ? geography.writeFloorNanos(request.region(), home(request.object()))
+            : geography.readFloorNanos(request.region(), home(request.object()));
+    tallyAt(call.dueNanos)
+        .waited(Kind.of(request.write(), cold), nowNanos - call.dueNanos, floorNanos);
   }
 
   /**
@@ -89,20 +88,19 @@ final class Recorder implements Call.Owner {
   @Override
   public void failed(Call call) {
     tally.timeline().failed(call.dueNanos - startNanos);
-    if (isMeasured(call.dueNanos)) {
-      tally.add(Count.FAILED, 1);
-      tally.failed(Kind.of(call.request.write(), call.request.target() != Target.ACTIVE));
-    }
+    tallyAt(call.dueNanos).add(Count.FAILED, 1);
+    tallyAt(call.dueNanos)
+        .failed(Kind.of(call.request.write(), call.request.target() != Target.ACTIVE));
   }
 
   /** A caller hears only its own writes, which are checked but are no deliveries. */
   void delivered(Socket socket, int ordinal) {
-    long dueNanos = socket.ledger.dueNanos(ordinal);
-    if (socket.seat.member() && isMeasured(dueNanos)) {
+    if (socket.seat.member()) {
+      long dueNanos = socket.ledger.dueNanos(ordinal);
       int writer = socket.ledger.writerRegion(ordinal);
       int home = home(socket.seat.object());
       long floorNanos = plan.geography().deliveryFloorNanos(writer, home, socket.seat.region());
-      tally.waited(Kind.DELIVERY, clockNanos.getAsLong() - dueNanos, floorNanos);
+      tallyAt(dueNanos).waited(Kind.DELIVERY, clockNanos.getAsLong() - dueNanos, floorNanos);
     }
   }
 
@@ -110,20 +108,23 @@ final class Recorder implements Call.Owner {
   void undelivered(Socket socket, int afterSeq, int lastSeq) {
     for (int seq = afterSeq + 1; seq <= lastSeq && socket.seat.member(); seq++) {
       int ordinal = socket.ledger.ordinalOf(seq);
-      if (ordinal == Ledger.UNKNOWN || isMeasured(socket.ledger.dueNanos(ordinal))) {
-        tally.failed(Kind.DELIVERY);
-      }
+      Tally into = ordinal == Ledger.UNKNOWN ? tally : tallyAt(socket.ledger.dueNanos(ordinal));
+      into.failed(Kind.DELIVERY);
     }
   }
 
   void count(Count count, long atNanos) {
-    if (isMeasured(atNanos)) {
-      tally.add(count, 1);
-    }
+    tallyAt(atNanos).add(count, 1);
   }
 
-  private boolean isMeasured(long nanos) {
-    return nanos >= measuredFromNanos && nanos < measuredToNanos;
+  /**
+   * Outside the measured time, a tally that nobody reads. It is picked by a sign bit: the compiler
+   * drops a branch that the warm-up never took, and would compile the whole path again, with the
+   * lane falling behind, just as measuring began.
+   */
+  private Tally tallyAt(long nanos) {
+    long negativeIfOutside = (nanos - measuredFromNanos) | (measuredToNanos - 1 - nanos);
+    return measuredAndNot[(int) (negativeIfOutside >>> 63)];
   }
 
   private int home(int object) {

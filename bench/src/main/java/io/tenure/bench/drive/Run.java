@@ -51,6 +51,8 @@ public final class Run implements AutoCloseable {
   /** Reads every active object, so that all are live however long set-up has taken. */
   public void wake() throws InterruptedException {
     sweep("waking active objects", false, 0, census.active());
+    // Moves the sockets and ledgers to the old generation now, rather than while being measured.
+    System.gc();
   }
 
   /** Warms up from {@code start}, measures, and waits for what is still on its way. */

@@ -10,15 +10,17 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A distribution of waits, in which a failure is an infinite one. */
 public final class Waits {
+  private static final long LONGEST_MICROS = 3_600_000_000L;
+
   private final Histogram micros;
   private long failed;
 
   Waits(int significantDigits) {
-    micros = new Histogram(significantDigits);
+    micros = new Histogram(LONGEST_MICROS, significantDigits);
   }
 
   public void record(long nanos) {
-    micros.recordValue(Math.max(0, nanos) / 1000);
+    micros.recordValue(Math.clamp(nanos / 1000, 0, LONGEST_MICROS));
   }
 
   public void fail() {
