@@ -29,7 +29,8 @@ public final class Tally {
   public void waited(Kind kind, long waitNanos, long floorNanos) {
     absolute(kind).record(waitNanos);
     excess(kind).record(waitNanos - floorNanos);
-    add(Count.BELOW_FLOOR, waitNanos < floorNanos ? 1 : 0);
+    // A read of a new name creates nothing, and so need not go as far as the home.
+    add(Count.BELOW_FLOOR, waitNanos < floorNanos && kind != Kind.COLD_READ ? 1 : 0);
   }
 
   public void failed(Kind kind) {
