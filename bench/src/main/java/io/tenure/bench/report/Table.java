@@ -89,7 +89,7 @@ public final class Table {
                 decimal(tally.lateness().percentileMillis(100), 1)));
     StringJoiner servers = new StringJoiner(", ", "servers    ", " cores");
     report.serverCores().forEach((node, cores) -> servers.add(node + " " + decimal(cores, 2)));
-    line(servers.setEmptyValue("servers    CPU not measured: not on this machine").toString());
+    line(servers.setEmptyValue("servers    CPU not measured: elsewhere, or one died").toString());
   }
 
   private void addWarnings() {
