@@ -120,7 +120,9 @@ public final class Node {
     Optional<Reply> reply = ask("/readyz");
     return reply.isEmpty()
         ? Optional.of(isAlive() ? "no answer" : "not running")
-        : reply.filter(answer -> !answer.isOk()).map(answer -> answer.body().strip());
+        : reply
+            .filter(answer -> !answer.isOk())
+            .map(answer -> answer.body().strip().replace('\n', ' '));
   }
 
   public Optional<Reply> ask(String path) {

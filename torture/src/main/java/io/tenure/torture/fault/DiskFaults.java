@@ -68,10 +68,14 @@ record DiskFaults(Stage stage, Cluster cluster) {
     return new Trouble(List.of(victim), true, 0, victim::start);
   }
 
+  /** Syncs are slowed first, so that an answer given before its sync would surely be lost. */
   void cutPowerEverywhere() throws IOException {
+    cluster.nodes().forEach(node -> node.shim().delaySyncs(Duration.ofMillis(300)));
+    stage.pause(1000, 2500);
     cluster.kill(cluster.nodes());
     long lostBytes = 0;
     for (Node node : cluster.nodes()) {
+      node.shim().delaySyncs(Duration.ZERO);
       lostBytes += node.disk().dropUnsynced(stage.random());
     }
     stage.recorder().note("power fails everywhere, and " + lostBytes + " unsynced bytes are lost");

@@ -31,7 +31,9 @@ public enum Fault {
   TWO_AT_ONCE,
   LOSE_STORE,
   LOSE_REGION,
-  VOUCH;
+  VOUCH,
+  /** An operator vouches for an old disk. No promise survives that, and the checks must say so. */
+  FALSE_VOUCH;
 
   public boolean suits(Layout layout) {
     return switch (this) {
@@ -43,7 +45,7 @@ public enum Fault {
 
   /** With a region gone for good, any further fault would go beyond the promises. */
   public boolean endsTheRun() {
-    return this == LOSE_REGION || this == VOUCH;
+    return this == LOSE_REGION || this == VOUCH || this == FALSE_VOUCH;
   }
 
   @Override

@@ -12,18 +12,33 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** The longer stories, in which a copy is lost for good: P6, repair and {@code vouch}. */
 record LossFaults(Stage stage, Cluster cluster) {
   private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(3);
   private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
+  void rollBack() throws IOException {
+    restartAndSeeThemWait(forgetWrites(shuffledRegions()));
+    stage.recorder().note("heal");
+    cluster.network().heal();
+  }
+
+  void vouchFalsely() throws IOException {
+    List<List<Node>> regions = shuffledRegions();
+    List<Node> forgetful = forgetWrites(regions);
+    cluster.lose(regions.get(0));
+    restartAndSeeThemWait(forgetful);
+    vouchFor(forgetful);
+  }
+
   /**
    * Two regions take writes that the third misses. Then one of the two is cut off and the other
    * forgets them, and meets the third. Together those would be a majority that knows nothing.
+   * Returns the nodes that forgot, not yet restarted.
    */
-  void rollBack() throws IOException {
-    List<List<Node>> regions = shuffledRegions();
+  private List<Node> forgetWrites(List<List<Node>> regions) throws IOException {
     List<Node> holder = regions.get(0);
     List<Node> forgetful = regions.get(1).stream().filter(Node::keepsReplicas).toList();
     List<Node> ignorant = regions.get(2);
@@ -52,9 +67,7 @@ record LossFaults(Stage stage, Cluster cluster) {
     // Bytes that were held up must not tell the third region what it missed.
     ignorant.forEach(cluster::resetConnections);
     cluster.network().heal(ids(regions.get(1)), ids(ignorant));
-    restartAndSeeThemWait(forgetful);
-    stage.recorder().note("heal");
-    cluster.network().heal();
+    return forgetful;
   }
 
   void loseStore() {
@@ -93,16 +106,17 @@ record LossFaults(Stage stage, Cluster cluster) {
     stage.recorder().note("kill -9 " + restarted);
     cluster.kill(restarted);
     restartAndSeeThemWait(restarted);
-    for (Node node : restarted) {
-      node.whyNotReady()
-          .ifPresent(
-              why -> {
-                stage.recorder().note("vouch for " + node + ", which says: " + why);
-                stage
-                    .recorder()
-                    .observe(REPAIR, why.contains("vouch"), node + " names the way out");
-                stage.recorder().observe(REPAIR, node.vouch(), "vouch succeeds for " + node);
-              });
+    vouchFor(restarted);
+  }
+
+  private void vouchFor(List<Node> nodes) {
+    for (Node node : nodes) {
+      Optional<String> why = node.whyNotReady();
+      if (why.isPresent()) {
+        stage.recorder().note("vouch for " + node);
+        stage.recorder().observe(REPAIR, why.get().contains("vouch"), node + " names the way out");
+        stage.recorder().observe(REPAIR, node.vouch(), "vouch succeeds for " + node);
+      }
     }
   }
 

@@ -84,6 +84,7 @@ public final class Nemesis {
       case LOSE_STORE -> losses.loseStore();
       case LOSE_REGION -> losses.loseRegion(stage.anyRegion());
       case VOUCH -> losses.vouch();
+      case FALSE_VOUCH -> losses.vouchFalsely();
       case TWO_AT_ONCE -> overlapTwo();
       default -> endure(fault, begin(fault));
     }
