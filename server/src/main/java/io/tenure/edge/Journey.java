@@ -110,6 +110,8 @@ final class Journey extends Pending implements Hosts.Listener {
     Code code = Code.of(reply.getStatus());
     if (route.shard() == 0) {
       tried(code, reply);
+    } else if (renewKey(reply)) {
+      retry();
     } else if (code != null) {
       if (reply.getEpoch() != 0 && reply.getEpoch() != route.epoch()) {
         router.hints.learn(

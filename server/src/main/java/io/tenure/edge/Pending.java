@@ -3,6 +3,7 @@ package io.tenure.edge;
 import com.google.protobuf.ByteString;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 
 /**
  * A client's call, from when the edge takes it until it is answered, over however many attempts.
@@ -15,8 +16,8 @@ abstract class Pending {
   Hosts.Sent sent;
 
   private final Calls calls;
-  private final String key;
   private final boolean isEdgeKey;
+  private String key;
   private boolean hasUnknownAttempt;
   private boolean finished;
 
@@ -57,10 +58,20 @@ abstract class Pending {
     }
   }
 
+  /** Replaces a key of our own that was refused as too old, if no attempt can have used it. */
+  boolean renewKey(Reply reply) {
+    if (reply.getStatus() != Status.KEY_EXPIRED || !isEdgeKey || hasUnknownAttempt) {
+      return false;
+    }
+    calls.keys.catchUpWith(reply.getKeyClockMillis());
+    key = calls.keys.next();
+    return true;
+  }
+
   void finish(Code code, Reply reply, String host) {
     if (code == Code.KEY_EXPIRED && isEdgeKey) {
       calls.keys.catchUpWith(reply.getKeyClockMillis());
-      fail(Code.UNAVAILABLE, "this edge's clock was behind the cluster's, and has been corrected");
+      fail(Code.UNAVAILABLE, "the key that the edge gave this call has expired");
       return;
     }
     // These outcomes are recorded under the key, so every other attempt gets the same.

@@ -20,8 +20,11 @@ import org.slf4j.LoggerFactory;
 final class Residence {
   private static final Logger log = LoggerFactory.getLogger(Residence.class);
 
-  /** Longer than an election, so that an election does not scatter new objects over standbys. */
-  private static final long UNREACHABLE_NANOS = Duration.ofSeconds(3).toNanos();
+  /**
+   * Longer than most elections, so that one does not scatter new objects over standbys, and short
+   * enough to have passed by the time the shard ends the tenancy and edges look for a new host.
+   */
+  private static final long UNREACHABLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
   private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -66,7 +69,8 @@ final class Residence {
     if (activation != null && activation.isFull()) {
       return false;
     }
-    if (activation != null && activation.isGranted()) {
+    // An edge that chooses us for an object that we think we hold may know better than we do.
+    if (activation != null && activation.isGranted() && !request.call.getChosen()) {
       activation.offer(request);
     } else if (isUnreachable()) {
       request.reply(Status.SHARD_UNREACHABLE);

@@ -41,7 +41,10 @@ final class KeyClockKeeper {
   Optional<KeyClock> due(KeyClock clock) {
     long nowMillis =
         anchorMillis == 0 ? loop.wallMillis() : Math.min(loop.wallMillis(), furthestMillis());
-    if (nowMillis < clock.getNowMillis() + stepMillis || loop.nanoTime() - nextProposalNanos < 0) {
+    boolean isDue =
+        nowMillis >= clock.getNowMillis() + stepMillis
+            || (nowMillis <= clock.getNowMillis() - stepMillis && !KeyRecords.hasForgotten(clock));
+    if (!isDue || loop.nanoTime() - nextProposalNanos < 0) {
       return Optional.empty();
     }
     nextProposalNanos = loop.nanoTime() + Duration.ofMillis(MIN_STEP_MILLIS).toNanos();

@@ -37,6 +37,9 @@ final class KeyRecords {
     } else {
       lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), millis));
     }
+    if (clock.getFirstKeyMillis() == 0 || millis + 1 < clock.getFirstKeyMillis()) {
+      save(clock.toBuilder().setFirstKeyMillis(millis + 1));
+    }
     if (millis >= clock.getHorizonMillis()) {
       byte[] result = record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray();
       table.put(Rows.keyResult(millis, object, key), result);
@@ -61,16 +64,28 @@ final class KeyRecords {
         : FoundKey.newBuilder().setRecord(Records.parse(KeyRecord.parser(), result)).build();
   }
 
-  void advance(KeyClock next) {
-    if (next.getNowMillis() <= clock.getNowMillis()) {
+  /**
+   * Until something has been forgotten the horizon may also go back. That undoes the harm of a
+   * first leader whose wall clock was far ahead, which would otherwise refuse every key until that
+   * time.
+   */
+  void move(KeyClock next) {
+    if (next.getHorizonMillis() > clock.getHorizonMillis()) {
+      table.deleteRange(
+          Rows.firstKeyResultAt(clock.getHorizonMillis()),
+          Rows.firstKeyResultAt(next.getHorizonMillis()));
+    } else if (hasForgotten(clock)) {
       return;
     }
-    long horizon = Math.max(clock.getHorizonMillis(), next.getHorizonMillis());
-    if (horizon > clock.getHorizonMillis()) {
-      table.deleteRange(
-          Rows.firstKeyResultAt(clock.getHorizonMillis()), Rows.firstKeyResultAt(horizon));
-    }
-    clock = next.toBuilder().setHorizonMillis(horizon).build();
+    save(next.toBuilder().setFirstKeyMillis(clock.getFirstKeyMillis()));
+  }
+
+  static boolean hasForgotten(KeyClock clock) {
+    return clock.getFirstKeyMillis() != 0 && clock.getFirstKeyMillis() <= clock.getHorizonMillis();
+  }
+
+  private void save(KeyClock.Builder next) {
+    clock = next.build();
     table.put(Rows.keyClock(), clock.toByteArray());
   }
 }

@@ -135,7 +135,7 @@ public final class Shard implements Machine {
         }
         case END ->
             ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
-        case ADVANCE -> ledger.keys.advance(command.getAdvance());
+        case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
     }
@@ -200,7 +200,7 @@ public final class Shard implements Machine {
           .forEach(end -> log(Command.newBuilder().setEnd(end)));
       keyClock
           .due(ledger.keys.clock())
-          .ifPresent(next -> log(Command.newBuilder().setAdvance(next)));
+          .ifPresent(next -> log(Command.newBuilder().setKeyClock(next)));
     }
   }
 }

@@ -1,0 +1,160 @@
+package io.tenure.simulation;
+
+import com.google.protobuf.ByteString;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Lane;
+import io.tenure.edge.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Calls, retries and subscribes through both edges, and keeps the record. */
+final class Clients {
+  final List<Attempt> attempts = new ArrayList<>();
+  final List<SimSocket> sockets = new ArrayList<>();
+  final List<String> objects;
+
+  private final World world;
+  private final SimCluster cluster;
+  private final Weather weather;
+  private long lastMark;
+  private boolean stopped;
+
+  Clients(World world, SimCluster cluster, Weather weather) {
+    this.world = world;
+    this.cluster = cluster;
+    this.weather = weather;
+    this.objects = IntStream.range(0, weather.objects()).mapToObj(i -> "tape/" + i).toList();
+  }
+
+  void start() {
+    if (!stopped) {
+      act();
+      world.after(world.nanosBetween(0, 2L * weather.millisBetweenCalls()), this::start);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    sockets.stream().filter(SimSocket::isOpen).forEach(socket -> setReady(socket, true));
+  }
+
+  private void act() {
+    List<SimSocket> open = sockets.stream().filter(SimSocket::isOpen).toList();
+    int dice = world.random.nextInt(100);
+    if (dice < 25 && !open.isEmpty()) {
+      pipeline(world.pick(open));
+    } else if (dice < 29 && !open.isEmpty()) {
+      SimSocket socket = world.pick(open);
+      setReady(socket, !socket.ready);
+    } else if (dice < 32 && !open.isEmpty()) {
+      SimSocket socket = world.pick(open);
+      socket.left = true;
+      socket.process.execute(socket.seat::leave);
+    } else if (dice < 38) {
+      subscribe(world.pick(objects), world.pick(cluster.edges));
+    } else if (dice < 55 && !attempts.isEmpty()) {
+      retry(
+          attempts.get(
+              world.random.nextInt(
+                  world.chance(0.7) ? Math.max(0, attempts.size() - 8) : 0, attempts.size())));
+    } else {
+      call(draw(world.pick(objects)), world.pick(cluster.edges));
+    }
+  }
+
+  private Attempt draw(String object) {
+    if (world.chance(0.35)) {
+      return read(object);
+    }
+    long millis =
+        SimNode.trueWallMillis(world) - (world.chance(0.1) ? world.random.nextInt(4000) : 0);
+    String timed = new UUID(millis << 16 | 0x7000, Long.MIN_VALUE | lastMark).toString();
+    String key = world.pick(List.of("", "opaque-" + lastMark, timed, timed));
+    return write(object, key, world.chance(0.1) ? 30_000 : 0, world.chance(0.05));
+  }
+
+  Attempt read(String object) {
+    return record(new Attempt(object, Attempt.READ, "", ByteString.EMPTY, world.step()));
+  }
+
+  Attempt write(String object, String key, int padBytes, boolean refuse) {
+    long mark = ++lastMark;
+    String json = "{\"mark\":%d,\"padBytes\":%d,\"refuse\":%b}".formatted(mark, padBytes, refuse);
+    return record(new Attempt(object, mark, key, ByteString.copyFromUtf8(json), world.step()));
+  }
+
+  /** Not of a socket's call: the retry could take effect out of that socket's order, rightly. */
+  private void retry(Attempt first) {
+    if (!first.key.isEmpty()
+        && sockets.stream().noneMatch(socket -> socket.calls.contains(first))) {
+      var again = new Attempt(first.object, first.mark, first.key, first.arguments, world.step());
+      call(record(again), world.pick(cluster.edges));
+    }
+  }
+
+  void call(Attempt attempt, SimNode edge) {
+    boolean quorum = attempt.isRead() && (!weather.clocksAreSound() || world.chance(0.2));
+    var invocation =
+        new Invocation(
+            attempt.object,
+            attempt.method(),
+            attempt.arguments,
+            attempt.isRead() && world.chance(0.5),
+            attempt.key,
+            world.pick(List.of("", "", "a", "b")),
+            quorum);
+    onLane(edge, lane -> lane.call(invocation, result -> answer(attempt, result)));
+  }
+
+  private void pipeline(SimSocket socket) {
+    for (int count = world.random.nextInt(1, 5); count > 0; count--) {
+      // A socket has no way to ask for a quorum read.
+      Attempt attempt =
+          weather.clocksAreSound() ? draw(socket.object) : write(socket.object, "", 0, false);
+      socket.calls.add(attempt);
+      socket.process.execute(
+          () ->
+              socket.seat.call(
+                  attempt.method(),
+                  attempt.arguments,
+                  attempt.key,
+                  result -> answer(attempt, result)));
+    }
+  }
+
+  private void subscribe(String object, SimNode edge) {
+    OptionalLong after = world.chance(0.4) ? OptionalLong.of(0) : OptionalLong.empty();
+    var socket = new SimSocket(object, edge, after, world.step());
+    sockets.add(socket);
+    onLane(edge, lane -> socket.seat = lane.join(object, "", after, socket));
+  }
+
+  private static void setReady(SimSocket socket, boolean ready) {
+    socket.ready = ready;
+    socket.process.execute(socket.seat::resume);
+  }
+
+  private void onLane(SimNode edge, Consumer<Lane> action) {
+    if (edge.isAlive()) {
+      Lane lane = cluster.laneOf(edge);
+      edge.loop().execute(() -> action.accept(lane));
+    }
+  }
+
+  private Attempt record(Attempt attempt) {
+    attempts.add(attempt);
+    return attempt;
+  }
+
+  private void answer(Attempt attempt, Result result) {
+    if (attempt.result != null) {
+      throw new AssertionError("answered twice: " + attempt);
+    }
+    attempt.result = result;
+    attempt.endStep = world.step();
+  }
+}

@@ -1,0 +1,46 @@
+package io.tenure.simulation;
+
+import com.google.protobuf.ByteString;
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
+import io.tenure.loop.ManualLoop;
+import io.tenure.storage.Shard;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Question;
+import java.time.Duration;
+
+/** A replica that applies each entry the instant it commits, and so knows who holds a lease now. */
+final class LeaseOracle {
+  private static final String NAME = "oracle";
+
+  private final Shard shard;
+  private Answer lastAnswer;
+
+  LeaseOracle() {
+    var parts =
+        new Machine.Parts(
+            0,
+            NAME,
+            new MemoryTable(),
+            _ -> {},
+            new ManualLoop(),
+            (_, message) -> lastAnswer = message instanceof Answer answer ? answer : lastAnswer);
+    shard = new Shard(parts, Duration.ofHours(1));
+    shard.leaderChanged(NAME, 1);
+  }
+
+  void committed(ByteString entry, long index) {
+    shard.apply(index, entry);
+  }
+
+  String holderOf(String object) {
+    shard.receive(
+        Address.member(NAME),
+        Question.newBuilder()
+            .setObject(object)
+            .setDescribe(Question.Plain.getDefaultInstance())
+            .build());
+    return lastAnswer.getDescription().getHolder();
+  }
+}

@@ -1,0 +1,149 @@
+package io.tenure.simulation;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tenure.app.Application;
+import io.tenure.app.ObjectType;
+import io.tenure.app.Turns;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.directory.Partition;
+import io.tenure.edge.Hints;
+import io.tenure.edge.Lane;
+import io.tenure.host.Host;
+import io.tenure.storage.Shard;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Distance;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Three regions: a store in each, four hosts and two edges; one partition and two shards. */
+final class SimCluster {
+  private static final ObjectType TAPE = Application.of(Tape.class).type("tape").orElseThrow();
+
+  final SimNetwork network;
+  final List<SimNode> stores;
+  final List<SimNode> hosts;
+  final List<SimNode> edges;
+  final List<SimGroup> groups = new ArrayList<>();
+  final MeterRegistry meters = new SimpleMeterRegistry();
+
+  private final World world;
+  private final Weather weather;
+  private final List<LeaseOracle> oracles = new ArrayList<>();
+  private final Layout layout;
+
+  SimCluster(World world, Weather weather) {
+    this.world = world;
+    this.weather = weather;
+    this.network = new SimNetwork(world);
+    stores =
+        nodes(node -> groups.forEach(group -> group.boot(node)), "a-store", "b-store", "c-store");
+    hosts = nodes(this::bootHost, "a-host-1", "a-host-2", "b-host", "c-host");
+    edges = nodes(this::bootEdge, "a-edge", "c-edge");
+    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1);
+    network.nodes.values().forEach(node -> map.addNodes(node.info));
+    for (String pair : List.of("ab", "ac", "bc")) {
+      String from = pair.substring(0, 1);
+      String to = pair.substring(1);
+      int millis = SimNetwork.roundTripMillis(from, to);
+      map.addDistances(
+          Distance.newBuilder().setFromRegion(from).setToRegion(to).setRoundTripMillis(millis));
+    }
+    map.addGroups(addGroup(1, Group.Kind.PARTITION, 1, 0, 2));
+    map.addGroups(addGroup(2, Group.Kind.SHARD, 0, 1, 2));
+    map.addGroups(addGroup(3, Group.Kind.SHARD, 2, 0, 1));
+    layout = new Layout(map.build());
+    network.nodes.values().forEach(SimNode::start);
+  }
+
+  Lane laneOf(SimNode edge) {
+    return (Lane) edge.mailboxes.get(Address.edgeLane(edge.id(), 0).mailbox());
+  }
+
+  private List<SimNode> nodes(Consumer<SimNode> boot, String... ids) {
+    List<SimNode> nodes = new ArrayList<>();
+    for (String id : ids) {
+      NodeInfo info = NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1)).build();
+      nodes.add(new SimNode(world, info, weather.drawClockRate(world), boot));
+      network.nodes.put(id, nodes.getLast());
+    }
+    return nodes;
+  }
+
+  private Group addGroup(int id, Group.Kind kind, Integer... storeIndexes) {
+    List<SimNode> members = Stream.of(storeIndexes).map(stores::get).toList();
+    Group.Builder group =
+        Group.newBuilder()
+            .setId(id)
+            .setKind(kind)
+            .setFounded(true)
+            .setHome(members.getFirst().info.getRegion())
+            .addAllMembers(members.stream().map(SimNode::id).toList());
+    if (kind == Group.Kind.PARTITION) {
+      groups.add(new SimGroup(world, network, id, members, Partition::new, (_, _) -> {}));
+      return group.build();
+    }
+    var oracle = new LeaseOracle();
+    oracles.add(oracle);
+    groups.add(
+        new SimGroup(
+            world,
+            network,
+            id,
+            members,
+            parts -> new Shard(parts, weather.keyWindow()),
+            oracle::committed));
+    return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
+  }
+
+  private void bootEdge(SimNode node) {
+    Address address = Address.edgeLane(node.id(), 0);
+    node.mailboxes.put(address.mailbox(), new Lane(context(node, address), new Hints(1000)));
+  }
+
+  private void bootHost(SimNode node) {
+    Address address = Address.host(node.id());
+    Context context = context(node, address);
+    ObjectType watched = new WatchedType(TAPE, object -> turnStarts(node, object));
+    // A turn takes time, and the host may be frozen before it starts or before it has finished.
+    Turns turns =
+        (_, code, finished, _) ->
+            context
+                .loop()
+                .after(
+                    world.nanosBetween(0, 2),
+                    () -> {
+                      var outcome = code.get();
+                      long turnNanos = world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
+                      context.loop().after(turnNanos, () -> finished.accept(outcome));
+                    });
+    node.mailboxes.put(
+        address.mailbox(),
+        new Host(context, _ -> Optional.of(watched), turns, weather.idleRelease()));
+  }
+
+  private void turnStarts(SimNode host, String object) {
+    if (weather.clocksAreSound()
+        && oracles.stream().noneMatch(oracle -> oracle.holderOf(object).equals(host.id()))) {
+      throw new AssertionError(
+          "P0: %s ran a turn of %s without its lease".formatted(host.id(), object));
+    }
+  }
+
+  private Context context(SimNode node, Address address) {
+    return new Context(
+        node.info,
+        node.loop(),
+        network.outbox(address),
+        world.random.split(),
+        () -> layout,
+        meters);
+  }
+}

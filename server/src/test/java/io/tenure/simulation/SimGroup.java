@@ -1,0 +1,163 @@
+package io.tenure.simulation;
+
+import com.google.protobuf.ByteString;
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
+import io.tenure.wire.Address;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * What Raft gives, without Raft: one agreed log, which replicas apply late; proposals that are
+ * dropped; and leaders that go on believing in themselves after they have been replaced.
+ */
+final class SimGroup {
+  private record Proposal(ByteString entry, long dueNanos) {}
+
+  private static final class Replica {
+    MemoryTable table = new MemoryTable();
+    Machine machine;
+    long knownTerm;
+  }
+
+  private final World world;
+  private final SimNetwork network;
+  private final int id;
+  private final Machine.Factory machines;
+  private final ObjLongConsumer<ByteString> onCommit;
+  private final Map<SimNode, Replica> replicas = new LinkedHashMap<>();
+  private final List<ByteString> committed = new ArrayList<>();
+  private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
+  private SimNode leader;
+  private long term;
+  private long electionNanos;
+
+  SimGroup(
+      World world,
+      SimNetwork network,
+      int id,
+      List<SimNode> members,
+      Machine.Factory machines,
+      ObjLongConsumer<ByteString> onCommit) {
+    this.world = world;
+    this.network = network;
+    this.id = id;
+    this.machines = machines;
+    this.onCommit = onCommit;
+    members.forEach(member -> replicas.put(member, new Replica()));
+    world.after(0, this::tick);
+  }
+
+  /** A restarted replica either still has its table, or builds it again from the log. */
+  void boot(SimNode node) {
+    Replica replica = replicas.get(node);
+    if (world.chance(0.5)) {
+      replica.table = new MemoryTable();
+    }
+    if (node.equals(leader)) {
+      leader = null;
+    }
+    Address address = Address.replica(node.id(), id);
+    replica.knownTerm = 0;
+    replica.machine =
+        machines.create(
+            new Machine.Parts(
+                id,
+                node.id(),
+                replica.table,
+                entry -> propose(node, replica.knownTerm, entry),
+                node.loop(),
+                network.outbox(address)));
+    node.mailboxes.put(address.mailbox(), replica.machine);
+  }
+
+  private void propose(SimNode from, long inTerm, ByteString entry) {
+    if (from.equals(leader) && inTerm == term && !world.chance(0.002)) {
+      long delayNanos =
+          followersOf(from).stream()
+              .mapToLong(follower -> 2 * network.oneWayNanos(from, follower))
+              .min()
+              .orElse(0);
+      proposed.add(new Proposal(entry, world.nowNanos() + delayNanos));
+      world.after(delayNanos, this::commitDue);
+    }
+  }
+
+  private void commitDue() {
+    int before = committed.size();
+    while (canLead(leader)
+        && !proposed.isEmpty()
+        && proposed.element().dueNanos() <= world.nowNanos()) {
+      commit(proposed.remove().entry());
+    }
+    if (committed.size() > before) {
+      inform(leader, 0);
+    }
+  }
+
+  private void commit(ByteString entry) {
+    committed.add(entry);
+    onCommit.accept(entry, committed.size());
+  }
+
+  private void tick() {
+    world.after(world.nanosBetween(100, 200), this::tick);
+    if (canLead(leader)) {
+      electionNanos = world.nowNanos() + world.nanosBetween(1000, 2500);
+      commitDue();
+      followersOf(leader)
+          .forEach(follower -> inform(follower, network.oneWayNanos(leader, follower)));
+    } else if (world.nowNanos() >= electionNanos) {
+      elect();
+    }
+  }
+
+  /** Some of what the old leader had proposed survives it. */
+  void elect() {
+    List<SimNode> able = replicas.keySet().stream().filter(this::canLead).toList();
+    if (able.isEmpty()) {
+      return;
+    }
+    for (int survivors = world.random.nextInt(proposed.size() + 1); survivors > 0; survivors--) {
+      commit(proposed.remove().entry());
+    }
+    proposed.clear();
+    leader = world.chance(0.5) ? able.getFirst() : world.pick(able);
+    term++;
+    world.note("%s leads group %d in term %d".formatted(leader.id(), id, term));
+    inform(leader, 0);
+  }
+
+  private void inform(SimNode node, long delayNanos) {
+    Replica replica = replicas.get(node);
+    int count = committed.size();
+    long ofTerm = term;
+    String ofLeader = leader.id();
+    node.loop()
+        .after(
+            delayNanos,
+            () -> {
+              for (int i = (int) replica.table.appliedIndex(); i < count; i++) {
+                replica.machine.apply(i + 1, committed.get(i));
+              }
+              if (replica.knownTerm < ofTerm) {
+                replica.knownTerm = ofTerm;
+                replica.machine.leaderChanged(ofLeader, ofTerm);
+              }
+            });
+  }
+
+  private boolean canLead(SimNode node) {
+    return node != null && node.isRunning() && !followersOf(node).isEmpty();
+  }
+
+  private List<SimNode> followersOf(SimNode node) {
+    return replicas.keySet().stream()
+        .filter(other -> !other.equals(node) && other.isRunning() && network.connects(node, other))
+        .toList();
+  }
+}

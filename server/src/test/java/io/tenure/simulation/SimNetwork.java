@@ -1,0 +1,107 @@
+package io.tenure.simulation;
+
+import com.google.protobuf.Message;
+import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
+import io.tenure.wire.Receiver;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Links that behave as the transport's do. Messages keep their order; a cut holds them; a reset
+ * drops some, lets others straggle in after newer ones, and is reported to both ends.
+ */
+final class SimNetwork {
+  private record Letter(Address from, Address to, Message message, long dueNanos) {}
+
+  /** One direction between two nodes. */
+  private static final class Wire {
+    final ArrayDeque<Letter> letters = new ArrayDeque<>();
+    int cuts;
+  }
+
+  final Map<String, SimNode> nodes = new TreeMap<>();
+
+  private final World world;
+  private final Map<List<String>, Wire> wires = new LinkedHashMap<>();
+
+  SimNetwork(World world) {
+    this.world = world;
+  }
+
+  static int roundTripMillis(String from, String to) {
+    return switch (from.compareTo(to) < 0 ? from + to : to + from) {
+      case "ab" -> 30;
+      case "ac" -> 80;
+      case "bc" -> 150;
+      default -> 1;
+    };
+  }
+
+  long oneWayNanos(SimNode from, SimNode to) {
+    long nanos = roundTripMillis(from.info.getRegion(), to.info.getRegion()) * 500_000L;
+    return nanos + world.nanosBetween(0, world.chance(0.01) ? 200 : 2);
+  }
+
+  Outbox outbox(Address from) {
+    return (to, message) -> {
+      Wire wire = wire(from.node(), to.node());
+      long delayNanos = oneWayNanos(nodes.get(from.node()), nodes.get(to.node()));
+      wire.letters.add(new Letter(from, to, message, world.nowNanos() + delayNanos));
+      world.after(delayNanos, () -> drain(wire));
+    };
+  }
+
+  boolean connects(SimNode one, SimNode other) {
+    return wire(one.id(), other.id()).cuts == 0 && wire(other.id(), one.id()).cuts == 0;
+  }
+
+  void cut(SimNode from, SimNode to) {
+    wire(from.id(), to.id()).cuts++;
+  }
+
+  void mend(SimNode from, SimNode to) {
+    Wire wire = wire(from.id(), to.id());
+    wire.cuts--;
+    drain(wire);
+  }
+
+  void reset(SimNode one, SimNode other) {
+    for (Wire wire : List.of(wire(one.id(), other.id()), wire(other.id(), one.id()))) {
+      List<Letter> stragglers = wire.letters.stream().limit(world.random.nextInt(4)).toList();
+      wire.letters.clear();
+      world.after(world.nanosBetween(0, 4000), () -> stragglers.forEach(this::deliver));
+    }
+    reportLoss(one, other.id());
+    reportLoss(other, one.id());
+  }
+
+  private void reportLoss(SimNode to, String about) {
+    if (to.isAlive()) {
+      to.loop().execute(() -> to.mailboxes.values().forEach(mailbox -> mailbox.linkLost(about)));
+    }
+  }
+
+  private void drain(Wire wire) {
+    while (wire.cuts == 0
+        && !wire.letters.isEmpty()
+        && wire.letters.element().dueNanos() <= world.nowNanos()) {
+      deliver(wire.letters.remove());
+    }
+  }
+
+  private void deliver(Letter letter) {
+    SimNode to = nodes.get(letter.to().node());
+    Receiver mailbox = to.mailboxes.get(letter.to().mailbox());
+    if (mailbox != null) {
+      to.loop().execute(() -> mailbox.receive(letter.from(), letter.message()));
+    }
+  }
+
+  private Wire wire(String from, String to) {
+    return wires.computeIfAbsent(List.of(from, to), _ -> new Wire());
+  }
+}

@@ -1,0 +1,103 @@
+package io.tenure.simulation;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One seed: load under faults, then calm and a demand for progress, and then the verdict. */
+public final class Simulation {
+  private static final int STORM_MILLIS = 20_000;
+  private static final int RECOVERY_MILLIS = 10_000;
+
+  /** The counts say how often each rare path ran. */
+  record Summary(long fingerprint, Map<String, Double> counts) {}
+
+  private final World world;
+  private final Weather weather;
+  private final SimCluster cluster;
+  private final Clients clients;
+
+  private Simulation(long seed) {
+    world = new World(seed);
+    weather = Weather.draw(world);
+    cluster = new SimCluster(world, weather);
+    clients = new Clients(world, cluster, weather);
+  }
+
+  /** Throws an AssertionError whose message starts with the promise that was broken. */
+  public static Object run(long seed) {
+    var simulation = new Simulation(seed);
+    try {
+      return simulation.play();
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError(
+          "%s%nReplay with -Dseed=%d. %s%n%s"
+              .formatted(
+                  failure.getMessage(),
+                  seed,
+                  simulation.weather,
+                  String.join("\n", simulation.world.diary)),
+          failure);
+    }
+  }
+
+  private Summary play() {
+    var nemesis = new Nemesis(world, cluster);
+    clients.start();
+    nemesis.strikeEvery(weather.millisBetweenFaults());
+    world.runFor(STORM_MILLIS);
+    nemesis.mendAll();
+    clients.stop();
+    demandProgress();
+    for (String object : clients.objects) {
+      new Verdict(
+              finalTape(object),
+              clients.attempts.stream().filter(attempt -> attempt.object.equals(object)).toList(),
+              clients.sockets.stream().filter(socket -> socket.object.equals(object)).toList(),
+              weather)
+          .check();
+    }
+    return new Summary(world.fingerprint(), counts());
+  }
+
+  private void demandProgress() {
+    for (String object : clients.objects) {
+      cluster.edges.forEach(edge -> clients.call(clients.write(object, "", 0, false), edge));
+    }
+    List<Attempt> writes =
+        clients.attempts.reversed().stream().limit(2L * clients.objects.size()).toList();
+    world.runFor(RECOVERY_MILLIS);
+    for (Attempt write : writes) {
+      if (!write.succeeded() && weather.clocksAreSound()) {
+        throw new AssertionError("P5: not served within 10 s of the last fault's end: " + write);
+      }
+    }
+    // Whatever is still on its way gets the time to land, so that the tape is final.
+    world.runFor(weather.clocksAreSound() ? 2000 : 20_000);
+  }
+
+  private List<Long> finalTape(String object) {
+    Attempt read = clients.read(object);
+    clients.call(read, cluster.edges.getFirst());
+    for (int millis = 0; read.result == null && millis < 30_000; millis += 100) {
+      world.runFor(100);
+    }
+    if (!read.succeeded()) {
+      throw new AssertionError("P5: no answer to the last read: " + read);
+    }
+    return read.marksRead();
+  }
+
+  private Map<String, Double> counts() {
+    Map<String, Double> counts = new TreeMap<>();
+    cluster.meters.forEachMeter(
+        meter -> {
+          if (meter instanceof Counter counter) {
+            String code = meter.getId().getTag("code");
+            counts.put(code == null ? meter.getId().getName() : code, counter.count());
+          }
+        });
+    return counts;
+  }
+}

@@ -1,0 +1,37 @@
+package io.tenure.simulation;
+
+import io.tenure.app.Arguments;
+import io.tenure.app.ObjectType;
+import io.tenure.app.Outcome;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Tells of every turn as it starts, except reads of empty state, which need no lease. */
+record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectType {
+  @Override
+  public Set<String> methods() {
+    return type.methods();
+  }
+
+  @Override
+  public Set<String> readOnlyMethods() {
+    return type.readOnlyMethods();
+  }
+
+  @Override
+  public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
+    return type.check(method, arguments);
+  }
+
+  @Override
+  public Instance newInstance(String name) {
+    Instance instance = type.newInstance(name);
+    return (method, arguments, state) -> {
+      if (state.lastEvent() > 0 || !readOnlyMethods().contains(method)) {
+        onTurn.accept("tape/" + name);
+      }
+      return instance.run(method, arguments, state);
+    };
+  }
+}
