@@ -46,7 +46,8 @@ public final class Layout {
       }
     }
     for (Distance distance : map.getDistancesList()) {
-      int millis = distance.getRoundTripMillis();
+      // Regions on one machine measure 0, and a region must still be nearest to itself.
+      int millis = Math.max(1, distance.getRoundTripMillis());
       distances.put(List.of(distance.getFromRegion(), distance.getToRegion()), millis);
       distances.put(List.of(distance.getToRegion(), distance.getFromRegion()), millis);
     }

@@ -122,8 +122,7 @@ final class Placer {
     return alive(role).stream()
         .filter(node -> !taken.contains(node.getRegion()))
         .min(
-            comparingInt((NodeInfo node) -> node.getRegion().equals(home) ? 0 : 1)
-                .thenComparingInt(node -> layout.roundTripMillis(home, node.getRegion()))
+            comparingInt((NodeInfo node) -> layout.roundTripMillis(home, node.getRegion()))
                 .thenComparingInt(node -> replicaCounts.getOrDefault(node.getId(), 0)))
         .map(NodeInfo::getId);
   }

@@ -45,8 +45,6 @@ final class Candidates {
     long bestScore = 0;
     for (String host : group.getHostsList()) {
       int millis = layout.roundTripMillis(group.getHome(), layout.regionOf(host));
-      // Regions on one machine are no distance apart, and home must win even then.
-      millis = layout.regionOf(host).equals(group.getHome()) ? -1 : millis;
       long score = Hashes.mix(objectHash ^ Hashes.of(host));
       boolean isBetter =
           best == null || millis < bestMillis || (millis == bestMillis && score > bestScore);

@@ -1,13 +1,14 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 
 /** One of an object's events, on its way to a room's members. */
 public final class Event {
   public final long number;
   public final ByteString json;
-  private byte[] encoded;
+  private ByteBuffer encoded;
 
   Event(long number, ByteString json) {
     this.number = number;
@@ -15,7 +16,7 @@ public final class Event {
   }
 
   /** Encodes once, however many members there are. */
-  public byte[] encodedBy(Function<Event, byte[]> encoder) {
+  public ByteBuffer encodedBy(Function<Event, ByteBuffer> encoder) {
     if (encoded == null) {
       encoded = encoder.apply(this);
     }

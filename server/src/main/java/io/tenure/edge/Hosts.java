@@ -10,16 +10,23 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Unsubscribe;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What a lane has out with each host, attempts and subscriptions, and when to give up on them. */
 final class Hosts {
   private static final long SLOW_NANOS = Duration.ofMillis(700).toNanos();
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A last resort, longer than a turn may take. Lost links and dead hosts are noticed sooner. */
+  private static final long TIMEOUT_NANOS = Duration.ofMillis(6500).toNanos();
+
+  /** A dead host's tenancy would have ended by now, so this one is alive but out of our reach. */
+  private static final long CUT_OFF_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** Resending to a host that is merely slow makes it slower, so only one call in ten may. */
   private static final int CALLS_PER_RESEND = 10;
@@ -57,6 +64,7 @@ final class Hosts {
   private final Context context;
   private final Rosters rosters;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final Set<Integer> troubled = new HashSet<>();
   private long nextId;
   private int budget = MAX_BUDGET;
 
@@ -72,6 +80,21 @@ final class Hosts {
 
   long downForNanos(String host) {
     return peerOf(host).pulse().downForNanos(context.nanoTime());
+  }
+
+  boolean isCutOff(String host) {
+    return downForNanos(host) > CUT_OFF_NANOS;
+  }
+
+  /**
+   * One of the shard's hosts is down. Its neighbours may be too, and finding that out for each in
+   * turn would take seconds, so all are pinged now. That also warms the links to the standbys.
+   */
+  void troubleAt(int shard) {
+    if (troubled.add(shard)) {
+      rosters.check(shard);
+      context.layout().group(shard).getHostsList().forEach(host -> peerOf(host).pulse().doubt());
+    }
   }
 
   Sent send(Hint route, Call.Builder call, Listener listener) {
@@ -105,6 +128,9 @@ final class Hosts {
           peer.subscriptions().get(events.getSubscription()).listener().events(events);
       case Unsubscribe end when peer.subscriptions().containsKey(end.getSubscription()) ->
           peer.subscriptions().get(end.getSubscription()).lose(false);
+      // It has ended before the reply that starts it got through the output gate.
+      case Unsubscribe end when peer.attempts().containsKey(end.getSubscription()) ->
+          peer.attempts().get(end.getSubscription()).lose(false);
       // A subscription that we had given up on has started after all.
       case Reply reply when reply.getSubscribed() -> unsubscribe(host, reply.getId());
       case Events events -> unsubscribe(host, events.getSubscription());
@@ -128,6 +154,7 @@ final class Hosts {
   void tick() {
     long nowNanos = context.nanoTime();
     budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
+    troubled.clear();
     for (var entry : List.copyOf(peers.entrySet())) {
       Peer peer = entry.getValue();
       if (peer.pulse()
@@ -136,8 +163,9 @@ final class Hosts {
       }
       if (peer.pulse().isDown()) {
         // What it holds a lease for can go nowhere else until its tenancy ends. The rest can.
-        peer.all().forEach(sent -> rosters.check(sent.route().shard()));
-        lose(peer.all(), sent -> sent.route().tenancy() == 0);
+        peer.all().forEach(sent -> troubleAt(sent.route().shard()));
+        boolean isCutOff = isCutOff(entry.getKey());
+        lose(peer.all(), sent -> isCutOff || sent.route().tenancy() == 0);
       } else {
         chaseSlowAttempts(peer, nowNanos);
       }

@@ -26,6 +26,7 @@ final class Journey extends Pending implements Hosts.Listener {
   private final Arrival arrival;
   private int shard;
   private int retries;
+  private boolean contests;
 
   /** With {@code subscribe} not null, the call starts a subscription where it arrives. */
   Journey(Router router, Invocation invocation, Subscribe subscribe, Arrival arrival) {
@@ -56,7 +57,9 @@ final class Journey extends Pending implements Hosts.Listener {
       return;
     }
     shard = hint == null ? shard : hint.shard();
-    if (hint == null || !hint.namesHost() || router.rosters.hasEnded(hint)) {
+    boolean isHeld = hint != null && hint.namesHost() && !router.rosters.hasEnded(hint);
+    contests = isHeld && router.hosts.isCutOff(hint.host());
+    if (!isHeld || contests) {
       sendToCandidate(shard, shard);
     } else if (router.isBlocked(hint)) {
       router.park(this, hint);
@@ -92,7 +95,7 @@ final class Journey extends Pending implements Hosts.Listener {
   }
 
   private void send(Hint route) {
-    Call.Builder call = toCall(route.shard()).setChosen(route.tenancy() == 0);
+    Call.Builder call = toCall(route.shard()).setChosen(route.tenancy() == 0).setContests(contests);
     if (subscribe != null) {
       call.setSubscribe(subscribe);
     }

@@ -14,6 +14,7 @@ final class Pulse {
   private long downSinceNanos;
   private boolean pinged;
   private boolean down;
+  private boolean doubted;
 
   Pulse(long nowNanos) {
     heardNanos = nowNanos;
@@ -33,6 +34,11 @@ final class Pulse {
     down = false;
   }
 
+  /** Until the next tick, it counts as if calls were waiting on it. */
+  void doubt() {
+    doubted = true;
+  }
+
   void markDown(long nowNanos) {
     if (!down) {
       down = true;
@@ -46,10 +52,12 @@ final class Pulse {
     if (pinged && nowNanos - pingedNanos > PING_TIMEOUT_NANOS) {
       markDown(nowNanos);
     }
-    if (!hasCalls && !hasRooms) {
+    boolean isAwaited = hasCalls || doubted;
+    doubted = false;
+    if (!isAwaited && !hasRooms) {
       heardNanos = nowNanos;
     }
-    long quietNanos = hasCalls ? QUIET_WITH_CALLS_NANOS : QUIET_WITH_ROOMS_NANOS;
+    long quietNanos = isAwaited ? QUIET_WITH_CALLS_NANOS : QUIET_WITH_ROOMS_NANOS;
     boolean isDue =
         down
             ? !pinged || nowNanos - pingedNanos > PING_WHILE_DOWN_NANOS

@@ -114,7 +114,11 @@ final class Room implements Hosts.Listener {
     joiners.forEach(feed::add);
     feed.catchUp();
     asking = false;
-    proceed();
+    if (reply.getSubscribed() && router.rosters.hasEnded(route)) {
+      lost(false);
+    } else {
+      proceed();
+    }
   }
 
   private void pause() {

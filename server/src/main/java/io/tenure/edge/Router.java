@@ -2,7 +2,6 @@ package io.tenure.edge;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,11 +9,6 @@ import java.util.Map;
 
 /** What a lane's {@link Journey journeys} share, and the place where they wait out a failover. */
 final class Router {
-  /** A hint that has led nowhere for this long may be out of date after all. */
-  private static final long PARKED_NANOS = Duration.ofSeconds(5).toNanos();
-
-  private record Parked(Journey journey, Hint hint, long sinceNanos) {}
-
   final Context context;
   final Calls calls;
   final Hints hints;
@@ -26,7 +20,7 @@ final class Router {
   final Counter retries;
 
   /** By the tenancy that they wait for, so that a tick looks at each dead host once. */
-  private final Map<Hint, List<Parked>> parked = new LinkedHashMap<>();
+  private final Map<Hint, List<Journey>> parked = new LinkedHashMap<>();
 
   Router(Context context, Calls calls, Hints hints, Homes homes, Hosts hosts, Rosters rosters) {
     this.context = context;
@@ -40,42 +34,30 @@ final class Router {
     this.retries = context.meters().counter("tenure.edge.retries");
   }
 
-  /** The hint names a living tenancy whose host cannot serve, so nobody can. */
+  /** The hint names a living tenancy whose host has just stopped serving, so nobody can. */
   boolean isBlocked(Hint hint) {
-    return !rosters.hasEnded(hint) && (hosts.isDown(hint.host()) || rosters.isOrphaned(hint));
+    return !rosters.hasEnded(hint)
+        && !hosts.isCutOff(hint.host())
+        && (hosts.isDown(hint.host()) || rosters.isOrphaned(hint));
   }
 
   void park(Journey journey, Hint hint) {
-    rosters.check(hint.shard());
-    parked
-        .computeIfAbsent(
-            new Hint(hint.shard(), hint.host(), hint.tenancy(), 0), _ -> new ArrayList<>())
-        .add(new Parked(journey, hint, context.nanoTime()));
+    var tenancy = new Hint(hint.shard(), hint.host(), hint.tenancy(), 0);
+    parked.computeIfAbsent(tenancy, _ -> new ArrayList<>()).add(journey);
   }
 
   /** Sends on whatever no longer has to wait. */
   void unpark() {
-    List<Parked> freed = new ArrayList<>();
-    parked.forEach(
-        (tenancy, waiting) -> {
-          int count = isBlocked(tenancy) ? evictOverdue(waiting) : waiting.size();
-          freed.addAll(waiting.subList(0, count));
-          waiting.subList(0, count).clear();
-        });
-    parked.values().removeIf(List::isEmpty);
-    parked.keySet().forEach(tenancy -> rosters.check(tenancy.shard()));
-    freed.forEach(each -> each.journey().route());
-  }
-
-  private int evictOverdue(List<Parked> waiting) {
-    int count = 0;
-    for (Parked each : waiting) {
-      if (context.nanoTime() - each.sinceNanos() < PARKED_NANOS) {
-        break;
+    for (Hint tenancy : List.copyOf(parked.keySet())) {
+      List<Journey> waiting = parked.get(tenancy);
+      if (waiting.getFirst().isFinished()) {
+        waiting.removeIf(Journey::isFinished);
       }
-      hints.evict(each.journey().invocation.object(), each.hint());
-      count++;
+      if (isBlocked(tenancy) && !waiting.isEmpty()) {
+        hosts.troubleAt(tenancy.shard());
+      } else {
+        parked.remove(tenancy).forEach(Journey::route);
+      }
     }
-    return count;
   }
 }

@@ -10,6 +10,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.Contested;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Ping;
@@ -67,6 +68,8 @@ public final class Host implements Receiver {
     switch (message) {
       case Call call -> take(from, call);
       case BatchResult result -> residenceOf(result.getShard()).receive(result);
+      case Contested contested ->
+          residenceOf(contested.getShard()).contested(contested.getObject());
       case Answer answer -> shared.asker().answered(answer);
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->

@@ -11,15 +11,20 @@ import java.util.function.BooleanSupplier;
  */
 final class OutputGate {
   interface Output {
+    int bytes();
+
     void send();
 
     /** The tenancy has ended, and whether the batch was applied will never be known here. */
     void abandon();
   }
 
+  private static final long MAX_HELD_BYTES = 32 << 20;
+
   private final CommitStream stream;
   private final BooleanSupplier tenancyIsValid;
   private final TreeMap<Long, List<Output>> held = new TreeMap<>();
+  private long heldBytes;
 
   OutputGate(CommitStream stream, BooleanSupplier tenancyIsValid) {
     this.stream = stream;
@@ -33,6 +38,7 @@ final class OutputGate {
       output.send();
     } else {
       held.computeIfAbsent(batch, _ -> new ArrayList<>()).add(output);
+      heldBytes += output.bytes();
     }
   }
 
@@ -41,8 +47,15 @@ final class OutputGate {
     while (!held.isEmpty()
         && held.firstKey() <= stream.lastApplied()
         && tenancyIsValid.getAsBoolean()) {
-      held.pollFirstEntry().getValue().forEach(Output::send);
+      for (Output output : held.pollFirstEntry().getValue()) {
+        heldBytes -= output.bytes();
+        output.send();
+      }
     }
+  }
+
+  boolean hasRoom() {
+    return heldBytes < MAX_HELD_BYTES;
   }
 
   boolean isEmpty() {

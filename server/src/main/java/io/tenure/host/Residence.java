@@ -83,7 +83,7 @@ final class Residence {
       open();
     } else {
       lastClaimNanos = nanoTime();
-      tenancy.claim(request.call.getObject()).offer(request);
+      tenancy.claim(request.call.getObject(), request.call.getContests()).offer(request);
     }
     return true;
   }
@@ -147,6 +147,16 @@ final class Residence {
     Tenancy ended = tenancy;
     tenancy = null;
     ended.end();
+  }
+
+  /** If no edge has called the object lately, then perhaps none can, and another host should. */
+  void contested(String object) {
+    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
+    if (activation != null
+        && activation.isGranted()
+        && nanoTime() - activation.lastUsedNanos() > UNREACHABLE_NANOS) {
+      activation.retire();
+    }
   }
 
   void suspectLoss() {

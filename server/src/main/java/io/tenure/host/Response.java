@@ -19,6 +19,11 @@ record Response(
     implements OutputGate.Output {
 
   @Override
+  public int bytes() {
+    return reply.getValue().size();
+  }
+
+  @Override
   public void send() {
     if (events != null) {
       for (Subscriptions.Id subscriber : subscribers) {

@@ -84,17 +84,20 @@ final class Tenancy {
     return stream.nextBatch();
   }
 
-  Activation claim(String object) {
+  Activation claim(String object, boolean contests) {
     var activation = new Activation(this, object);
     activations.put(object, activation);
-    sendClaim(object);
+    sendClaim(object, contests);
     return activation;
   }
 
-  private void sendClaim(String object) {
+  private void sendClaim(String object, boolean contests) {
     shared.claims().increment();
     stream.add(
-        Operation.newBuilder().setObject(object).setClaim(Claim.getDefaultInstance()).build());
+        Operation.newBuilder()
+            .setObject(object)
+            .setClaim(Claim.newBuilder().setContests(contests))
+            .build());
   }
 
   void release(Activation activation) {
@@ -106,11 +109,15 @@ final class Tenancy {
 
   /** Whether a turn may start now. If not, the activation is advanced when one may. */
   boolean mayRun(Activation activation) {
-    if (isValid() && stream.hasRoom()) {
+    if (mayRun()) {
       return true;
     }
     stalled.add(activation);
     return false;
+  }
+
+  private boolean mayRun() {
+    return isValid() && stream.hasRoom() && gate.hasRoom();
   }
 
   /** Returns the number of the batch that carries the commit. */
@@ -139,7 +146,7 @@ final class Tenancy {
     gate.release();
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     result.getClaimsList().forEach(this::decided);
-    while (!stalled.isEmpty() && isValid() && stream.hasRoom()) {
+    while (!stalled.isEmpty() && mayRun()) {
       stalled.removeFirst().advance();
     }
     if (!isValid()) {
@@ -153,7 +160,7 @@ final class Tenancy {
     if (claim.getLease().getTenancy() == id) {
       activation.granted(claim);
     } else if (claim.getHolder().isEmpty()) {
-      sendClaim(claim.getObject());
+      sendClaim(claim.getObject(), false);
     } else {
       activations.remove(claim.getObject());
       activation.close(

@@ -31,6 +31,7 @@ import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.edge.Seat;
 import io.tenure.edge.Subscriber;
+import java.nio.ByteBuffer;
 
 /** One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. */
 final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber {
@@ -105,7 +106,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     write(event.encodedBy(Socket::encode));
   }
 
-  private static byte[] encode(Event event) {
+  private static ByteBuffer encode(Event event) {
     String start = "{\"t\":\"event\",\"seq\":" + event.number + ",\"data\":";
     return SocketWriter.frame(start, event.json.toByteArray());
   }
@@ -120,7 +121,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     return writer != null && writer.isReady();
   }
 
-  private void write(byte[] frame) {
+  private void write(ByteBuffer frame) {
     if (writer != null) {
       writer.write(frame);
     }

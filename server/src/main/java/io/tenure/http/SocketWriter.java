@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,12 +23,18 @@ import java.util.concurrent.Executor;
 final class SocketWriter {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
   private static final int READY_BELOW_BYTES = 256 << 10;
+
+  /** A larger frame is shared by all the sockets that it goes to, instead of copied for each. */
+  private static final int COPIED_BYTES = 16 << 10;
+
+  private static final long MAX_COPIED_BYTES_PER_LOOP = Runtime.getRuntime().maxMemory() / 16;
   private static final int SECONDS_TO_READ_CLOSE = 60;
 
   /** Flushes the writers of one event loop, after the work that is already waiting. */
   static final class Flusher {
     private final Executor loop;
     private List<SocketWriter> dirty = new ArrayList<>();
+    private long copiedBytes;
 
     Flusher(Executor loop) {
       this.loop = loop;
@@ -52,6 +59,7 @@ final class SocketWriter {
   private final Runnable onDrained;
   private ByteBuf gathered;
   private long backlogBytes;
+  private boolean isDirty;
   private boolean closing;
 
   /** Writes through {@code wire} go straight to the socket. */
@@ -62,17 +70,20 @@ final class SocketWriter {
   }
 
   /** A whole frame whose text is the start, the JSON value, and a closing brace. */
-  static byte[] frame(String start, byte[] json) {
+  static ByteBuffer frame(String start, byte[] json) {
     byte[] head = start.getBytes(UTF_8);
     int length = head.length + json.length + 1;
     int lengthBytes = length < 126 ? 0 : length <= 0xffff ? Short.BYTES : Long.BYTES;
-    ByteBuffer frame = ByteBuffer.allocate(2 + lengthBytes + length).put((byte) 0x81);
+    int size = 2 + lengthBytes + length;
+    ByteBuffer frame =
+        size > COPIED_BYTES ? ByteBuffer.allocateDirect(size) : ByteBuffer.allocate(size);
+    frame.put((byte) 0x81);
     switch (lengthBytes) {
       case 0 -> frame.put((byte) length);
       case Short.BYTES -> frame.put((byte) 126).putShort((short) length);
       default -> frame.put((byte) 127).putLong(length);
     }
-    return frame.put(head).put(json).put((byte) '}').array();
+    return frame.put(head).put(json).put((byte) '}').flip();
   }
 
   boolean isReady() {
@@ -83,35 +94,57 @@ final class SocketWriter {
     return closing;
   }
 
-  void write(byte[] frame) {
-    if (closing) {
+  /** Leaves the frame as it is, for the next socket. */
+  void write(ByteBuffer frame) {
+    if (closing || (!isDirty && !keepsUp())) {
       return;
     }
-    if (gathered == null) {
-      // What is gathered in this pass does not count: the reader has had no chance at it yet.
-      if (backlogBytes > MAX_BACKLOG_BYTES) {
-        close(WebSocketCloseStatus.TRY_AGAIN_LATER, "reading too slowly; resume with ?after=");
-        return;
-      }
-      gathered = wire.alloc().ioBuffer(frame.length);
+    if (!isDirty) {
+      isDirty = true;
       flusher.add(this);
     }
-    gathered.writeBytes(frame);
-    backlogBytes += frame.length;
+    backlogBytes += frame.remaining();
+    if (frame.isDirect()) {
+      writeGathered();
+      write(Unpooled.wrappedBuffer(frame), 0);
+    } else {
+      gathered = gathered != null ? gathered : wire.alloc().ioBuffer(frame.remaining());
+      gathered.writeBytes(frame.duplicate());
+      flusher.copiedBytes += frame.remaining();
+    }
+  }
+
+  /** Judged only between passes: the reader has had no chance at what this one writes. */
+  private boolean keepsUp() {
+    boolean memoryIsShort = flusher.copiedBytes > MAX_COPIED_BYTES_PER_LOOP;
+    if (backlogBytes > (memoryIsShort ? COPIED_BYTES : MAX_BACKLOG_BYTES)) {
+      close(WebSocketCloseStatus.TRY_AGAIN_LATER, "reading too slowly; resume with ?after=");
+    }
+    return !closing;
   }
 
   private void flush() {
-    if (gathered == null) {
-      return;
+    isDirty = false;
+    writeGathered();
+    wire.flush();
+  }
+
+  private void writeGathered() {
+    if (gathered != null) {
+      ByteBuf frames = gathered;
+      gathered = null;
+      write(frames, frames.readableBytes());
     }
-    ByteBuf frames = gathered;
+  }
+
+  private void write(ByteBuf frames, int copiedBytes) {
     int bytes = frames.readableBytes();
-    gathered = null;
-    wire.writeAndFlush(frames)
+    wire.write(frames)
         .addListener(
             _ -> {
               boolean wasReady = isReady();
               backlogBytes -= bytes;
+              flusher.copiedBytes -= copiedBytes;
               if (!wasReady && isReady()) {
                 wire.executor().execute(onDrained);
               }

@@ -14,6 +14,7 @@ import io.tenure.wire.BatchResult;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
+import io.tenure.wire.Contested;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.ShardEntry;
@@ -167,15 +168,24 @@ public final class Shard implements Machine {
             .setServedAtHome(expiry.isServedAtHome(loop.nanoTime()));
     for (Operation operation : batch.getOperationsList()) {
       if (verdict == Verdict.APPLIED && operation.hasClaim()) {
-        ClaimResult.Builder claim = ledger.describe(operation.getObject());
-        if (claim.getLease().getTenancy() == batch.getTenancy()
-            && claim.getLease().getSequence() > 0) {
-          claim.setState(ledger.contents.preload(operation.getObject()));
-        }
-        result.addClaims(claim);
+        result.addClaims(outcomeOf(operation, batch.getTenancy()));
       }
     }
     parts.outbox().send(Address.host(host), result.build());
+  }
+
+  private ClaimResult.Builder outcomeOf(Operation claim, long claimant) {
+    String object = claim.getObject();
+    ClaimResult.Builder outcome = ledger.describe(object);
+    boolean won = outcome.getLease().getTenancy() == claimant;
+    if (won && outcome.getLease().getSequence() > 0) {
+      outcome.setState(ledger.contents.preload(object));
+    } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
+      Contested contested =
+          Contested.newBuilder().setShard(parts.group()).setObject(object).build();
+      parts.outbox().send(Address.host(outcome.getHolder()), contested);
+    }
+    return outcome;
   }
 
   @Override

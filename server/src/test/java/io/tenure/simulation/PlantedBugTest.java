@@ -1,0 +1,54 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.testkit.PlantedBug;
+import java.io.File;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The simulation can fail: with any of these bugs in the server, it names the broken promise. */
+class PlantedBugTest {
+  private static final int SEEDS = 200;
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_EPOCH_CHECK, P1",
+    "REPLY_BEFORE_COMMIT, P1",
+    "READ_AFTER_LEASE, P0",
+    "KEYS_NOT_SAVED, P4"
+  })
+  void withAPlantedBug_someSeedBreaksThePromise(
+      PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
+    String classPath = System.getProperty("java.class.path");
+    List<URL> urls = new ArrayList<>();
+    urls.add(bug.compile(Path.of(".."), classPath, scratch).toUri().toURL());
+    for (String entry : classPath.split(File.pathSeparator, -1)) {
+      urls.add(Path.of(entry).toUri().toURL());
+    }
+    List<String> broken = new ArrayList<>();
+
+    try (var loader =
+        new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+      Method run = loader.loadClass(Simulation.class.getName()).getMethod("run", long.class);
+      for (long seed = 1; seed <= SEEDS && !broken.contains(promise); seed++) {
+        try {
+          run.invoke(null, seed);
+        } catch (InvocationTargetException failure) {
+          broken.add(failure.getCause().getMessage().split(":", 2)[0]);
+          System.out.printf("%s, seed %d: %s%n", bug, seed, broken.getLast());
+        }
+      }
+    }
+
+    assertThat(broken).contains(promise);
+  }
+}
