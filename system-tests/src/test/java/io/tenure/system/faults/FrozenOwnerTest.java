@@ -7,20 +7,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.testkit.Call;
+import io.tenure.testkit.Client;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Reply;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 @Order(1)
 class FrozenOwnerTest extends FaultTest {
   private static final Duration FREEZE = Duration.ofSeconds(20);
+  private static final Duration ALONE = Duration.ofSeconds(1);
 
   FrozenOwnerTest() {
     super(Clusters.start("frozen-owner", Clusters.FAR_APART));
@@ -39,22 +42,29 @@ class FrozenOwnerTest extends FaultTest {
             owner::freeze, () -> cluster.edge("b").insist(add(counter, 100).withKey(Keys.timed())));
     assertJson(takeover.value(), "101");
     Patience.letPass(Duration.ofNanos(thawAtNanos - System.nanoTime()));
-    List<Call> calls =
-        IntStream.range(0, 20)
-            .mapToObj(i -> i % 2 == 0 ? counter.get("get") : add(counter, 1).withKey(Keys.timed()))
-            .toList();
-    var firstAttempts = calls.stream().map(owner.client()::sendAsync).toList();
-    Patience.letPass(Duration.ofMillis(500));
-    owner.thaw();
 
-    for (int i = 0; i < calls.size(); i++) {
-      Reply reply = firstAttempts.get(i).join();
-      if (reply.isRetryable()) {
-        reply = owner.client().insist(calls.get(i));
-      }
-      assertThat(reply.value().longValue()).isBetween(101L, 111L);
-      assertThat(reply.epoch()).isGreaterThan(old.epoch());
+    // For a moment nobody can tell it that it was replaced, so it has only its clock to go by.
+    List<Node> others = cluster.nodes().stream().filter(node -> !node.equals(owner)).toList();
+    Client edge = owner.client();
+    others.forEach(Node::freeze);
+    var firstAttempts = new HashMap<Call, CompletableFuture<Reply>>();
+    firstAttempts.put(counter.get("get"), edge.sendAsync(counter.get("get")));
+    owner.thaw();
+    // The writes come later, or the read would be held back behind them, lease or no lease.
+    Patience.letPass(ALONE.dividedBy(2));
+    for (int i = 0; i < 10; i++) {
+      Call write = add(counter, 1).withKey(Keys.timed());
+      firstAttempts.put(write, edge.sendAsync(write));
     }
-    assertThat(cluster.edges()).map(edge -> totalOf(counter, edge)).containsOnly(111L);
+    Patience.letPass(ALONE.dividedBy(2));
+    others.forEach(Node::thaw);
+
+    firstAttempts.forEach(
+        (call, attempt) -> {
+          Reply reply = attempt.join().isRetryable() ? edge.insist(call) : attempt.join();
+          assertThat(reply.value().longValue()).isBetween(101L, 111L);
+          assertThat(reply.epoch()).isGreaterThan(old.epoch());
+        });
+    assertThat(cluster.edges()).map(each -> totalOf(counter, each)).containsOnly(111L);
   }
 }
