@@ -69,6 +69,15 @@ class DevTest {
           .map(JsonNode::longValue)
           .containsExactlyInAnyOrderElementsOf(jvms.stream().map(ProcessHandle::pid).toList());
 
+      String example =
+          shell.output().lines().filter(line -> line.contains("curl")).findFirst().orElseThrow();
+      try (Program curl =
+          Program.start(
+              folder.resolve("curl.log"), List.of("sh", "-c", example + " -sS --noproxy '*'"))) {
+        curl.awaitExit();
+        assertThat(curl.output()).isEqualToIgnoringWhitespace("1");
+      }
+
       Signals.kill(jvms.subList(0, 1));
       Patience.await("the notice").until(() -> shell.output().contains("exited with status 137"));
       Signals.send("INT", dev);

@@ -95,6 +95,17 @@ class BadBytesTest extends OnSharedCluster {
   }
 
   @Test
+  void frameIsTooLarge_getsAnErrorAndChangesNothing() {
+    Name chat = Name.fresh("chat");
+    try (Socket socket = edge.open(chat)) {
+      socket.call(1, "post", textArguments("x".repeat(1 << 20)));
+
+      assertRefused(socket.nextAnswer(), 413, "too_large");
+      assertJson(edge.send(chat.get("history?limit=1")).value(), "[]");
+    }
+  }
+
+  @Test
   void callOnASocketFails_getsItsErrorAndTheNextCallApplies() {
     try (Socket socket = edge.open(Name.fresh("chat"))) {
       socket.call(1, "whisper", "{}");

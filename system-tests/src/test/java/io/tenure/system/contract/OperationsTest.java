@@ -11,6 +11,8 @@ import io.tenure.testkit.Patience;
 import io.tenure.testkit.Reply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class OperationsTest extends OnSharedCluster {
@@ -25,20 +27,27 @@ class OperationsTest extends OnSharedCluster {
   }
 
   @Test
-  void callsAreMade_theMetricsArePrometheusTextAndMove() {
-    List<String> before = tenureSamples();
+  void metricsAreRead_arePrometheusText() {
+    Reply metrics = edge.get("/metrics");
+
+    assertThat(metrics.header("Content-Type").orElseThrow()).startsWith("text/plain");
+    assertThat(metrics.body().lines()).allMatch(line -> line.matches("# .*|" + SAMPLE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tenure_edge_calls_total",
+        "tenure_host_commits_total",
+        "tenure_store_entries_applied"
+      })
+  void writeIsMade_eachRoleCountsIt(String metric) {
+    Node node = CLUSTER.node("a-node-1");
+    double before = node.metric(metric);
 
     edge.send(add(Name.fresh("counter"), 1)).value();
 
-    Patience.await("a metric to move").until(() -> !tenureSamples().equals(before));
-  }
-
-  private List<String> tenureSamples() {
-    Reply metrics = edge.get("/metrics");
-    assertThat(metrics.header("Content-Type").orElseThrow()).startsWith("text/plain");
-    List<String> samples = metrics.body().lines().filter(line -> !line.startsWith("#")).toList();
-    assertThat(samples).allMatch(line -> line.matches(SAMPLE));
-    return samples.stream().filter(line -> line.startsWith("tenure_")).toList();
+    Patience.await(metric + " to rise").until(() -> node.metric(metric) > before);
   }
 
   @Test

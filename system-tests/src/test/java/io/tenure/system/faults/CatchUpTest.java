@@ -41,6 +41,7 @@ class CatchUpTest extends FaultTest {
     }
     cluster.restartTheDead();
     cluster.awaitLeadersAtHome();
+    assertThat(laggard.metric("tenure_store_checkpoints_installed")).isPositive();
 
     // With the owner's region gone, the state is loaded afresh from the laggard, which now leads.
     cluster.kill(cluster.region("b"));

@@ -14,12 +14,17 @@ import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
+import io.tenure.testkit.Node;
 import io.tenure.testkit.Reply;
 import io.tenure.testkit.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Whole regions die: owner, shard leader, directory partition and coordinator in one instant. */
 @Order(1)
@@ -85,5 +90,42 @@ class RegionLossTest extends FaultTest {
     cluster.restartTheDead();
     assertJson(edge.insist(write).value(), "2");
     assertThat(totalOf(counter, edge)).isEqualTo(2);
+  }
+
+  @Test
+  void callsPileUpWhileTwoRegionsAreFrozen_theExcessIsRefusedAndNotApplied() {
+    Name counter = Name.fresh("counter");
+    int calls = 100;
+    List<Node> others =
+        cluster.nodes().stream().filter(node -> !node.region().equals("a")).toList();
+    try (Socket socket = cluster.edge("a").open(counter)) {
+      var answers = new ArrayList<JsonNode>();
+      others.forEach(Node::freeze);
+      try {
+        IntStream.range(0, calls).forEach(id -> socket.send(heavyIncrement(id)));
+        answers.add(socket.nextAnswer());
+      } finally {
+        others.forEach(Node::thaw);
+      }
+      Stream.generate(socket::nextAnswer).limit(calls - 1).forEach(answers::add);
+
+      JsonNode refusal = answers.getFirst().required("error");
+      assertThat(refusal.get("status") + " " + refusal.get("code").stringValue())
+          .isEqualTo("429 overloaded");
+      assertThat(refusal.get("retryable").booleanValue()).isTrue();
+      assertThat(refusal.get("applied").stringValue()).isEqualTo("no");
+      long applied = answers.stream().filter(answer -> answer.has("value")).count();
+      long notApplied =
+          answers.stream()
+              .filter(answer -> answer.at("/error/applied").asString().equals("no"))
+              .count();
+      assertThat(totalOf(counter, cluster.edge("b"))).isBetween(applied, calls - notApplied);
+    }
+  }
+
+  /** Padding makes the call heavy to hold, but not to store. */
+  private static String heavyIncrement(int id) {
+    return "{\"t\":\"call\",\"id\":%d,\"method\":\"add\",\"args\":{\"by\":1%s}}"
+        .formatted(id, " ".repeat(1_000_000));
   }
 }
