@@ -1,9 +1,11 @@
 package io.tenure.torture.fault;
 
+import io.tenure.testkit.Patience;
 import io.tenure.torture.cluster.Cluster;
 import io.tenure.torture.cluster.Node;
 import io.tenure.torture.cluster.Shim;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 
@@ -68,15 +70,45 @@ record DiskFaults(Stage stage, Cluster cluster) {
     return new Trouble(List.of(victim), true, 0, victim::start);
   }
 
+  /** One node's power fails again and again, while it starts and while it catches up. */
+  Trouble crashLoop(Node victim) {
+    boolean emptied = stage.random().nextBoolean();
+    stage.recorder().note("kill -9 " + victim + (emptied ? " and empty its disk" : ""));
+    cluster.kill(List.of(victim));
+    if (emptied) {
+      victim.disk().wipe();
+    }
+    return new Trouble(List.of(victim), true, LEAST_MILLIS, () -> restartFitfully(victim));
+  }
+
+  private void restartFitfully(Node victim) {
+    for (int round = 0; round < 3; round++) {
+      victim.start();
+      stage.await(Patience.LIMIT, () -> !victim.isAlive() || victim.ask("/healthz").isPresent());
+      stage.pause(0, 3000);
+      cluster.kill(List.of(victim));
+      stage.recorder().note("  its power fails, and " + dropUnsynced(victim) + " bytes are lost");
+    }
+    victim.start();
+  }
+
+  private long dropUnsynced(Node node) {
+    try {
+      return node.disk().dropUnsynced(stage.random());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Syncs are slowed first, so that an answer given before its sync would surely be lost. */
-  void cutPowerEverywhere() throws IOException {
+  void cutPowerEverywhere() {
     cluster.nodes().forEach(node -> node.shim().delaySyncs(Duration.ofMillis(300)));
     stage.pause(1000, 2500);
     cluster.kill(cluster.nodes());
     long lostBytes = 0;
     for (Node node : cluster.nodes()) {
       node.shim().delaySyncs(Duration.ZERO);
-      lostBytes += node.disk().dropUnsynced(stage.random());
+      lostBytes += dropUnsynced(node);
     }
     stage.recorder().note("power fails everywhere, and " + lostBytes + " unsynced bytes are lost");
     cluster.nodes().forEach(Node::start);

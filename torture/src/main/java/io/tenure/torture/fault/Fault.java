@@ -26,6 +26,7 @@ public enum Fault {
   CORRUPT_DISK,
   TORN_TAIL,
   EMPTY_DISK,
+  CRASH_LOOP,
   POWER_LOSS,
   ROLLBACK,
   TWO_AT_ONCE,

@@ -31,6 +31,10 @@ public final class Nemesis {
           Fault.CLOCK_JUMP,
           Fault.SLOW_DISK);
 
+  /** One of these at a time may overlap with one of those. */
+  private static final List<Fault> HARD_ON_A_DISK =
+      List.of(Fault.EMPTY_DISK, Fault.TORN_TAIL, Fault.FULL_DISK, Fault.CRASH_LOOP);
+
   private final Stage stage;
   private final Cluster cluster;
   private final ProcessFaults processes;
@@ -96,7 +100,8 @@ public final class Nemesis {
       case SILENT_KILL -> processes.killSilently(stage.anyNode());
       case KILL_REGION -> processes.kill(stage.anyRegion());
       case FREEZE -> processes.freeze(stage.anyNode());
-      case CLOCK_JUMP -> processes.jumpClocks(nodeOrRegion());
+      case CLOCK_JUMP ->
+          processes.jumpClocks(stage.random().nextInt(3) == 0 ? cluster.nodes() : nodeOrRegion());
       case ISOLATE -> network.isolate(List.of(stage.anyNode()));
       case ISOLATE_REGION -> network.isolate(stage.anyRegion());
       case ONE_WAY -> network.oneWay(nodeOrRegion());
@@ -110,6 +115,7 @@ public final class Nemesis {
       case FAILING_DISK -> disks.failWrites(stage.anyWithReplicas(), Shim.EIO);
       case CORRUPT_DISK -> disks.corrupt(stage.anyWithReplicas());
       case TORN_TAIL -> disks.tearLogTails(stage.anyWithReplicas());
+      case CRASH_LOOP -> disks.crashLoop(stage.anyWithReplicas());
       case EMPTY_DISK -> disks.empty(stage.anyWithReplicas());
       default -> throw new IllegalArgumentException(fault + " is not undone in one step");
     };
@@ -130,7 +136,7 @@ public final class Nemesis {
 
   /** The second often lands in the middle of the first one's failover. */
   private void overlapTwo() throws IOException {
-    Trouble first = begin(stage.anyOf(PAIRABLE));
+    Trouble first = begin(stage.anyOf(stage.random().nextInt(3) == 0 ? HARD_ON_A_DISK : PAIRABLE));
     stage.pause(0, 5000);
     Trouble second = begin(stage.anyOf(PAIRABLE));
     stage.pause(5000, 9000);

@@ -45,8 +45,10 @@ public final class Storm {
   public void run(int objects) {
     fill(objects);
     List<Errand> errands = errands();
-    recorder.note("give the edges their hints");
+    // This gives the edges their hints, and shows what the same writes cost without a failover.
+    long rehearsedMicros = recorder.nowMicros();
     crowd.write(errands);
+    recorder.note("a rehearsal took " + Entry.seconds(recorder.nowMicros() - rehearsedMicros));
 
     List<Call> bystanders;
     long killedMicros;

@@ -13,15 +13,21 @@ import io.tenure.torture.history.Recorder;
 import io.tenure.torture.history.Request;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 
 /** Makes one attempt at a request over HTTP, and records it. */
 public record Caller(Recorder recorder) {
   public Entry.Call call(Edge edge, Request request, Purpose purpose, Duration timeout) {
+    return call(edge, request, purpose, http -> new Client(edge.url()).send(http, timeout));
+  }
+
+  Entry.Call call(Edge edge, Request request, Purpose purpose, Function<Call, Reply> transport) {
     long sentMicros = recorder.nowMicros();
-    Answer answer = send(edge, request, timeout);
+    Answer answer = send(request, transport);
     var call =
         new Entry.Call(sentMicros, recorder.nowMicros(), edge.id(), 0, purpose, request, answer);
     recorder.add(call);
@@ -32,13 +38,13 @@ public record Caller(Recorder recorder) {
     return "/v1/objects/" + object;
   }
 
-  private static Answer send(Edge edge, Request request, Duration timeout) {
+  private static Answer send(Request request, Function<Call, Reply> transport) {
     try {
-      return answerOf(new Client(edge.url()).send(httpOf(request), timeout));
+      return answerOf(transport.apply(httpOf(request)));
     } catch (UncheckedIOException e) {
       return switch (e.getCause()) {
         case ConnectException _ -> Answer.notApplied(Answer.DISCONNECTED);
-        case HttpTimeoutException _ -> Answer.unknown(Answer.GAVE_UP);
+        case HttpTimeoutException _, SocketTimeoutException _ -> Answer.unknown(Answer.GAVE_UP);
         default -> Answer.unknown(Answer.DISCONNECTED);
       };
     } catch (JacksonException | NumberFormatException e) {

@@ -1,5 +1,8 @@
 package io.tenure.torture.load;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Patience;
 import io.tenure.torture.history.Entry.Call;
@@ -11,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -34,17 +38,15 @@ public final class Crowd {
 
   /** Retries each under its key until it is acknowledged, and returns the last attempts. */
   public List<Call> write(List<Errand> errands) {
-    Queue<Errand> waiting = new ConcurrentLinkedQueue<>(errands);
+    Map<Edge, Queue<Errand>> byEdge =
+        errands.stream()
+            .collect(groupingBy(Errand::edge, toCollection(ConcurrentLinkedQueue::new)));
     Queue<Call> done = new ConcurrentLinkedQueue<>();
     long deadlineMicros = caller.recorder().nowMicros() + PATIENCE_MICROS;
     try (var crew = new Crew()) {
-      for (int i = 0; i < connections; i++) {
-        crew.start(
-            () -> {
-              for (Errand next = waiting.poll(); next != null; next = waiting.poll()) {
-                done.add(insist(next, deadlineMicros));
-              }
-            });
+      for (int i = 0; i < connections; i += byEdge.size()) {
+        byEdge.forEach(
+            (edge, waiting) -> crew.start(() -> serve(edge, waiting, done, deadlineMicros)));
       }
     }
     return List.copyOf(done);
@@ -63,10 +65,18 @@ public final class Crowd {
     return calls;
   }
 
-  private Call insist(Errand errand, long deadlineMicros) {
+  private void serve(Edge edge, Queue<Errand> waiting, Queue<Call> done, long deadlineMicros) {
+    try (var connection = new Connection(edge.url(), TIMEOUT)) {
+      for (Errand next = waiting.poll(); next != null; next = waiting.poll()) {
+        done.add(insist(next, connection, deadlineMicros));
+      }
+    }
+  }
+
+  private Call insist(Errand errand, Connection connection, long deadlineMicros) {
     Request add = add(errand.counter());
     while (true) {
-      Call call = caller.call(errand.edge(), add, Call.Purpose.LOAD, TIMEOUT);
+      Call call = caller.call(errand.edge(), add, Call.Purpose.LOAD, connection::send);
       if (call.answer().succeeded() || call.answeredMicros() > deadlineMicros) {
         return call;
       }
