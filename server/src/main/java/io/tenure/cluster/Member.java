@@ -174,7 +174,8 @@ public final class Member implements Receiver {
   }
 
   private void adoptIfNewer(ClusterMap map) {
-    if (map.getVersion() > version()) {
+    boolean isOurs = version() == 0 || map.getCluster().equals(context.layout().map().getCluster());
+    if (isOurs && map.getVersion() > version()) {
       mapChangedNanos = context.nanoTime();
       owner.adopt(map);
     }

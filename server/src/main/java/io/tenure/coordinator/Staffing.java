@@ -41,15 +41,26 @@ final class Staffing {
     List<Group> shards = layout.groups(Group.Kind.SHARD);
     for (Group shard : shards) {
       Group.Builder staffed = map.getGroupsBuilder(shard.getId());
-      long siblings = shards.stream().filter(s -> s.getHome().equals(shard.getHome())).count();
-      List<String> atHome = hostsIn(shard.getHome());
-      // Enough that every host of the region has a shard.
-      fill(staffed, atHome, Math.max(HOSTS_AT_HOME, Math.ceilDiv(atHome.size(), siblings)));
+      fill(staffed, hostsIn(shard.getHome()), HOSTS_AT_HOME);
       for (String member : shard.getMembersList()) {
         fill(staffed, hostsIn(layout.regionOf(member)), STANDBYS_PER_REGION);
       }
       List<String> anywhere = hosts.stream().map(NodeInfo::getId).toList();
       fill(staffed, anywhere, 1);
+    }
+    hosts.forEach(this::employ);
+  }
+
+  /** A host that was not needed to fill any shard at home joins the one with the fewest. */
+  private void employ(NodeInfo host) {
+    List<Group.Builder> atHome =
+        map.getGroupsBuilderList().stream()
+            .filter(g -> g.getKind() == Group.Kind.SHARD && g.getHome().equals(host.getRegion()))
+            .toList();
+    if (atHome.stream().noneMatch(shard -> shard.getHostsList().contains(host.getId()))) {
+      atHome.stream()
+          .min(comparingInt(Group.Builder::getHostsCount))
+          .ifPresent(shard -> shard.addHosts(host.getId()));
     }
   }
 
@@ -57,7 +68,7 @@ final class Staffing {
    * Hosts that are gone stay listed, but no longer count: edges pass over them, and they may
    * return.
    */
-  private void fill(Group.Builder shard, List<String> candidates, long wanted) {
+  private void fill(Group.Builder shard, List<String> candidates, int wanted) {
     Group before = shard.build();
     long serving = candidates.stream().filter(before.getHostsList()::contains).count();
     candidates.stream()

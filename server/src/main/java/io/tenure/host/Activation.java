@@ -12,6 +12,7 @@ import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -102,13 +103,22 @@ final class Activation {
   /** None of the waiting calls has had any effect, so all can be sent elsewhere. */
   void close(Reply refusal) {
     closed = true;
-    refuseWaiting(refusal);
+    waiting.forEach(request -> request.reply(refusal.toBuilder()));
+    waiting.clear();
     subscribers.forEach(tenancy.shared.subscriptions()::end);
   }
 
-  void refuseWaiting(Reply refusal) {
-    waiting.forEach(request -> request.reply(refusal.toBuilder()));
-    waiting.clear();
+  /** Turns away the calls of edges that picked this host, and could as well pick another. */
+  void turnAway(Reply refusal) {
+    Request running = busy ? waiting.element() : null;
+    List<Request> refused =
+        waiting.stream()
+            .filter(
+                request -> !request.equals(running) && (!isGranted() || request.call.getChosen()))
+            .toList();
+    waiting.removeAll(Set.copyOf(refused));
+    refused.forEach(request -> request.reply(refusal.toBuilder()));
+    advance();
   }
 
   void subscribed(Subscriptions.Id id) {

@@ -22,7 +22,8 @@ final class Fingerprints {
     long method = Hashes.of(call.getMethod());
     try (JsonParser parser =
         JSON.createParser(ObjectReadContext.empty(), call.getArguments().toByteArray())) {
-      return Hashes.mix(method + (parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser)));
+      long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser);
+      return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;
     } catch (JacksonException malformed) {
       return method;
     }

@@ -199,8 +199,9 @@ final class Residence {
     awaitingTenancy.clear();
     if (tenancy != null) {
       tenancy.activations.values().stream()
-          .filter(activation -> !activation.isGranted())
-          .forEach(activation -> activation.refuseWaiting(UNREACHABLE));
+          .filter(Activation::isInUse)
+          .toList()
+          .forEach(activation -> activation.turnAway(UNREACHABLE));
     }
   }
 

@@ -1,8 +1,13 @@
 package io.tenure.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -18,11 +23,15 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
+  private static final int LINGER_SECONDS = 5;
+
   private final Routes routes;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);
   private ChannelHandlerContext context;
   private boolean busy;
   private boolean serving;
+  private boolean closing;
+  private boolean inputEnded;
   private boolean keepAlive;
   private HttpVersion version;
 
@@ -42,8 +51,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    waiting.add(request);
-    serveWaiting();
+    if (closing) {
+      request.release();
+    } else {
+      waiting.add(request);
+      serveWaiting();
+    }
   }
 
   private void serveWaiting() {
@@ -57,6 +70,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     serving = false;
     // A client that sends ahead, or does not read, is slowed down rather than buffered.
     context.channel().config().setAutoRead(waiting.isEmpty());
+    closeIfDone();
   }
 
   private void serve(FullHttpRequest request) {
@@ -87,7 +101,44 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       busy = false;
       serveWaiting();
     } else {
-      context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+      closing = true;
+      dropWaiting();
+      context.writeAndFlush(response).addListener(_ -> closeGently());
+    }
+  }
+
+  /**
+   * Closing while the client is still sending would reset the connection, and lose the response.
+   */
+  private void closeGently() {
+    if (inputEnded || !(context.channel() instanceof DuplexChannel channel)) {
+      context.close();
+      return;
+    }
+    channel.shutdownOutput();
+    channel.config().setAutoRead(true);
+    var timeout = context.executor().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
+    channel.closeFuture().addListener(_ -> timeout.cancel(false));
+  }
+
+  /**
+   * A client may close its side as soon as it has sent its requests, and still want the answers.
+   */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      closeIfDone();
+    }
+  }
+
+  private void closeIfDone() {
+    if (inputEnded && waiting.isEmpty() && (!busy || closing)) {
+      context
+          .pipeline()
+          .firstContext()
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(ChannelFutureListener.CLOSE);
     }
   }
 
@@ -98,6 +149,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    dropWaiting();
+  }
+
+  private void dropWaiting() {
     waiting.forEach(FullHttpRequest::release);
     waiting.clear();
   }

@@ -1,23 +1,33 @@
 package io.tenure.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.tenure.edge.Lane;
 import io.tenure.net.Sockets;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 
 /** A node's HTTP port. */
 public final class HttpServer {
   private static final int MAX_LINE_BYTES = 64 << 10;
   private static final int MAX_HEADER_BYTES = 32 << 10;
+
+  /** More than one read can hold. What really bounds the queue is that we stop reading. */
+  private static final int MAX_PIPELINED = 1 << 16;
+
+  /** Left for links and storage, which must not fail because clients have taken every one. */
+  private static final int SPARE_DESCRIPTORS = 1000;
 
   private HttpServer() {}
 
@@ -33,14 +43,33 @@ public final class HttpServer {
             routes.put(
                 loop,
                 new Routes(node, lanes.get((EventLoop) loop), new SocketWriter.Flusher(loop))));
+    var room = new Semaphore(maxConnections());
     var initializer =
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            install(channel, routes.get(channel.eventLoop()));
+            if (room.tryAcquire()) {
+              channel.closeFuture().addListener(_ -> room.release());
+              install(channel, routes.get(channel.eventLoop()));
+            } else {
+              channel.close();
+            }
           }
         };
-    Sockets.bind(new ServerBootstrap().group(loops).childHandler(initializer), address);
+    Sockets.bind(
+        new ServerBootstrap()
+            .group(loops)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(initializer),
+        address);
+  }
+
+  private static int maxConnections() {
+    long limit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    return Math.clamp(limit - Math.min(SPARE_DESCRIPTORS, limit / 2), 1, Integer.MAX_VALUE);
   }
 
   static void install(Channel channel, Routes routes) {
@@ -50,6 +79,9 @@ public final class HttpServer {
             .setMaxHeaderSize(MAX_HEADER_BYTES);
     channel
         .pipeline()
-        .addLast(new HttpServerCodec(limits), new BodyAggregator(), new HttpConnection(routes));
+        .addLast(
+            new HttpServerCodec(limits, MAX_PIPELINED),
+            new BodyAggregator(),
+            new HttpConnection(routes));
   }
 }

@@ -31,6 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private Channel channel;
   private Link link;
   private String peer;
+  private String peerCluster;
   private int silentTicks;
   private int unansweredTicks = -1;
   private boolean sentSinceHeard;
@@ -74,6 +75,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     }
     if (link == null) {
       greet(frame);
+    } else if (transport.isForeign(peerCluster)) {
+      // We had no cluster of our own when it said hello.
+      channel.close();
     } else if (frame.message() instanceof KeepAlive keepAlive) {
       if (!keepAlive.getAnswer()) {
         send(Frame.of(KeepAlive.newBuilder().setAnswer(true).build()));
@@ -92,6 +96,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     }
     link = transport.admit(hello);
     peer = hello.getNode().getId();
+    peerCluster = hello.getCluster();
     if (link != null) {
       link.connected(this, hello.getNode().getRegion());
     }

@@ -112,7 +112,7 @@ public final class Transport {
   Link admit(Hello hello) {
     NodeInfo peer = hello.getNode();
     String theirs = hello.getCluster();
-    if (!cluster.isEmpty() && !theirs.isEmpty() && !theirs.equals(cluster)) {
+    if (isForeign(theirs)) {
       if (!lastStranger.equals(theirs)) {
         lastStranger = theirs;
         log.warn(
@@ -125,6 +125,10 @@ public final class Transport {
     }
     locate(peer);
     return linkTo(peer.getId());
+  }
+
+  boolean isForeign(String theirs) {
+    return !theirs.isEmpty() && !cluster.isEmpty() && !theirs.equals(cluster);
   }
 
   void deliver(String peer, Frame frame) {

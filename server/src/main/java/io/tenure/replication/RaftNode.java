@@ -17,7 +17,6 @@ import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import io.tenure.kv.DiskException;
 import io.tenure.replication.RestartGate.Position;
 import io.tenure.replication.RestartGate.Standing;
 import java.lang.reflect.Method;
@@ -31,6 +30,13 @@ final class RaftNode {
       Internals.method(NodeImpl.class, "increaseTermTo", long.class, Status.class);
   private static final Method RESET_LEADER =
       Internals.method(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
+
+  /** JRaft does not say whether its files are wrong, or could not be read just now. */
+  static final class WillNotStart extends RuntimeException {
+    WillNotStart() {
+      super("the log and the checkpoint are unreadable or do not meet");
+    }
+  }
 
   private final NodeImpl node;
   private final PeerId self;
@@ -49,7 +55,7 @@ final class RaftNode {
     tuning.setInitialConf(configuration(members));
     NodeManager.getInstance().addAddress(self.getEndpoint());
     if (!node.init(tuning)) {
-      throw DiskException.damaged("the log and the checkpoint are unreadable or do not meet");
+      throw new WillNotStart();
     }
     log = Internals.field(node, "logManager");
     applying = Internals.field(node, "fsmCaller");

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int FAILED_STARTS_MEANING_DAMAGE = 3;
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -39,6 +40,7 @@ final class Replica {
   private Engine engine;
   private Member member;
   private long startedNanos;
+  private int failedStarts;
   private long pauseNanos = FIRST_PAUSE_NANOS;
 
   /**
@@ -125,6 +127,7 @@ final class Replica {
     try {
       engine = new Engine(seat, fuse, nonces.nextLong());
       engine.start(placement.get().members());
+      failedStarts = 0;
       member = new Member(engine, placement::get, nonces.nextLong());
       tick(fuse);
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -153,7 +156,10 @@ final class Replica {
   }
 
   private void recover(Throwable cause) {
-    boolean damaged = cause instanceof DiskException disk && disk.isDamage();
+    failedStarts = cause instanceof RaftNode.WillNotStart ? failedStarts + 1 : 0;
+    boolean damaged =
+        failedStarts >= FAILED_STARTS_MEANING_DAMAGE
+            || (cause instanceof DiskException disk && disk.isDamage());
     String why = cause instanceof DiskException ? cause.getMessage() : cause.toString();
     waitingFor(
         damaged

@@ -18,6 +18,7 @@ final class KeyClockKeeper {
   private final Loop loop;
   private final long windowMillis;
   private final long stepMillis;
+  private long observedMillis;
   private long anchorMillis;
   private long anchorNanos;
   private long nextProposalNanos;
@@ -31,7 +32,10 @@ final class KeyClockKeeper {
 
   /** To be called at the start, and whenever the clock has moved. */
   void observe(KeyClock clock) {
-    if (anchorMillis == 0 || clock.getNowMillis() > furthestMillis()) {
+    // A clock that was set back must not leap forward again, over keys recorded meanwhile.
+    boolean wentBack = clock.getNowMillis() < observedMillis;
+    observedMillis = clock.getNowMillis();
+    if (anchorMillis == 0 || wentBack || clock.getNowMillis() > furthestMillis()) {
       anchorMillis = clock.getNowMillis();
       anchorNanos = loop.nanoTime();
     }

@@ -6,7 +6,6 @@ import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.loop.Loop;
-import io.tenure.loop.Pacer;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
@@ -26,10 +25,6 @@ import java.util.Optional;
 
 /** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
 public final class Shard implements Machine {
-  /** A log entry costs far more than a commit within one, so all hosts' batches share entries. */
-  private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
-
-  private static final int ENTRY_BYTES = 1 << 20;
   private static final Duration TICK = Duration.ofMillis(100);
   private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -40,9 +35,7 @@ public final class Shard implements Machine {
   private final Leadership leadership;
   private final Expiry expiry = new Expiry();
   private final KeyClockKeeper keyClock;
-  private final Pacer pacer;
-  private final ShardEntry.Builder nextEntry = ShardEntry.newBuilder();
-  private int nextEntryBytes;
+  private final Intake intake;
   private long lastTickNanos;
 
   /** The key window is how long the result of a call is kept under its idempotency key. */
@@ -53,7 +46,7 @@ public final class Shard implements Machine {
     this.queries = new Queries(parts.table(), ledger);
     this.leadership = new Leadership(parts);
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
-    this.pacer = new Pacer(loop, ENTRY_INTERVAL, this::propose);
+    this.intake = new Intake(parts.log(), loop, leadership);
     this.lastTickNanos = loop.nanoTime();
     observe();
     loop.every(TICK, this::tick);
@@ -77,8 +70,9 @@ public final class Shard implements Machine {
     Optional<Verdict> verdict = ledger.settled(batch);
     if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());
-    } else {
-      log(Command.newBuilder().setHost(host.node()).setBatch(batch));
+    } else if (!intake.offer(
+        host.node(), batch, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
+      report(host.node(), batch, Verdict.GAP);
     }
   }
 
@@ -86,7 +80,7 @@ public final class Shard implements Machine {
     if (!leadership.leads()) {
       leadership.decline(asker, question);
     } else if (question.hasOpenTenancy()) {
-      log(
+      intake.add(
           Command.newBuilder()
               .setHost(asker.node())
               .setQuestion(question.getId())
@@ -100,33 +94,18 @@ public final class Shard implements Machine {
     }
   }
 
-  private void log(Command.Builder builder) {
-    Command command = builder.build();
-    nextEntry.addCommands(command);
-    nextEntryBytes += command.getSerializedSize();
-    if (nextEntryBytes >= ENTRY_BYTES) {
-      propose();
-    } else {
-      pacer.request();
-    }
-  }
-
-  private void propose() {
-    if (nextEntryBytes > 0) {
-      parts.log().propose(nextEntry.build().toByteString());
-      nextEntry.clear();
-      nextEntryBytes = 0;
-    }
-  }
-
   @Override
-  public void apply(long index, ByteString entry) {
+  public void apply(long index, ByteString bytes) {
+    ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
     List<Runnable> answers = new ArrayList<>();
-    for (Command command : Records.parse(ShardEntry.parser(), entry).getCommandsList()) {
+    for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
       switch (command.getKindCase()) {
         case BATCH -> {
           Verdict verdict = ledger.apply(command.getBatch());
+          if (verdict == Verdict.GAP) {
+            intake.forget(command.getBatch().getTenancy());
+          }
           answers.add(() -> report(host, command.getBatch(), verdict));
         }
         case OPEN -> {
@@ -141,6 +120,7 @@ public final class Shard implements Machine {
       }
     }
     ledger.commit(index);
+    intake.applied(entry);
     observe();
     if (leadership.leads()) {
       answers.forEach(Runnable::run);
@@ -191,6 +171,7 @@ public final class Shard implements Machine {
   @Override
   public void leaderChanged(String leader, long term) {
     leadership.changed(leader, term);
+    intake.leaderChanged();
     if (leadership.leads()) {
       expiry.startGrace(loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
@@ -207,10 +188,10 @@ public final class Shard implements Machine {
     if (leadership.leads()) {
       expiry
           .overdue(ledger.tenancies.alive(), nowNanos)
-          .forEach(end -> log(Command.newBuilder().setEnd(end)));
+          .forEach(end -> intake.add(Command.newBuilder().setEnd(end)));
       keyClock
           .due(ledger.keys.clock())
-          .ifPresent(next -> log(Command.newBuilder().setKeyClock(next)));
+          .ifPresent(next -> intake.add(Command.newBuilder().setKeyClock(next)));
     }
   }
 }

@@ -45,6 +45,10 @@ final class Tenancies {
     return alive.get(id);
   }
 
+  long lastBatchOf(long id) {
+    return alive.getOrDefault(id, TenancyRecord.getDefaultInstance()).getLastBatch();
+  }
+
   Collection<TenancyRecord> alive() {
     return alive.values();
   }

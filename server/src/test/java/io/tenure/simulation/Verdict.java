@@ -20,12 +20,23 @@ record Verdict(List<Long> tape, List<Attempt> attempts, List<SimSocket> sockets,
           attempt.result == null || EXPECTED.contains(attempt.result.code()),
           () -> "unexpected: " + attempt);
     }
+    keysAreKept();
     atMostOnce();
     saved();
     linearizable();
     fenced();
     sockets.forEach(this::socketOrder);
     sockets.forEach(this::events);
+  }
+
+  /** A key that carries a time is at the mercy of the shard's first wall clock; no other is. */
+  private void keysAreKept() {
+    for (Attempt attempt : attempts) {
+      boolean expired = attempt.result != null && attempt.result.code() == Code.KEY_EXPIRED;
+      require(
+          !expired || !attempt.key.startsWith("opaque") || weather.keyWindow().toMinutes() < 1,
+          () -> "P4: a key expired within its window: " + attempt);
+    }
   }
 
   private void atMostOnce() {

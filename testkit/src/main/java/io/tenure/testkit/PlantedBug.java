@@ -6,13 +6,15 @@ import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /**
- * Bugs that the checks have to catch. Each is one edit to a copy of one of the server's source
- * files, compiled into a folder that a test puts first on the class path. The product has no
- * switch.
+ * Bugs that the checks have to catch. Each is an edit or two to copies of the server's sources,
+ * compiled into a folder that a test puts first on the class path. The product has no switch.
  */
 public enum PlantedBug {
   /** Storage writes what the owner of an ended tenancy sends. */
@@ -22,13 +24,17 @@ public enum PlantedBug {
       """
       Optional<Verdict> settled(Batch batch) {
         if (tenancies.find(batch.getTenancy()) == null) return Optional.empty();""",
+      "storage/Ledger.java",
       "if (tenancy == null) {\n      return Verdict.TENANCY_ENDED;",
       """
       if (tenancy == null) {
         for (Operation late : batch.getOperationsList()) {
           if (late.hasCommit()) write(late.getObject(), late.getCommit(), leases.of(late.getObject()));
         }
-        return Verdict.TENANCY_ENDED;"""),
+        return Verdict.TENANCY_ENDED;""",
+      "storage/Intake.java",
+      "if (batch.getNumber() == expected) {",
+      "if (batch.getNumber() == expected || lastApplied == 0) {"),
 
   REPLY_BEFORE_COMMIT("host/OutputGate.java", "if (isClear && ", "if ("),
 
@@ -43,47 +49,43 @@ public enum PlantedBug {
       "private boolean isSilent(String peer) {",
       "private boolean isSilent(String peer) { if (true) return false;");
 
-  private final String file;
-
   @SuppressWarnings("ImmutableEnumChecker") // Never changed.
   private final String[] edits;
 
-  /** The edits come in pairs: text that occurs once in the file, and what replaces it. */
-  PlantedBug(String file, String... edits) {
-    this.file = file;
+  /** An edit is three strings: a file, text that occurs once in it, and what replaces that text. */
+  PlantedBug(String... edits) {
     this.edits = edits;
   }
 
-  /**
-   * Compiles the changed file against the server's class path, into a new folder within this one.
-   */
+  /** Compiles the changed files against the server's class path, into a new folder in scratch. */
   public Path compile(Path repository, String classPath, Path scratch) {
     try {
-      Path original = repository.resolve("server/src/main/java/io/tenure").resolve(file);
       Path folder = Files.createDirectories(scratch.resolve(name()));
-      Path changed = folder.resolve(original.getFileName());
-      Files.writeString(changed, edit(Files.readString(original)));
-      var complaints = new ByteArrayOutputStream();
-      String[] arguments = {
-        "-proc:none", "-cp", classPath, "-d", folder.toString(), changed.toString()
-      };
-      if (ToolProvider.getSystemJavaCompiler().run(null, complaints, complaints, arguments) != 0) {
-        throw new IllegalStateException(
-            this + ": " + complaints.toString(Charset.defaultCharset()));
+      Set<String> sources = new LinkedHashSet<>();
+      for (int i = 0; i < edits.length; i += 3) {
+        Path original = repository.resolve("server/src/main/java/io/tenure").resolve(edits[i]);
+        Path copy = folder.resolve(original.getFileName());
+        String source = Files.readString(sources.add(copy.toString()) ? original : copy);
+        if (source.split(Pattern.quote(edits[i + 1]), -1).length != 2) {
+          throw new IllegalStateException(this + " no longer fits " + original);
+        }
+        Files.writeString(copy, source.replace(edits[i + 1], edits[i + 2]));
       }
+      javac(
+          Stream.concat(
+              Stream.of("-proc:none", "-cp", classPath, "-d", folder.toString()),
+              sources.stream()));
       return folder;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private String edit(String source) {
-    for (int i = 0; i < edits.length; i += 2) {
-      if (source.split(Pattern.quote(edits[i]), -1).length != 2) {
-        throw new IllegalStateException(this + " no longer fits " + file + ": " + edits[i]);
-      }
-      source = source.replace(edits[i], edits[i + 1]);
+  private void javac(Stream<String> arguments) {
+    var complaints = new ByteArrayOutputStream();
+    String[] all = arguments.toArray(String[]::new);
+    if (ToolProvider.getSystemJavaCompiler().run(null, complaints, complaints, all) != 0) {
+      throw new IllegalStateException(this + ": " + complaints.toString(Charset.defaultCharset()));
     }
-    return source;
   }
 }

@@ -1,0 +1,139 @@
+package io.tenure.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Ping;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.Unsubscribe;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Orders of messages that are too rare to leave to the simulation. The test plays the hosts. */
+class LaneTest {
+  private static final String OBJECT = "chat/x";
+  private static final int SHARD = 2;
+
+  private final ManualLoop loop = new ManualLoop();
+  private final List<Map.Entry<String, Message>> sent = new ArrayList<>();
+  private final Hints hints = new Hints(10);
+  private final Lane lane = new Lane(context(), hints);
+  private final List<Result> results = new ArrayList<>();
+
+  @Test
+  void whenASubscriptionsEndOvertakesItsStart_theRoomSubscribesAgain() {
+    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    lane.join(OBJECT, "", OptionalLong.empty(), new Silent());
+    loop.runFor(1);
+    long first = calls().getFirst().getId();
+
+    lane.receive(Address.host("one"), Unsubscribe.newBuilder().setSubscription(first).build());
+    reply(
+        first,
+        Reply.newBuilder().setStatus(Status.OK).setSubscribed(true).setTenancy(1).setEpoch(1));
+
+    assertThat(calls()).hasSize(2).allMatch(Call::hasSubscribe);
+  }
+
+  @Test
+  void whenOneHostOfAShardIsDown_theOthersAreAllPingedAtOnce() {
+    write();
+
+    loop.runFor(1800);
+
+    assertThat(sent)
+        .filteredOn(each -> each.getValue() instanceof Ping)
+        .map(Map.Entry::getKey)
+        .contains("two", "three");
+  }
+
+  @Test
+  void afterAnAttemptWasLost_aRefusalNoLongerPromisesThatNothingWasApplied() {
+    write();
+    lane.linkLost("one");
+    lane.receive(Address.host("one"), Ping.getDefaultInstance());
+    loop.runFor(100);
+
+    reply(calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OVERLOADED));
+
+    assertThat(calls())
+        .hasSize(2)
+        .map(Call::getKey)
+        .containsOnly(calls().getFirst().getKey())
+        .doesNotContain("");
+    assertThat(results).singleElement().matches(Result::mayHaveApplied);
+  }
+
+  private void write() {
+    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    lane.call(new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false), results::add);
+  }
+
+  private void reply(long id, Reply.Builder reply) {
+    lane.receive(Address.host("one"), reply.setId(id).build());
+    loop.runFor(1);
+  }
+
+  private List<Call> calls() {
+    return sent.stream()
+        .map(Map.Entry::getValue)
+        .filter(Call.class::isInstance)
+        .map(Call.class::cast)
+        .toList();
+  }
+
+  private Context context() {
+    var layout =
+        new Layout(
+            ClusterMap.newBuilder()
+                .addGroups(Group.newBuilder().setId(1).setKind(Group.Kind.PARTITION))
+                .addGroups(
+                    Group.newBuilder()
+                        .setId(SHARD)
+                        .setKind(Group.Kind.SHARD)
+                        .setFounded(true)
+                        .addAllHosts(List.of("one", "two", "three")))
+                .build());
+    return new Context(
+        NodeInfo.getDefaultInstance(),
+        loop,
+        (to, message) -> sent.add(Map.entry(to.node(), message)),
+        new SplittableRandom(1),
+        () -> layout,
+        new SimpleMeterRegistry());
+  }
+
+  private static final class Silent implements Subscriber {
+    @Override
+    public void joined(long number) {}
+
+    @Override
+    public void refused(Result why) {}
+
+    @Override
+    public void event(Event event) {}
+
+    @Override
+    public void reset(long number) {}
+
+    @Override
+    public boolean isReady() {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.tenure.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.app.TurnState;
+import io.tenure.storage.StoredObject;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Lease;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** However little is in memory, and however far storage lags, a turn sees one plain sorted map. */
+class LazyStateTest {
+  private static final int KEYS = 300;
+
+  private final StoredObject storage = new StoredObject();
+  private final ArrayDeque<Commit> onTheirWay = new ArrayDeque<>();
+  private final LiveObject live =
+      new LiveObject(ClaimResult.newBuilder().setLease(Lease.newBuilder().setSequence(1)).build());
+  private NavigableMap<ByteString, ByteString> model = new TreeMap<>(StateCache.ORDER);
+  private int loads;
+
+  static LongStream seeds() {
+    return LongStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void underRandomTurns_everyReadMatchesTheModel(long seed) {
+    var random = new SplittableRandom(seed);
+    for (int call = 0; call < 500; call++) {
+      runCall(random.nextLong(), random.nextInt(10) > 0);
+      while (!onTheirWay.isEmpty() && random.nextInt(3) == 0) {
+        storage.write(onTheirWay.element());
+        live.appliedUpTo(onTheirWay.remove().getSequence());
+      }
+      if (random.nextInt(10) == 0) {
+        live.emptyCache();
+      }
+    }
+    assertThat(loads).isGreaterThan(50);
+  }
+
+  private void runCall(long seed, boolean commits) {
+    while (true) {
+      Turn turn = live.newTurn();
+      var expected = new TreeMap<>(model);
+      try {
+        play(new SplittableRandom(seed), turn, expected);
+      } catch (TurnState.NotLoaded miss) {
+        loads++;
+        live.loaded(storage.load(turn.missing()));
+        continue;
+      }
+      if (commits) {
+        Commit commit = live.nextCommit().addAllWrites(turn.writes()).build();
+        live.committed(commit, commit.getSequence());
+        onTheirWay.add(commit);
+        model = expected;
+      }
+      return;
+    }
+  }
+
+  private static void play(
+      SplittableRandom random, Turn turn, NavigableMap<ByteString, ByteString> expected) {
+    for (int step = 0; step < 8; step++) {
+      int number = random.nextInt(KEYS);
+      ByteString key = key(number);
+      switch (random.nextInt(5)) {
+        case 0, 1 -> {
+          ByteString value = key(random.nextInt());
+          turn.put(key, value);
+          expected.put(key, value);
+        }
+        case 2 -> {
+          turn.delete(key);
+          expected.remove(key);
+        }
+        case 3 -> assertThat((Object) turn.get(key)).isEqualTo(expected.get(key));
+        default -> {
+          ByteString to = key(number + random.nextInt(KEYS));
+          int limit = 1 + random.nextInt(60);
+          boolean downwards = random.nextBoolean();
+          var range = expected.subMap(key, true, to, false);
+          assertThat(turn.range(key, to, limit, downwards))
+              .isEqualTo(
+                  (downwards ? range.descendingMap() : range)
+                      .entrySet().stream().limit(limit).map(Map.Entry::copyOf).toList());
+        }
+      }
+    }
+  }
+
+  private static ByteString key(int number) {
+    return ByteString.copyFromUtf8("%04d".formatted(number));
+  }
+}

@@ -1,0 +1,23 @@
+package io.tenure.storage;
+
+import io.tenure.kv.MemoryTable;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Load;
+import io.tenure.wire.Page;
+
+/** One object's state in real storage, for tests of the host's cache of it. */
+public final class StoredObject {
+  private static final String OBJECT = "test/object";
+
+  private final MemoryTable table = new MemoryTable();
+  private final Contents contents = new Contents(table);
+
+  public void write(Commit commit) {
+    contents.write(OBJECT, commit, 0);
+    table.commit(table.appliedIndex() + 1);
+  }
+
+  public Page load(Load load) {
+    return contents.load(OBJECT, load);
+  }
+}
