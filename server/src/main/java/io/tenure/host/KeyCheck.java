@@ -35,7 +35,9 @@ final class KeyCheck {
     if (millis != Keys.NO_TIME && millis < horizonMillis) {
       return FoundKey.newBuilder().setExpired(true).build();
     }
-    if (millis == Keys.NO_TIME ? !hasStoredOpaqueKeys : millis > newestStoredMillis) {
+    // A first attempt runs on the guess that its key is new, and storage refuses it if not.
+    if (!request.call.getResent()
+        || (millis == Keys.NO_TIME ? !hasStoredOpaqueKeys : millis > newestStoredMillis)) {
       return FoundKey.getDefaultInstance();
     }
     return hasFreshLookup(request) ? request.found : null;
