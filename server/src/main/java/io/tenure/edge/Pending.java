@@ -44,7 +44,6 @@ abstract class Pending {
         .setArguments(invocation.arguments())
         .setFromQuery(invocation.fromQuery())
         .setKey(key)
-        .setResent(hasUnknownAttempt)
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum());
   }

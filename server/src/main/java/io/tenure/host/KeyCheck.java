@@ -35,9 +35,7 @@ final class KeyCheck {
     if (millis != Keys.NO_TIME && millis < horizonMillis) {
       return FoundKey.newBuilder().setExpired(true).build();
     }
-    // A first attempt runs on the guess that its key is new, and storage refuses it if not.
-    if (!request.call.getResent()
-        || (millis == Keys.NO_TIME ? !hasStoredOpaqueKeys : millis > newestStoredMillis)) {
+    if (millis == Keys.NO_TIME ? !hasStoredOpaqueKeys : millis > newestStoredMillis) {
       return FoundKey.getDefaultInstance();
     }
     return hasFreshLookup(request) ? request.found : null;

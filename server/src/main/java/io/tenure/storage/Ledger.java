@@ -5,7 +5,6 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
-import io.tenure.wire.FoundKey;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Operation;
 import io.tenure.wire.TenancyRecord;
@@ -93,13 +92,6 @@ final class Ledger {
           || sequence < 0
           || commit.getSequence() != sequence + 1) {
         return false;
-      }
-      if (commit.hasKey()) {
-        FoundKey seen = keys.find(object, commit.getKey().getKey());
-        if (seen.hasRecord() || seen.getExpired()) {
-          // Later turns have built on this one, so the host has to drop its copies.
-          return false;
-        }
       }
       reached.put(object, commit.getSequence());
     }
