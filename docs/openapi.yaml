@@ -1,0 +1,143 @@
+openapi: 3.1.0
+info:
+  title: Tenure
+  version: "1"
+  description: Calls to named objects. api.md describes the same, and the WebSocket protocol.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:7400
+paths:
+  /v1/objects/{type}/{name}/{method}:
+    parameters:
+      - $ref: "#/components/parameters/Type"
+      - $ref: "#/components/parameters/Name"
+      - {name: method, in: path, required: true, schema: {type: string}}
+      - name: Tenure-Read
+        in: header
+        description: With "quorum", a read is confirmed by storage instead of by the lease.
+        schema: {enum: [lease, quorum]}
+    post:
+      summary: Call a method
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: Scoped to the object. A repeat gets the first result. Best a UUIDv7.
+          schema: {type: string, pattern: "^[!-~]{1,128}$"}
+        - name: Tenure-Home
+          in: header
+          description: The region for a new object; by default, the edge's own.
+          schema: {type: string}
+      requestBody:
+        description: The named arguments, at most 1 MiB.
+        content:
+          application/json: {schema: {type: object}}
+      responses:
+        "200": {$ref: "#/components/responses/Result"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      summary: Call a read-only method
+      parameters:
+        - {name: arguments, in: query, style: form, explode: true, schema: {type: object}}
+      responses:
+        "200": {$ref: "#/components/responses/Result"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/objects/{type}/{name}:
+    get:
+      summary: Open a WebSocket, for the object's events and for calls
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: after, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "101": {description: Upgraded.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}:
+    get:
+      summary: Say where an object is, without activating it
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+      responses:
+        "200":
+          description: Nulls and epoch 0 for a name that was never written.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  owner: {type: [string, "null"]}
+                  epoch: {type: integer}
+                  home: {type: [string, "null"]}
+                  shard: {type: [integer, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/shards:
+    get:
+      summary: List the shards and the directory's partitions
+      responses:
+        "200":
+          description: The leader is null while no replica claims to be it.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    id: {type: integer}
+                    kind: {enum: [shard, partition]}
+                    home: {type: string}
+                    leader: {type: [string, "null"]}
+                    replicas: {type: array, items: {type: string}}
+                    hosts: {type: array, items: {type: string}}
+  /v1/admin/vouch:
+    post:
+      summary: Give your word that this node's disk is current
+      responses:
+        "200": {description: The groups that were waiting for a silent peer.}
+  /healthz:
+    get:
+      responses:
+        "200": {description: The process runs.}
+  /readyz:
+    get:
+      responses:
+        "200": {description: Every role of this node can serve.}
+        "503": {description: "What it is waiting for, as text."}
+  /metrics:
+    get:
+      responses:
+        "200": {description: Prometheus text.}
+components:
+  parameters:
+    Type: {name: type, in: path, required: true, schema: {type: string}}
+    Name:
+      name: name
+      in: path
+      required: true
+      description: 1 to 256 bytes of UTF-8.
+      schema: {type: string}
+  responses:
+    Result:
+      description: The method's result.
+      headers:
+        Tenure-Owner: {description: The host that answered., schema: {type: string}}
+        Tenure-Epoch: {description: The epoch of its lease., schema: {type: integer}}
+      content:
+        application/json: {schema: {}}
+    Problem:
+      description: RFC 9457. Retryable problems carry Retry-After.
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            required: [status, detail, code, retryable, applied]
+            properties:
+              type: {type: string}
+              title: {type: string}
+              status: {type: integer}
+              detail: {type: string}
+              retryable: {type: boolean}
+              applied: {enum: ["no", unknown]}
+              code:
+                enum: [bad_request, not_found, unknown_type, unknown_method, not_read_only, rejected,
+                  too_large, key_reused, key_expired, overloaded, object_failed, unavailable, timeout]
