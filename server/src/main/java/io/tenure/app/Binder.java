@@ -2,7 +2,6 @@ package io.tenure.app;
 
 import static java.util.stream.Collectors.joining;
 
-import io.tenure.api.spi.JsonMapping;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -36,7 +35,7 @@ final class Binder {
     if (!arguments.json().isValidUtf8()) {
       throw new Misfit("the arguments are not UTF-8");
     }
-    try (JsonParser in = JsonMapping.ARGUMENTS.createParser(arguments.json().toByteArray())) {
+    try (JsonParser in = arguments.parser()) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw new Misfit("the arguments must be a JSON object");
       }

@@ -1,27 +1,24 @@
 package io.tenure.host;
 
+import io.tenure.app.Arguments;
 import io.tenure.wire.Call;
 import io.tenure.wire.Hashes;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 
 /**
  * Tells a repeat of a call from another call under the same key. Spacing and the order of members
  * make no difference, since a client may well encode its retry afresh.
  */
 final class Fingerprints {
-  private static final JsonFactory JSON = new JsonFactory();
   private static final long EMPTY_OBJECT = 1;
 
   private Fingerprints() {}
 
   static long of(Call call) {
     long method = Hashes.of(call.getMethod());
-    try (JsonParser parser =
-        JSON.createParser(ObjectReadContext.empty(), call.getArguments().toByteArray())) {
+    try (JsonParser parser = new Arguments(call.getArguments(), call.getFromQuery()).parser()) {
       long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser);
       return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;
     } catch (JacksonException malformed) {
