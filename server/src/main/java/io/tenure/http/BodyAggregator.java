@@ -21,9 +21,12 @@ final class BodyAggregator extends HttpObjectAggregator {
 
   @Override
   protected Object newContinueResponse(HttpMessage start, int limit, ChannelPipeline pipeline) {
-    return HttpUtil.getContentLength(start, -1L) > limit
-        ? null
-        : super.newContinueResponse(start, limit, pipeline);
+    if (!HttpUtil.is100ContinueExpected(start) || HttpUtil.getContentLength(start, -1L) > limit) {
+      return null;
+    }
+    // Any other expectation is ignored. Netty would refuse it ahead of the responses still owed.
+    HttpUtil.set100ContinueExpected(start, true);
+    return super.newContinueResponse(start, limit, pipeline);
   }
 
   @Override
