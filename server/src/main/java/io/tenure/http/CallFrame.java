@@ -1,13 +1,31 @@
 package io.tenure.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.edge.Code;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
 
 /** What a client sent up a socket. The arguments are cut out as they are, for the host to read. */
 final class CallFrame {
+  /** It takes all that the host does, so that a call fares the same here as over HTTP. */
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(1_000)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
   /** As JSON, to be echoed. It is kept even if the rest is unsound, so the error can name it. */
   String id = "null";
 
@@ -19,7 +37,10 @@ final class CallFrame {
   private String mistake;
 
   void read(byte[] text) throws Refusal {
-    try (JsonParser parser = Responses.JSON.createParser(text)) {
+    if (!UnsafeByteOperations.unsafeWrap(text).isValidUtf8()) {
+      throw Refusal.badRequest("a frame is UTF-8");
+    }
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), text)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw Refusal.badRequest("a frame is one JSON object");
       }
@@ -43,24 +64,28 @@ final class CallFrame {
       case "t" -> kind = string(name, parser);
       case "method" -> method = string(name, parser);
       case "key" -> key = string(name, parser);
-      case "id" -> {
-        if (token.isNumeric()) {
-          id = parser.getString();
-        } else if (token == JsonToken.VALUE_STRING) {
-          id = Responses.JSON.writeValueAsString(parser.getString());
-        }
-      }
+      case "id" -> id = id(parser);
       case "args" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();
-        if (token == JsonToken.START_OBJECT && start >= 0) {
+        if (token == JsonToken.START_OBJECT) {
           int end = (int) parser.skipChildren().currentTokenLocation().getByteOffset() + 1;
           arguments = ByteString.copyFrom(text, start, end - start);
-        } else if (token != JsonToken.VALUE_NULL) {
+        } else if (token == JsonToken.VALUE_NULL) {
+          arguments = ByteString.EMPTY;
+        } else {
           mistake = "'args' must be an object";
         }
       }
       default -> {}
     }
+  }
+
+  private static String id(JsonParser parser) {
+    if (parser.currentToken() == JsonToken.VALUE_STRING) {
+      // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
+      return new String(Responses.JSON.writeValueAsBytes(parser.getString()), UTF_8);
+    }
+    return parser.currentToken().isNumeric() ? parser.getString() : "null";
   }
 
   private String string(String name, JsonParser parser) {
