@@ -19,10 +19,12 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
@@ -38,6 +40,13 @@ import java.nio.ByteBuffer;
 final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
+
+  /** Netty's own close frame would overtake the answers that the writer has gathered. */
+  private static final WebSocketDecoderConfig DECODING =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(MAX_FRAME_BYTES)
+          .closeOnProtocolViolation(false)
+          .build();
 
   private static final int MAX_UNANSWERED = 4096;
   private static final byte[] NOTHING = new byte[0];
@@ -82,8 +91,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   public void joined(long number) {
     ChannelPipeline pipeline = channel.pipeline();
     if (channel.isActive()) {
-      new WebSocketServerHandshaker13(upgrade.uri(), null, false, MAX_FRAME_BYTES)
-          .handshake(channel, upgrade);
+      new WebSocketServerHandshaker13(upgrade.uri(), null, DECODING).handshake(channel, upgrade);
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
@@ -133,7 +141,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     switch (frame) {
       case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
-      case CloseWebSocketFrame _ -> writer.answerClose(frame.retain());
+      case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
       case WebSocketFrame _ when writer.isClosing() -> {}
       case TextWebSocketFrame _ -> call(ByteBufUtil.getBytes(frame.content()));
       case PingWebSocketFrame _ -> {
@@ -185,6 +193,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof TooLongFrameException) {
       writer.close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a call's arguments are at most 1 MiB");
+    } else if (cause instanceof CorruptedWebSocketFrameException corrupt && !writer.isClosing()) {
+      writer.closeNow(new CloseWebSocketFrame(corrupt.closeStatus()));
     } else {
       HttpConnection.close(context, cause);
     }

@@ -151,11 +151,11 @@ final class SocketWriter {
             });
   }
 
-  /** The client has begun to close, and gets its own frame back. */
-  void answerClose(WebSocketFrame theirs) {
+  /** Waits for no answer: the client has begun to close, or can no longer be understood. */
+  void closeNow(WebSocketFrame close) {
     closing = true;
     flush();
-    wire.channel().writeAndFlush(theirs).addListener(ChannelFutureListener.CLOSE);
+    wire.channel().writeAndFlush(close).addListener(ChannelFutureListener.CLOSE);
   }
 
   /** The close frame follows what was written before it, so a slow reader still finds it. */
