@@ -34,7 +34,10 @@ final class Inputs {
   }
 
   static String method(String method) throws Refusal {
-    if (method.isEmpty() || method.length() > MAX_NAME_BYTES) {
+    // JSON can spell a lone surrogate, which no link can carry.
+    if (method.isEmpty()
+        || method.length() > MAX_NAME_BYTES
+        || method.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
       throw new Refusal(Code.UNKNOWN_METHOD, "there is no such method");
     }
     return method;

@@ -81,11 +81,11 @@ final class Downstream {
     }
     byte[] body = take(Integer.parseInt(headers.get("content-length")));
     if (status != 200) {
-      Code code = checkProblem(StrictJson.require(body));
+      Code code = checkProblem(json(body));
       assertThat(status).isEqualTo(code.httpStatus);
       assertThat(headers.containsKey("retry-after")).isEqualTo(code.isRetryable());
     } else if (!type.startsWith("text/plain")) {
-      StrictJson.require(body);
+      json(body);
     }
   }
 
@@ -109,7 +109,7 @@ final class Downstream {
     assertThat(kind).isIn(TEXT, CLOSE, PONG);
     closing = kind == CLOSE;
     if (kind == TEXT) {
-      checkMessage(StrictJson.require(payload));
+      checkMessage(json(payload));
     } else {
       assertThat(length).as("the length of a control frame").isLessThan(126);
     }
@@ -135,6 +135,12 @@ final class Downstream {
       }
       default -> throw new AssertionError("an unknown message: " + message);
     }
+  }
+
+  /** An escaped lone surrogate is JSON anywhere, but Jackson refuses one in a member's name. */
+  private static JsonNode json(byte[] text) {
+    String tamed = new String(text, ISO_8859_1).replace("\\uD", "\\uE");
+    return StrictJson.require(tamed.getBytes(ISO_8859_1));
   }
 
   private String line() {

@@ -1,5 +1,7 @@
 package io.tenure.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tenure.app.Application;
@@ -11,6 +13,7 @@ import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.group.Log;
 import io.tenure.group.Machine;
+import io.tenure.group.Records;
 import io.tenure.host.Host;
 import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
@@ -77,7 +80,12 @@ final class OneNode implements NodeControls {
   }
 
   private Outbox outbox(Address from) {
-    return (to, message) -> loop.execute(() -> receivers.get(to).receive(from, message));
+    return (to, message) -> {
+      assertThat(Records.parse(message.getParserForType(), message.toByteString()))
+          .as("a message after its way over a link")
+          .isEqualTo(message);
+      loop.execute(() -> receivers.get(to).receive(from, message));
+    };
   }
 
   private void startLeader(int group, Machine.Factory factory) {
