@@ -31,7 +31,7 @@ final class KeyRecords {
     String key = record.getKey();
     long millis = Keys.timeOf(key);
     if (millis == Keys.NO_TIME) {
-      millis = Math.max(record.getRecordedMillis(), clock.getNowMillis());
+      millis = clock.getNowMillis() == 0 ? record.getRecordedMillis() : latestNowMillis();
       table.put(Rows.keyMark(object, key), ByteBuffer.allocate(Long.BYTES).putLong(millis).array());
       lease.setHasOpaqueKeys(true);
     } else {
@@ -44,6 +44,11 @@ final class KeyRecords {
       byte[] result = record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray();
       table.put(Rows.keyResult(millis, object, key), result);
     }
+  }
+
+  private long latestNowMillis() {
+    long windowMillis = clock.getNowMillis() - clock.getHorizonMillis();
+    return clock.getNowMillis() + KeyClockKeeper.longestStepMillis(windowMillis);
   }
 
   FoundKey find(String object, String key) {

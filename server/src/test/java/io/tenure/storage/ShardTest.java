@@ -165,6 +165,20 @@ class ShardTest {
   }
 
   @Test
+  void whenTheWallClockWasBehindAndIsCorrected_aKeyFromThatTimeStillGetsItsWholeWindow() {
+    record("long ago");
+    pass(2 * WINDOW_MILLIS);
+    loop.jumpWallClock(-WINDOW_MILLIS);
+    pass(WINDOW_MILLIS / 2);
+    record("meanwhile");
+    loop.jumpWallClock(WINDOW_MILLIS);
+
+    pass(WINDOW_MILLIS - 100);
+
+    assertThat(find("meanwhile").hasRecord()).isTrue();
+  }
+
+  @Test
   void whenOldEventsAreGone_thePageStartsAtTheOldestKept() {
     long owner = open();
     send(owner, 1, claim());
