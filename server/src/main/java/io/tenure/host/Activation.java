@@ -100,6 +100,13 @@ final class Activation {
     advance();
   }
 
+  /** Unless calls are waiting, frees the instance and its state. The lease and sockets stay. */
+  void hibernate() {
+    if (isGranted() && waiting.isEmpty() && live.hibernate()) {
+      tenancy.shared.hibernations().increment();
+    }
+  }
+
   /** None of the waiting calls has had any effect, so all can be sent elsewhere. */
   void close(Reply refusal) {
     closed = true;

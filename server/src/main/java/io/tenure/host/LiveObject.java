@@ -64,6 +64,16 @@ final class LiveObject {
     instance = null;
   }
 
+  /** Returns false if there was nothing to free. */
+  boolean hibernate() {
+    boolean wasAwake = instance != null || cache.bytes() > 0;
+    if (wasAwake) {
+      discardInstance();
+      emptyCache();
+    }
+    return wasAwake;
+  }
+
   Commit.Builder nextCommit() {
     return Commit.newBuilder().setEpoch(epoch).setSequence(sequence + 1);
   }

@@ -227,6 +227,8 @@ final class Residence {
       boolean hasStayed = nanoTime() - oldest.claimedNanos > STAY_NANOS;
       if (oldest.isGranted() && (handBack ? hasStayed : !oldest.isInUse())) {
         oldest.retire();
+      } else if (!handBack) {
+        oldest.hibernate();
       }
       if (tenancy.activations.get(oldest.object) != null) {
         // The lookup has moved it to the back of the queue.

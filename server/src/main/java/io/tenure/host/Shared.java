@@ -14,6 +14,7 @@ record Shared(
     Counter claims,
     Counter commits,
     Counter loads,
+    Counter hibernations,
     Counter keyLookups,
     Counter tenanciesLost) {
 
@@ -26,6 +27,7 @@ record Shared(
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.commits"),
         context.meters().counter("tenure.host.loads"),
+        context.meters().counter("tenure.host.hibernations"),
         context.meters().counter("tenure.host.key.lookups"),
         context.meters().counter("tenure.host.tenancies.lost"));
   }

@@ -13,6 +13,7 @@ class SimulationTest {
   private static final List<String> RARE_PATHS =
       List.of(
           "tenure.edge.redirects",
+          "tenure.host.hibernations",
           "tenure.host.key.lookups",
           "tenure.host.loads",
           "tenure.host.tenancies.lost",
