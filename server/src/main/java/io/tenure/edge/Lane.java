@@ -10,6 +10,7 @@ import io.tenure.wire.Receiver;
 import io.tenure.wire.Suspended;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -26,6 +27,7 @@ public final class Lane implements Receiver {
   private final Calls calls;
   private final Router router;
   private final Inspector inspector;
+  private final SharedReads<Consumer<Result>> gets;
   private final Map<String, Room> rooms = new HashMap<>();
 
   public Lane(Context context, Hints hints) {
@@ -37,11 +39,30 @@ public final class Lane implements Receiver {
     var homes = new Homes(context, asker);
     router = new Router(context, calls, hints, homes, hosts, rosters);
     inspector = new Inspector(context, asker, homes);
+    gets =
+        new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
     context.loop().every(TICK, this::tick);
   }
 
   /** Answers exactly once, within the time that a failover may take. */
   public void call(Invocation invocation, Consumer<Result> then) {
+    if (invocation.fromQuery() && invocation.key().isEmpty()) {
+      gets.add(invocation, then);
+    } else {
+      send(invocation, then);
+    }
+  }
+
+  private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {
+    send(
+        read,
+        result -> {
+          ended.run();
+          readers.forEach(reader -> reader.accept(result));
+        });
+  }
+
+  private void send(Invocation invocation, Consumer<Result> then) {
     new Journey(router, invocation, null, (result, _, _) -> then.accept(result)).start();
   }
 

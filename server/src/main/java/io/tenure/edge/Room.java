@@ -29,6 +29,7 @@ final class Room implements Hosts.Listener {
   private final Runnable onClose;
   private final Set<Seat> joining = new LinkedHashSet<>();
   private final Set<SocketCall> unanswered = new LinkedHashSet<>();
+  private final SharedReads<SocketCall> reads;
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
   private long lastOrder;
@@ -45,6 +46,11 @@ final class Room implements Hosts.Listener {
     this.router = router;
     this.onClose = onClose;
     this.feed = new Feed(object, asker);
+    this.reads =
+        new SharedReads<>(
+            router.context,
+            router.sharedSocketReads,
+            (_, readers, ended) -> readers.getFirst().sendFor(readers, ended));
   }
 
   Seat join(Subscriber subscriber, String home, OptionalLong after) {
@@ -145,6 +151,7 @@ final class Room implements Hosts.Listener {
       router.hints.evict(object, subscription.route());
     }
     unsubscribe();
+    reads.clear();
     unanswered.forEach(Pending::giveUpAttempt);
     proceed();
   }
@@ -162,7 +169,7 @@ final class Room implements Hosts.Listener {
     if (router.calls.admit(call)) {
       unanswered.add(call);
       if (subscription != null) {
-        call.send();
+        call.sendOrShare();
       }
     }
   }
@@ -172,6 +179,11 @@ final class Room implements Hosts.Listener {
     private final Consumer<Result> then;
     private final long serial = ++callCount;
 
+    /** The calls that the present attempt answers. */
+    private List<SocketCall> sharers = List.of(this);
+
+    private Runnable onAnswer = () -> {};
+
     SocketCall(Seat seat, Invocation invocation, Consumer<Result> then) {
       super(invocation, router.calls);
       this.seat = seat;
@@ -180,6 +192,7 @@ final class Room implements Hosts.Listener {
 
     /** An unkeyed read leaves no record, so running it again might show it a later write. */
     void resend() {
+      sharers = List.of(this);
       if (isPlainRead() && seat.lastWriteSent > serial) {
         fail(Code.UNAVAILABLE, "the owner changed, and a later call may already have been applied");
       } else {
@@ -187,7 +200,27 @@ final class Room implements Hosts.Listener {
       }
     }
 
-    void send() {
+    void sendOrShare() {
+      if (seat.gatheringRead != null) {
+        // This call must not overtake it.
+        reads.hurry(seat.gatheringRead);
+      }
+      if (isPlainRead()) {
+        seat.gatheringRead = invocation;
+        reads.add(invocation, this);
+      } else {
+        send();
+      }
+    }
+
+    void sendFor(List<SocketCall> readers, Runnable ended) {
+      readers.forEach(reader -> reader.seat.gatheringRead = null);
+      sharers = readers;
+      onAnswer = ended;
+      send();
+    }
+
+    private void send() {
       if (!isPlainRead()) {
         seat.lastWriteSent = Math.max(seat.lastWriteSent, serial);
       }
@@ -214,7 +247,11 @@ final class Room implements Hosts.Listener {
         // The host has ended the subscription, so that no later call overtakes this one.
         lost(false);
       }
-      finish(code, reply, host);
+      for (SocketCall call : sharers) {
+        if (!call.isFinished()) {
+          call.finish(code, reply, host);
+        }
+      }
     }
 
     @Override
@@ -225,6 +262,7 @@ final class Room implements Hosts.Listener {
     @Override
     void answered(Result result, Reply reply) {
       unanswered.remove(this);
+      onAnswer.run();
       then.accept(result);
       proceed();
     }

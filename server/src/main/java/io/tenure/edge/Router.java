@@ -18,6 +18,7 @@ final class Router {
   final Candidates candidates;
   final Counter redirects;
   final Counter retries;
+  final Counter sharedSocketReads;
 
   /** By the tenancy that they wait for, so that a tick looks at each dead host once. */
   private final Map<Hint, List<Journey>> parked = new LinkedHashMap<>();
@@ -32,6 +33,7 @@ final class Router {
     this.candidates = new Candidates(context, hosts);
     this.redirects = context.meters().counter("tenure.edge.redirects");
     this.retries = context.meters().counter("tenure.edge.retries");
+    this.sharedSocketReads = context.meters().counter("tenure.edge.shared.socket.reads");
   }
 
   /** The hint names a living tenancy whose host has just stopped serving, so nobody can. */

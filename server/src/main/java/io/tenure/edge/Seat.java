@@ -16,6 +16,9 @@ public final class Seat {
   /** Its latest call that may write, and has been sent, by the room's count of calls. */
   long lastWriteSent;
 
+  /** Its read that is waiting to share a call, or null. */
+  Invocation gatheringRead;
+
   private final Room room;
 
   Seat(Room room, Subscriber subscriber, String home, OptionalLong after) {

@@ -39,10 +39,7 @@ public final class HttpServer {
       NodeControls node) {
     Map<Executor, Routes> routes = new HashMap<>();
     loops.forEach(
-        loop ->
-            routes.put(
-                loop,
-                new Routes(node, lanes.get((EventLoop) loop), new SocketWriter.Flusher(loop))));
+        loop -> routes.put(loop, new Routes(node, lanes.get((EventLoop) loop), new Flusher(loop))));
     var room = new Semaphore(maxConnections());
     var initializer =
         new ChannelInitializer<>() {

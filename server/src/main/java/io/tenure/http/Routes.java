@@ -28,10 +28,10 @@ final class Routes {
 
   private final NodeControls node;
   private final Lane lane;
-  private final SocketWriter.Flusher flusher;
+  private final Flusher flusher;
 
   /** The lane is null on a node that is not an edge. */
-  Routes(NodeControls node, Lane lane, SocketWriter.Flusher flusher) {
+  Routes(NodeControls node, Lane lane, Flusher flusher) {
     this.node = node;
     this.lane = lane;
     this.flusher = flusher;

@@ -52,7 +52,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private static final byte[] NOTHING = new byte[0];
 
   private final Channel channel;
-  private final SocketWriter.Flusher flusher;
+  private final Flusher flusher;
   private final ChannelFutureListener leaveOnClose = _ -> leave();
   private FullHttpRequest upgrade;
   private HttpConnection connection;
@@ -60,8 +60,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private Seat seat;
   private int unanswered;
 
-  Socket(FullHttpRequest request, HttpConnection connection, SocketWriter.Flusher flusher)
-      throws Refusal {
+  Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher) throws Refusal {
     HttpHeaders headers = request.headers();
     if (!request.method().equals(HttpMethod.GET)
         || !headers.containsValue(CONNECTION, HttpHeaderValues.UPGRADE, true)

@@ -12,9 +12,6 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Executor;
 
 /**
  * Writes text frames to one socket. They are encoded here rather than by Netty, so that a room
@@ -29,30 +26,6 @@ final class SocketWriter {
 
   private static final long MAX_COPIED_BYTES_PER_LOOP = Runtime.getRuntime().maxMemory() / 16;
   private static final int SECONDS_TO_READ_CLOSE = 60;
-
-  /** Flushes the writers of one event loop, after the work that is already waiting. */
-  static final class Flusher {
-    private final Executor loop;
-    private List<SocketWriter> dirty = new ArrayList<>();
-    private long copiedBytes;
-
-    Flusher(Executor loop) {
-      this.loop = loop;
-    }
-
-    private void add(SocketWriter writer) {
-      if (dirty.isEmpty()) {
-        loop.execute(this::flush);
-      }
-      dirty.add(writer);
-    }
-
-    private void flush() {
-      List<SocketWriter> writers = dirty;
-      dirty = new ArrayList<>();
-      writers.forEach(SocketWriter::flush);
-    }
-  }
 
   private final ChannelHandlerContext wire;
   private final Flusher flusher;
@@ -123,7 +96,7 @@ final class SocketWriter {
     return !closing;
   }
 
-  private void flush() {
+  void flush() {
     isDirty = false;
     writeGathered();
     wire.flush();

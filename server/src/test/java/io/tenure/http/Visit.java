@@ -31,7 +31,7 @@ final class Visit {
   private boolean stayedOpen;
 
   private Visit() {
-    var flusher = new SocketWriter.Flusher(wire.channel.eventLoop());
+    var flusher = new Flusher(wire.channel.eventLoop());
     HttpServer.install(wire.channel, new Routes(node, node.lane, flusher));
     ChannelPipeline pipeline = wire.channel.pipeline();
     pipeline.addAfter(pipeline.context(HttpServerCodec.class).name(), null, new RequestCounter());

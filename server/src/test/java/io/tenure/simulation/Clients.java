@@ -61,8 +61,64 @@ final class Clients {
           attempts.get(
               world.random.nextInt(
                   world.chance(0.7) ? Math.max(0, attempts.size() - 8) : 0, attempts.size())));
+    } else if (dice < 58) {
+      crowd(world.pick(objects), world.pick(cluster.edges));
     } else {
       call(draw(world.pick(objects)), world.pick(cluster.edges));
+    }
+  }
+
+  /**
+   * Several clients of one edge at nearly the same moment, so that their reads share calls. One
+   * more reads as soon as it has written through any edge, while their answer may be on its way.
+   */
+  private void crowd(String object, SimNode edge) {
+    subscribe(object, edge);
+    for (int count = 0; count < 4; count++) {
+      world.after(world.nanosBetween(0, 8), () -> joinCrowd(object, edge));
+    }
+    world.after(world.nanosBetween(20, 60), () -> writeThenGet(object, edge));
+  }
+
+  private void writeThenGet(String object, SimNode edge) {
+    if (!stopped) {
+      Attempt write = write(object, "", 0, false);
+      var invocation =
+          new Invocation(object, write.method(), write.arguments, false, "", "", false);
+      Consumer<Result> then =
+          result -> {
+            answer(write, result);
+            get(object, edge);
+          };
+      onLane(world.pick(cluster.edges), lane -> lane.call(invocation, then));
+    }
+  }
+
+  private void get(String object, SimNode edge) {
+    if (!stopped) {
+      Attempt read = read(object);
+      boolean quorum = !weather.clocksAreSound();
+      var invocation = new Invocation(object, read.method(), read.arguments, true, "", "", quorum);
+      onLane(edge, lane -> lane.call(invocation, result -> answer(read, result)));
+    }
+  }
+
+  private void joinCrowd(String object, SimNode edge) {
+    List<SimSocket> room =
+        sockets.stream()
+            .filter(socket -> socket.isOpen() && socket.edge.equals(edge))
+            .filter(socket -> socket.object.equals(object))
+            .toList();
+    if (stopped) {
+      return;
+    }
+    get(object, edge);
+    if (!room.isEmpty() && weather.clocksAreSound()) {
+      SimSocket socket = world.pick(room);
+      send(socket, read(object));
+      if (world.chance(0.2)) {
+        send(socket, draw(object));
+      }
     }
   }
 
@@ -78,7 +134,9 @@ final class Clients {
   }
 
   Attempt read(String object) {
-    return record(new Attempt(object, Attempt.READ, "", ByteString.EMPTY, world.step()));
+    // Two spellings, so that not every read can share a call with every other.
+    ByteString arguments = ByteString.copyFromUtf8(world.chance(0.8) ? "" : "{}");
+    return record(new Attempt(object, Attempt.READ, "", arguments, world.step()));
   }
 
   Attempt write(String object, String key, int padBytes, boolean refuse) {
@@ -113,17 +171,21 @@ final class Clients {
   private void pipeline(SimSocket socket) {
     for (int count = world.random.nextInt(1, 5); count > 0; count--) {
       // A socket has no way to ask for a quorum read.
-      Attempt attempt =
-          weather.clocksAreSound() ? draw(socket.object) : write(socket.object, "", 0, false);
-      socket.calls.add(attempt);
-      socket.process.execute(
-          () ->
-              socket.seat.call(
-                  attempt.method(),
-                  attempt.arguments,
-                  attempt.key,
-                  result -> answer(attempt, result)));
+      send(
+          socket,
+          weather.clocksAreSound() ? draw(socket.object) : write(socket.object, "", 0, false));
     }
+  }
+
+  private void send(SimSocket socket, Attempt attempt) {
+    socket.calls.add(attempt);
+    socket.process.execute(
+        () ->
+            socket.seat.call(
+                attempt.method(),
+                attempt.arguments,
+                attempt.key,
+                result -> answer(attempt, result)));
   }
 
   private void subscribe(String object, SimNode edge) {

@@ -24,7 +24,9 @@ class PlantedBugTest {
     "NO_EPOCH_CHECK, P1",
     "REPLY_BEFORE_COMMIT, P1",
     "READ_AFTER_LEASE, P0",
-    "KEYS_NOT_SAVED, P4"
+    "KEYS_NOT_SAVED, P4",
+    "READ_JOINS_EARLIER_CALL, P2",
+    "CALL_OVERTAKES_READ, order"
   })
   void withAPlantedBug_someSeedBreaksThePromise(
       PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {

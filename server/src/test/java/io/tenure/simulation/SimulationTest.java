@@ -13,6 +13,8 @@ class SimulationTest {
   private static final List<String> RARE_PATHS =
       List.of(
           "tenure.edge.redirects",
+          "tenure.edge.shared.gets",
+          "tenure.edge.shared.socket.reads",
           "tenure.host.hibernations",
           "tenure.host.key.lookups",
           "tenure.host.loads",

@@ -43,6 +43,23 @@ public enum PlantedBug {
 
   KEYS_NOT_SAVED("storage/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
 
+  /** A GET takes the answer of an identical one that was already out. */
+  READ_JOINS_EARLIER_CALL(
+      "edge/Lane.java",
+      "gets.add(invocation, then);",
+      """
+      boolean isFirst = !out.containsKey(invocation);
+      out.computeIfAbsent(invocation, _ -> new java.util.ArrayList<>()).add(then);
+      if (isFirst) get(invocation, out.get(invocation), () -> out.remove(invocation));""",
+      "edge/Lane.java",
+      "private final Router router;",
+      """
+      private final Router router;
+      private final Map<Invocation, List<Consumer<Result>>> out = new HashMap<>();"""),
+
+  /** A socket's read that waits to share a call is passed by that socket's next call. */
+  CALL_OVERTAKES_READ("edge/SharedReads.java", "follow(read, flights.get(read));", ""),
+
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
       "replication/RestartGate.java",

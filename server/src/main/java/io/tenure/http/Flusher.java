@@ -1,0 +1,54 @@
+package io.tenure.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
+
+/**
+ * Flushes the sockets of one event loop, after the work that is already waiting.
+ *
+ * <p>Each flush is a system call, so a big room takes tens of milliseconds. It is flushed in
+ * slices, and between them the loop reads, and flushes what others have written meanwhile. A socket
+ * that is still waiting when the next event comes sends both in one write, so a busier loop does
+ * less work for each.
+ */
+final class Flusher {
+  private static final int SOCKETS_PER_SLICE = 64;
+
+  /** What the loop's sockets have copied and not yet sent. */
+  long copiedBytes;
+
+  private final EventExecutor loop;
+  private final ArrayDeque<SocketWriter> fresh = new ArrayDeque<>();
+  private final ArrayDeque<SocketWriter> backlog = new ArrayDeque<>();
+  private boolean scheduled;
+
+  Flusher(EventExecutor loop) {
+    this.loop = loop;
+  }
+
+  void add(SocketWriter writer) {
+    (fresh.size() < SOCKETS_PER_SLICE ? fresh : backlog).add(writer);
+    if (!scheduled) {
+      scheduled = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushSliceOf(fresh);
+    flushSliceOf(backlog);
+    scheduled = !fresh.isEmpty() || !backlog.isEmpty();
+    if (scheduled) {
+      // Netty runs all plain tasks before it polls again, but polls before a scheduled one.
+      loop.schedule(this::flush, 0, NANOSECONDS);
+    }
+  }
+
+  private static void flushSliceOf(ArrayDeque<SocketWriter> writers) {
+    for (int i = 0; i < SOCKETS_PER_SLICE && !writers.isEmpty(); i++) {
+      writers.remove().flush();
+    }
+  }
+}
