@@ -18,6 +18,7 @@
   <modules>
     <module>api</module>
     <module>examples/quillroom</module>
+    <module>examples/mill</module>
     <module>server</module>
     <module>testkit</module>
     <module>bench</module>

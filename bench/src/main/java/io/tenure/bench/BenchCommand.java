@@ -4,6 +4,7 @@ import io.tenure.bench.ClusterOptions.Cluster;
 import io.tenure.bench.drive.Plan;
 import io.tenure.bench.drive.Run;
 import io.tenure.bench.report.Report;
+import io.tenure.bench.scenario.Scenario;
 import io.tenure.bench.workload.Settings;
 import io.tenure.bench.workload.Workload;
 import java.io.IOException;
@@ -88,6 +89,12 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     target.requireOneSource();
     Settings settings = workload.settings(root);
+    if (settings.values().containsKey("scenario")) {
+      seed = seed == null ? fresh.nextLong(1L << 48) : seed;
+      Scenario.Means means =
+          new Scenario.Means(root, freshPrefix(), seed, threads, clock, this::log);
+      return output.publish(Scenarios.play(settings, target, means), spec.commandLine().getOut());
+    }
     // Mistakes should show before a cluster has been started for nothing.
     Workload.of(settings.sharedAmong(Part.parse(part).count()));
     seed = seed == null ? fresh.nextLong(1L << 48) : seed;
@@ -168,8 +175,12 @@ final class BenchCommand implements Callable<Integer> {
         Workload.of(settings.sharedAmong(own.count())),
         cluster.geography(),
         cluster.edges(),
-        "bench-" + Long.toString(fresh.nextLong(1L << 46), 36) + "-",
+        freshPrefix(),
         seed + ((own.number() - 1L) << 48));
+  }
+
+  private String freshPrefix() {
+    return "bench-" + Long.toString(fresh.nextLong(1L << 46), 36) + "-";
   }
 
   private Generator local(Settings settings, Cluster cluster, Part own, Plan plan, int lanes) {

@@ -1,5 +1,6 @@
 package io.tenure.bench;
 
+import io.tenure.bench.scenario.Site;
 import io.tenure.bench.workload.Geography;
 import java.net.URI;
 import java.nio.file.Files;
@@ -11,18 +12,30 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The options that say which cluster to drive, and from where. */
 final class ClusterOptions {
-  /** {@code edges} are those that clients use, by region; {@code pids} are by node. */
+  /** {@code edges} are those that clients use, by region; the other maps are by node. */
   record Cluster(
       Map<String, List<URI>> edges,
       Geography geography,
       String roundTrips,
-      Map<String, Long> pids) {}
+      Map<String, Long> pids,
+      Map<String, URI> urls) {
+    Site site() {
+      return new Site(
+          geography,
+          IntStream.range(0, geography.size())
+              .mapToObj(region -> edges.getOrDefault(geography.name(region), List.of()))
+              .toList(),
+          pids,
+          urls);
+    }
+  }
 
   @Option(
       names = "--cluster",
@@ -72,10 +85,12 @@ final class ClusterOptions {
     Set<String> regions = new TreeSet<>();
     Map<String, List<URI>> urls = new TreeMap<>();
     Map<String, Long> pids = new TreeMap<>();
+    Map<String, URI> nodeUrls = new TreeMap<>();
     for (JsonNode node : json.path("nodes")) {
       String where = node.required("region").asString();
       String url = node.required("url").asString();
       regions.add(where);
+      nodeUrls.put(node.required("id").asString(), URI.create(url));
       if (node.required("roles").valueStream().anyMatch(role -> role.asString().equals("edge"))) {
         addEdge(urls, where + "=" + url);
       }
@@ -92,7 +107,7 @@ final class ClusterOptions {
       throw new IllegalArgumentException("there is no edge for the clients to use");
     }
     String trips = roundTrips == null ? roundTripsIn(json) : roundTrips;
-    return new Cluster(urls, Geography.of(regions, trips), trips, pids);
+    return new Cluster(urls, Geography.of(regions, trips), trips, pids, nodeUrls);
   }
 
   private static JsonNode read(Path path) {

@@ -9,13 +9,13 @@ import java.util.function.LongSupplier;
 /**
  * The cores that processes on this machine have kept busy, kernel time included, since it began.
  */
-final class CpuMeter {
+public final class CpuMeter {
   private final LongSupplier clockNanos;
   private final Map<String, Long> pids;
   private final Map<String, Duration> usedAtStart = new TreeMap<>();
   private final long startNanos;
 
-  CpuMeter(Map<String, Long> pids, LongSupplier clockNanos) {
+  public CpuMeter(Map<String, Long> pids, LongSupplier clockNanos) {
     this.pids = pids;
     this.clockNanos = clockNanos;
     this.startNanos = clockNanos.getAsLong();
@@ -23,7 +23,7 @@ final class CpuMeter {
   }
 
   /** Empty unless every process was there throughout: a part of the total would flatter. */
-  Map<String, Double> cores() {
+  public Map<String, Double> cores() {
     double elapsedNanos = (double) (clockNanos.getAsLong() - startNanos);
     Map<String, Double> cores = new TreeMap<>();
     usedAtStart.forEach(
@@ -31,6 +31,11 @@ final class CpuMeter {
             used(pids.get(name))
                 .ifPresent(now -> cores.put(name, now.minus(before).toNanos() / elapsedNanos)));
     return cores.size() == pids.size() ? cores : Map.of();
+  }
+
+  /** Not a number unless every process was there throughout. */
+  public double total() {
+    return cores().values().stream().reduce(Double::sum).orElse(Double.NaN);
   }
 
   private static Optional<Duration> used(long pid) {

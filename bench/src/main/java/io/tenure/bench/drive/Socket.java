@@ -2,16 +2,9 @@ package io.tenure.bench.drive;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.util.collection.IntObjectHashMap;
 import io.tenure.bench.check.Ledger;
 import io.tenure.bench.check.Subscription;
@@ -56,24 +49,7 @@ final class Socket {
     URI edge = lane.pickPool(seat.region()).edge();
     String path = "/v1/objects/" + plan.population().path(seat.object()) + query;
     String home = plan.geography().name(plan.population().home(seat.object()));
-    WebSocketClientProtocolConfig config =
-        WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri("ws://" + edge.getAuthority() + path)
-            .customHeaders(new DefaultHttpHeaders().set("Tenure-Home", home))
-            .generateOriginHeader(false)
-            .maxFramePayloadLength(Transport.LARGEST_ANSWER_BYTES)
-            .withUTF8Validator(false)
-            .build();
-    ChannelFuture connecting =
-        Transport.connect(
-            lane.loop(),
-            edge,
-            new HttpClientCodec(),
-            new HttpObjectAggregator(1 << 16),
-            new WebSocketClientProtocolHandler(config),
-            new WebSocketFrameAggregator(Transport.LARGEST_ANSWER_BYTES),
-            new Receiver());
-    channel = connecting.channel();
+    channel = Transport.connectSocket(lane.loop(), edge, path, home, new Receiver()).channel();
     channel.closeFuture().addListener(_ -> closed());
   }
 

@@ -14,24 +14,51 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 
 /** Netty's set-up: epoll where there is one, whose timers are finer than a millisecond. */
-final class Transport {
+public final class Transport {
   /** A snapshot of a board full of the largest shapes still fits. */
   static final int LARGEST_ANSWER_BYTES = 64 << 20;
 
   private Transport() {}
 
-  static EventLoopGroup newLoops(int threads) {
+  public static EventLoopGroup newLoops(int threads) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory("lane", true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  static ChannelFuture connect(EventLoop loop, URI edge, ChannelHandler... handlers) {
+  /** Opens a WebSocket, whose messages go to {@code receiver}. */
+  public static ChannelFuture connectSocket(
+      EventLoop loop, URI edge, String path, String home, ChannelHandler receiver) {
+    WebSocketClientProtocolConfig config =
+        WebSocketClientProtocolConfig.newBuilder()
+            .webSocketUri("ws://" + edge.getAuthority() + path)
+            .customHeaders(new DefaultHttpHeaders().set("Tenure-Home", home))
+            .generateOriginHeader(false)
+            .maxFramePayloadLength(LARGEST_ANSWER_BYTES)
+            .withUTF8Validator(false)
+            .build();
+    return connect(
+        loop,
+        edge,
+        new HttpClientCodec(),
+        new HttpObjectAggregator(1 << 16),
+        new WebSocketClientProtocolHandler(config),
+        new WebSocketFrameAggregator(LARGEST_ANSWER_BYTES),
+        receiver);
+  }
+
+  public static ChannelFuture connect(EventLoop loop, URI edge, ChannelHandler... handlers) {
     return new Bootstrap()
         .group(loop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)

@@ -15,7 +15,7 @@ public final class Waits {
   private final Histogram micros;
   private long failed;
 
-  Waits(int significantDigits) {
+  public Waits(int significantDigits) {
     micros = new Histogram(LONGEST_MICROS, significantDigits);
   }
 
@@ -49,12 +49,12 @@ public final class Waits {
     return 0;
   }
 
-  void add(Waits other) {
+  public void add(Waits other) {
     micros.add(other.micros);
     failed += other.failed;
   }
 
-  void add(JsonNode written) {
+  public void add(JsonNode written) {
     ByteBuffer bytes = ByteBuffer.wrap(written.required("histogram").binaryValue());
     try {
       micros.add(Histogram.decodeFromCompressedByteBuffer(bytes, 0));
@@ -64,7 +64,7 @@ public final class Waits {
     failed += written.required("failed").longValue();
   }
 
-  void write(ObjectNode json) {
+  public void write(ObjectNode json) {
     ByteBuffer bytes = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
     int length = micros.encodeIntoCompressedByteBuffer(bytes);
     json.put("count", count())

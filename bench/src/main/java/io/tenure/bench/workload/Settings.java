@@ -71,7 +71,7 @@ public record Settings(Map<String, String> values) {
   public Settings scaled(double factor) {
     Settings scaled = this;
     for (String key : SIZES) {
-      scaled = scaled.times(key, factor);
+      scaled = values.containsKey(key) ? scaled.times(key, factor) : scaled;
     }
     return scaled;
   }
@@ -91,7 +91,7 @@ public record Settings(Map<String, String> values) {
     return with(Map.of(key, product.stripTrailingZeros().toPlainString()));
   }
 
-  String text(String key) {
+  public String text(String key) {
     String value = values.get(key);
     if (value == null) {
       throw new IllegalArgumentException("the workload does not set '%s'".formatted(key));
@@ -99,14 +99,14 @@ public record Settings(Map<String, String> values) {
     return value;
   }
 
-  double number(String key) {
+  public double number(String key) {
     if (!text(key).matches("\\d+(\\.\\d+)?")) {
       throw bad(key, "a number");
     }
     return Double.parseDouble(text(key));
   }
 
-  int count(String key, int least) {
+  public int count(String key, int least) {
     double count = Math.ceil(number(key));
     if (count < least || count > 1e9) {
       throw bad(key, "from %d to a billion".formatted(least));
@@ -114,14 +114,14 @@ public record Settings(Map<String, String> values) {
     return (int) count;
   }
 
-  double share(String key) {
+  public double share(String key) {
     if (number(key) > 1) {
       throw bad(key, "from 0 to 1");
     }
     return number(key);
   }
 
-  Duration duration(String key) {
+  public Duration duration(String key) {
     Matcher matcher = DURATION.matcher(text(key));
     if (!matcher.matches()) {
       throw bad(key, "a duration like 30s");

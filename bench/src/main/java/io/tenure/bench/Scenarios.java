@@ -1,0 +1,35 @@
+package io.tenure.bench;
+
+import io.tenure.bench.flood.Flood;
+import io.tenure.bench.scenario.Findings;
+import io.tenure.bench.scenario.Scenario;
+import io.tenure.bench.workload.Settings;
+import java.io.IOException;
+
+/** Plays a workload whose file names a scenario. */
+final class Scenarios {
+  private Scenarios() {}
+
+  static Findings play(Settings settings, ClusterOptions target, Scenario.Means means)
+      throws IOException, InterruptedException {
+    Scenario scenario =
+        switch (settings.text("scenario")) {
+          case "flood" -> new Flood(settings, means);
+          default ->
+              throw new IllegalArgumentException(
+                  "there is no scenario '%s'".formatted(settings.text("scenario")));
+        };
+    if (target.devOptions == null) {
+      return scenario.play(target.resolve(target.file).site());
+    }
+    String options = target.devOptions + " " + scenario.devOptions();
+    means.log().accept("starting ./tenure dev " + options);
+    try (DevCluster dev = new DevCluster(means.root(), options, target.devCores)) {
+      Findings findings = scenario.play(target.resolve(dev.awaitReady()).site());
+      if (findings.isScored()) {
+        dev.discardFolderOnClose();
+      }
+      return findings;
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.tenure.bench.scenario;
+
+import io.tenure.bench.workload.Geography;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+
+/** A cluster: its edges by region, and, if it has a cluster.json, each node's process and URL. */
+public record Site(
+    Geography geography, List<List<URI>> edges, Map<String, Long> pids, Map<String, URI> urls) {
+  public Site {
+    if (edges.stream().anyMatch(List::isEmpty)) {
+      throw new IllegalArgumentException("this workload needs an edge in every region");
+    }
+  }
+
+  public int regions() {
+    return edges.size();
+  }
+
+  /** The edges of a region take turns. */
+  public URI edge(int region, int turn) {
+    return edges.get(region).get(turn % edges.get(region).size());
+  }
+}
