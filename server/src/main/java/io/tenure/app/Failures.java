@@ -41,11 +41,13 @@ final class Failures {
           new Outcome.Rejected(
               Limits.shorten(Objects.requireNonNullElse(rejected.getMessage(), "rejected")));
       case Violation violation -> fail(" failed: " + violation.getMessage(), thrown, objectName);
+      case OutOfMemoryError _ when Heap.hasRoomAgain() ->
+          new Outcome.Harmed(fail(" ran out of memory", thrown, objectName).detail(), false);
       default -> fail(" threw " + shortName(cause.getClass()), thrown, objectName);
     };
   }
 
-  private Outcome fail(String what, Throwable thrown, String objectName) {
+  private Outcome.Failed fail(String what, Throwable thrown, String objectName) {
     long count = countIfTimeToLog();
     if (count > 0) {
       LOG.warn(

@@ -12,6 +12,9 @@ public sealed interface Outcome {
   /** The object refused the call. */
   record Rejected(String detail) implements Outcome {}
 
-  /** The object's code threw unexpectedly, or was stopped. */
+  /** The object's code threw unexpectedly, or could not be run. */
   record Failed(String detail) implements Outcome {}
+
+  /** It failed by taking more time or memory than a host can give, and counts as a strike. */
+  record Harmed(String detail, boolean stillRuns) implements Outcome {}
 }

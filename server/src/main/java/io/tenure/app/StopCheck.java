@@ -16,7 +16,7 @@ public final class StopCheck {
     }
   }
 
-  /** A node that runs out of memory exits, and one array is enough for that. */
+  /** An array that only just fits would leave nothing for the rest of the node. */
   public static int checkArray(int length, int elementBytes) {
     if ((long) length * elementBytes > MAX_ARRAY_BYTES) {
       throw new Violation("an array may not be larger than " + (MAX_ARRAY_BYTES >> 20) + " MiB");

@@ -15,7 +15,7 @@ final class Turn {
 
   private TurnThread thread;
   private boolean ended;
-  private String stopReason;
+  private Outcome stopped;
 
   Turn(String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
     this.kind = kind;
@@ -51,11 +51,11 @@ final class Turn {
   /** The code is back. Returns the outcome that counts: a turn that was stopped has failed. */
   synchronized Outcome end(Outcome outcome) {
     ended = true;
-    if (stopReason == null) {
+    if (stopped == null) {
       return outcome;
     }
     thread.stopped();
-    return new Outcome.Failed(kind + " was stopped: " + stopReason);
+    return stopped;
   }
 
   synchronized boolean hasEnded() {
@@ -63,10 +63,11 @@ final class Turn {
   }
 
   /** May be repeated, for code that swallows an interrupt and blocks again. */
-  synchronized void stop(String reason) {
+  synchronized void stop(String reason, boolean isToBlame) {
     if (!ended) {
-      if (stopReason == null) {
-        stopReason = reason;
+      if (stopped == null) {
+        String detail = kind + " was stopped: " + reason;
+        stopped = isToBlame ? new Outcome.Harmed(detail, false) : new Outcome.Failed(detail);
         thread.tellToStop();
       }
       thread.interrupt();

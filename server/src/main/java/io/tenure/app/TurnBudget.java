@@ -39,10 +39,12 @@ final class TurnBudget {
   private final long cpuBeforeNanos;
 
   private long ranNanos;
+  private long frozenNanos;
   private boolean fresh = true;
   private int niceness;
   private String stopReason;
   private long stoppingNanos;
+  private long allocatedAtStopBytes;
 
   TurnBudget(Turn turn, Duration limit, Watchdog.Watched watched) {
     this.turn = turn;
@@ -66,16 +68,19 @@ final class TurnBudget {
       return false;
     }
     ranNanos += elapsedNanos;
+    frozenNanos += elapsedNanos >= Watchdog.LONGEST_TICK_NANOS ? elapsedNanos : 0;
     yieldToOthers(kindCpuNanos);
     if (stopReason == null) {
       stopReason = closing ? "the host is closing" : overdraft();
+      allocatedAtStopBytes = turn.thread().allocatedBytes();
     } else {
       stoppingNanos += elapsedNanos;
     }
     if (stopReason != null) {
-      turn.stop(stopReason);
+      // Freeze after freeze can add up to the time limit, which says nothing about the object.
+      turn.stop(stopReason, !closing && frozenNanos < limit.toNanos() / 2);
     }
-    if (stoppingNanos < GRACE_NANOS) {
+    if (stoppingNanos < GRACE_NANOS && !goesOnHoarding()) {
       return true;
     }
     giveUp();
@@ -114,6 +119,13 @@ final class TurnBudget {
   private boolean threatensHeap() {
     return turn.thread().allocatedBytes() - allocatedBeforeBytes > RUNTIME.maxMemory() / 4
         && RUNTIME.totalMemory() - RUNTIME.freeMemory() > RUNTIME.maxMemory() / 2;
+  }
+
+  /** The node may not outlive the grace, and the object's strike has to leave it first. */
+  private boolean goesOnHoarding() {
+    return stopReason != null
+        && turn.thread().allocatedBytes() - allocatedAtStopBytes > RUNTIME.maxMemory() / 16
+        && threatensHeap();
   }
 
   private void giveUp() {

@@ -35,7 +35,7 @@ final class Watchdog {
   /**
    * A longer gap between ticks means that the process was frozen, which is not the turn's fault.
    */
-  private static final long LONGEST_TICK_NANOS = 10 * TICK_NANOS;
+  static final long LONGEST_TICK_NANOS = 10 * TICK_NANOS;
 
   /** A turn that neither computes nor waits is probably not being scheduled; it may be in I/O. */
   private static final int PATIENT_TICKS = 4;

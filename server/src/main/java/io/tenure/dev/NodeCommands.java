@@ -30,6 +30,9 @@ record NodeCommands(
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + root.resolve("server/jvm.options"));
     command.add("-Xmx" + heapMib(machineMib(), nodes.size()) + "m");
+    if (!node.has("host")) {
+      command.add("-XX:+ExitOnOutOfMemoryError");
+    }
     // Native libraries are unpacked there, and a node that is killed leaves its copies behind.
     command.add("-Djava.io.tmpdir=" + folder.scratch());
     command.addAll(jvmOptions);

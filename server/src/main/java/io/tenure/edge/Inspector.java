@@ -7,6 +7,7 @@ import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;
+import io.tenure.wire.Strikes;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +25,10 @@ public final class Inspector {
   private static final long LEADER_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** For a name with no home, everything is null and the epoch is 0. */
-  public record ObjectInfo(String owner, long epoch, String home, Integer shard) {}
+  public record ObjectInfo(String owner, long epoch, String home, Integer shard, Harm harm) {}
+
+  /** What is held against an object that has ever endangered a host. */
+  public record Harm(int strikes, String reason, long quarantineSeconds) {}
 
   /** The leader is null if no replica claims to be it. */
   public record ShardInfo(
@@ -70,7 +74,7 @@ public final class Inspector {
 
   private void describe(String object, int shard, CompletableFuture<ObjectInfo> done) {
     if (shard == 0) {
-      done.complete(new ObjectInfo(null, 0, null, null));
+      done.complete(new ObjectInfo(null, 0, null, null, null));
       return;
     }
     asker.ask(
@@ -81,8 +85,18 @@ public final class Inspector {
           ClaimResult held = answer.getDescription();
           String owner = held.getHolder().isEmpty() ? null : held.getHolder();
           String home = context.layout().group(shard).getHome();
-          done.complete(new ObjectInfo(owner, held.getLease().getEpoch(), home, shard));
+          done.complete(
+              new ObjectInfo(owner, held.getLease().getEpoch(), home, shard, harmIn(held)));
         });
+  }
+
+  private static Harm harmIn(ClaimResult held) {
+    Strikes strikes = held.getLease().getStrikes();
+    long passedMillis = Math.max(0, held.getKeyClockMillis() - strikes.getLastMillis());
+    long leftSeconds = Math.ceilDiv(Math.max(0, strikes.getTermMillis() - passedMillis), 1000);
+    return strikes.getCount() == 0
+        ? null
+        : new Harm(strikes.getCount(), strikes.getReason(), leftSeconds);
   }
 
   public CompletableFuture<List<ShardInfo>> shards() {

@@ -9,7 +9,6 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
@@ -19,9 +18,12 @@ import java.util.stream.Stream;
 /** One object on this host, from its claim to its release. It runs its calls one at a time. */
 final class Activation {
   private static final int MAX_WAITING = 20_000;
-  private static final long QUARANTINE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Measured: a counter with all of the host's records of it, less its name and its state. */
+  private static final int OVERHEAD_BYTES = 1000;
+
   private static final Outcome UNSTOPPABLE =
-      new Outcome.Failed("its code would not stop, so the object is kept from running for a while");
+      new Outcome.Harmed("its code would not stop", /* stillRuns= */ true);
 
   private static final Outcome READS_TOO_MUCH =
       new Outcome.Failed("the call reads more state than one turn may hold in memory");
@@ -44,14 +46,15 @@ final class Activation {
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
-  private long quarantineEndsNanos;
+  private long chargedBytes;
+  private Quarantine quarantine = Quarantine.NONE;
 
   Activation(Tenancy tenancy, String object) {
     this.tenancy = tenancy;
     this.object = object;
     this.claimedNanos = tenancy.nanoTime();
     this.lastUsedNanos = claimedNanos;
-    this.quarantineEndsNanos = claimedNanos;
+    account();
   }
 
   boolean isFull() {
@@ -80,6 +83,7 @@ final class Activation {
 
   void offer(Request request) {
     markUsed();
+    tenancy.shared.memory().spare(this);
     waiting.add(request);
     if (isGranted()) {
       lookUpKeyIfNeeded(request);
@@ -90,6 +94,7 @@ final class Activation {
   void granted(ClaimResult grant) {
     live = new LiveObject(grant);
     keys = new KeyCheck(tenancy.recentKeys, grant.getLease());
+    quarantine = Quarantine.of(grant.getLease().getStrikes(), tenancy.nanoTime());
     waiting.forEach(this::lookUpKeyIfNeeded);
     advance();
   }
@@ -104,6 +109,7 @@ final class Activation {
   void hibernate() {
     if (isGranted() && waiting.isEmpty() && live.hibernate()) {
       tenancy.shared.hibernations().increment();
+      account();
     }
   }
 
@@ -113,6 +119,23 @@ final class Activation {
     waiting.forEach(request -> request.reply(refusal.toBuilder()));
     waiting.clear();
     subscribers.forEach(tenancy.shared.subscriptions()::end);
+    tenancy.shared.memory().spare(this);
+    account();
+  }
+
+  private void account() {
+    long bytes =
+        closed ? 0 : OVERHEAD_BYTES + 2L * object.length() + (isGranted() ? live.bytes() : 0);
+    tenancy.shared.memory().charge(bytes - chargedBytes);
+    chargedBytes = bytes;
+  }
+
+  /** Lets the host take its memory back, unless it has work to do. */
+  private void rest() {
+    account();
+    if (isGranted() && waiting.isEmpty() && !closed) {
+      tenancy.shared.memory().idle(this);
+    }
   }
 
   /** Turns away the calls of edges that picked this host, and could as well pick another. */
@@ -134,10 +157,13 @@ final class Activation {
 
   void unsubscribed(Subscriptions.Id id) {
     subscribers = subscribers.stream().filter(other -> !other.equals(id)).toList();
+    rest();
   }
 
   void outputSent() {
-    live.appliedUpTo(tenancy.lastAppliedBatch());
+    if (live.appliedUpTo(tenancy.lastAppliedBatch())) {
+      rest();
+    }
   }
 
   /** Starts the next call, unless something has to happen first; that will call this again. */
@@ -153,18 +179,19 @@ final class Activation {
           // Those behind it have waited nearly as long, and should not ask one after another.
           waiting.forEach(this::lookUpKeyIfNeeded);
         }
-        return;
+        break;
       }
       if (seen.hasRecord() || seen.getExpired()) {
         respond(repeat(request, seen), null);
       } else if (request.call.getMethod().isEmpty()) {
         join(request);
-      } else if (tenancy.nanoTime() - quarantineEndsNanos < 0) {
-        commit(live.newTurn(), UNSTOPPABLE);
       } else {
-        run(request);
+        quarantine
+            .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
+            .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
     }
+    rest();
   }
 
   private FoundKey checkKey(Request request) {
@@ -240,12 +267,19 @@ final class Activation {
   }
 
   private void load(Turn turn) {
-    tenancy.shared.loads().increment();
-    tenancy.ask(
+    if (!tenancy.shared.memory().admits()) {
+      // Waiting would not do: all that could make room may be waiting too, with half of its state.
+      tenancy.shared.subscriptions().refuseAll(waiting, Replies.NO_MEMORY);
+      live.emptyCache();
+      busy = false;
+      advance();
+      return;
+    }
+    tenancy.loads.ask(
         Question.newBuilder().setObject(object).setLoad(turn.missing()),
         () -> !closed,
-        answer -> {
-          live.loaded(answer.getPage());
+        page -> {
+          live.loaded(page);
           busy = false;
           advance();
         });
@@ -256,8 +290,8 @@ final class Activation {
     if (!closed) {
       live.discardInstance();
       live.emptyCache();
-      quarantineEndsNanos = tenancy.nanoTime() + QUARANTINE_NANOS;
       busy = false;
+      commit(live.newTurn(), UNSTOPPABLE);
       advance();
     }
   }
@@ -272,6 +306,11 @@ final class Activation {
     } else {
       live.discardInstance();
     }
+    if (outcome instanceof Outcome.Harmed harm) {
+      tenancy.shared.strikes().increment();
+      quarantine = quarantine.after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
+      commit.setStrikes(quarantine.strikes());
+    }
     if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
       commit.setKey(
           KeyRecord.newBuilder()
@@ -285,11 +324,14 @@ final class Activation {
     if (commit.getEventsCount() > 0 && !subscribers.isEmpty()) {
       events = Events.newBuilder().setFirst(live.lastEvent() + 1).addAllData(turn.events()).build();
     }
-    if (commit.hasKey() || commit.getWritesCount() > 0 || commit.getEventsCount() > 0) {
+    if (commit.hasKey()
+        || commit.hasStrikes()
+        || commit.getWritesCount() > 0
+        || commit.getEventsCount() > 0) {
       Commit built = commit.build();
       live.committed(built, tenancy.commit(object, built, keys));
     }
-    live.trimCache();
+    live.trimCache(tenancy.shared.memory()::makeRoom);
     respond(reply, events);
   }
 

@@ -47,11 +47,12 @@ public final class Host implements Receiver {
       Context context,
       Function<String, Optional<ObjectType>> types,
       Turns turns,
-      Duration idleRelease) {
+      Duration idleRelease,
+      MemoryBudget memory) {
     this.context = context;
     this.types = types;
     this.idleRelease = idleRelease;
-    this.shared = new Shared(context, turns);
+    this.shared = new Shared(context, turns, memory);
     this.admission = new Admission(context);
     this.trials = new Trials(turns);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
@@ -167,6 +168,7 @@ public final class Host implements Receiver {
     }
     shared.asker().tick();
     residences.values().forEach(Residence::tick);
+    shared.memory().tick(residences.values().stream().mapToLong(Residence::recentKeyBytes).sum());
     activationCount = residences.values().stream().mapToInt(Residence::activationCount).sum();
     if (!residences.isEmpty()) {
       obstacle =

@@ -8,6 +8,7 @@ import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Page;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -35,6 +36,10 @@ final class LiveObject {
     lastEvent = grant.getLease().getLastEvent();
     cache = sequence == 0 ? StateCache.knownToBeEmpty() : new StateCache();
     cache.fill(grant.getState());
+  }
+
+  long bytes() {
+    return cache.bytes();
   }
 
   long lastEvent() {
@@ -86,10 +91,13 @@ final class LiveObject {
     commit.getWritesList().forEach(cache::write);
   }
 
-  void appliedUpTo(long batch) {
+  /** Returns whether that was the last of its commits, so that all of its state can be let go. */
+  boolean appliedUpTo(long batch) {
+    boolean hadSome = !unapplied.isEmpty();
     while (!unapplied.isEmpty() && unapplied.element().batch() <= batch) {
       unapplied.remove();
     }
+    return hadSome && unapplied.isEmpty();
   }
 
   void loaded(Page page) {
@@ -106,8 +114,9 @@ final class LiveObject {
   }
 
   /** Only between calls: a call that is waiting for a load relies on what is there. */
-  void trimCache() {
-    if (cache.bytes() > cacheLimitBytes) {
+  void trimCache(BooleanSupplier hostHasRoom) {
+    if (cache.bytes() > cacheLimitBytes
+        || (cache.bytes() > LEAST_CACHE_LIMIT_BYTES && !hostHasRoom.getAsBoolean())) {
       emptyCache();
     }
   }

@@ -20,6 +20,10 @@ final class RecentKeys {
   private final LinkedHashMap<Id, Recent> recent = new LinkedHashMap<>();
   private long bytes;
 
+  long bytes() {
+    return bytes;
+  }
+
   /** Returns null if the key is not among them. */
   KeyRecord find(KeyCheck owner, String key) {
     Recent found = recent.get(new Id(owner, key));

@@ -6,6 +6,9 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
 final class Replies {
+  static final Reply NO_MEMORY =
+      error(Status.OVERLOADED, "the object's host has no memory to spare").build();
+
   private Replies() {}
 
   static Reply.Builder of(Outcome outcome) {
@@ -14,6 +17,7 @@ final class Replies {
       case Outcome.BadArguments(var detail) -> error(Status.BAD_REQUEST, detail);
       case Outcome.Rejected(var detail) -> error(Status.REJECTED, detail);
       case Outcome.Failed(var detail) -> error(Status.OBJECT_FAILED, detail);
+      case Outcome.Harmed(var detail, _) -> error(Status.OBJECT_FAILED, detail);
     };
   }
 

@@ -62,6 +62,10 @@ final class Residence {
     return tenancy == null ? 0 : tenancy.activations.size();
   }
 
+  long recentKeyBytes() {
+    return tenancy == null ? 0 : tenancy.recentKeys.bytes();
+  }
+
   /** Returns false if the object has too many calls waiting. */
   boolean offer(Request request) {
     Activation activation =
@@ -81,6 +85,8 @@ final class Residence {
     } else if (tenancy == null) {
       awaitingTenancy.add(request);
       open();
+    } else if (!shared.memory().admits()) {
+      request.reply(Replies.NO_MEMORY.toBuilder());
     } else {
       lastClaimNanos = nanoTime();
       tenancy.claim(request.call.getObject(), request.call.getContests()).offer(request);

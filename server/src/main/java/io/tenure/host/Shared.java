@@ -11,6 +11,8 @@ record Shared(
     Turns turns,
     Asker asker,
     Subscriptions subscriptions,
+    Memory memory,
+    Counter strikes,
     Counter claims,
     Counter commits,
     Counter loads,
@@ -18,12 +20,14 @@ record Shared(
     Counter keyLookups,
     Counter tenanciesLost) {
 
-  Shared(Context context, Turns turns) {
+  Shared(Context context, Turns turns, MemoryBudget budget) {
     this(
         context,
         turns,
         new Asker(context),
         new Subscriptions(context),
+        new Memory(context, budget),
+        context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.commits"),
         context.meters().counter("tenure.host.loads"),

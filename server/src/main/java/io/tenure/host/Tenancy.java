@@ -30,6 +30,7 @@ final class Tenancy {
 
   final Shared shared;
   final CommitStream stream;
+  final Loads loads;
   final RecentKeys recentKeys = new RecentKeys();
 
   /** The one that was called longest ago comes first. */
@@ -49,6 +50,7 @@ final class Tenancy {
     this.clock = new TenancyClock(nanoTime());
     this.stream = new CommitStream(shared.context(), shared.asker().leaders(), shard, id);
     this.gate = new OutputGate(stream, this::isValid);
+    this.loads = new Loads(this, shared.memory());
   }
 
   long id() {
@@ -176,6 +178,7 @@ final class Tenancy {
   /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
   void end() {
     gate.abandon();
+    loads.end();
     List.copyOf(activations.values()).forEach(activation -> activation.close(NOT_HERE));
     activations.clear();
   }

@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.app.Application;
+import io.tenure.app.Heap;
 import io.tenure.app.HostLoop;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -15,6 +16,7 @@ import io.tenure.coordinator.Planner;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.host.Host;
+import io.tenure.host.MemoryBudget;
 import io.tenure.http.HttpServer;
 import io.tenure.http.NodeControls;
 import io.tenure.loop.Loop;
@@ -60,6 +62,7 @@ final class Node implements Member.Owner, NodeControls {
   private final DataFolder folder;
   private final Transport transport;
   private final Seeds seeds;
+  private final Heap heap = Heap.watch();
   private final Loop memberLoop = new ThreadLoop("member");
   private volatile Optional<Groups> groups = Optional.empty();
   private volatile Optional<Host> host = Optional.empty();
@@ -115,8 +118,9 @@ final class Node implements Member.Owner, NodeControls {
 
   private void startHost(Application types) {
     var loop = new HostLoop("host");
+    var memory = new MemoryBudget(options::objectBytes, heap::wasCrowded);
     Function<Context, Host> create =
-        context -> new Host(context, types::type, loop, options.idleRelease);
+        context -> new Host(context, types::type, loop, options.idleRelease, memory);
     host = Optional.of(start(Address.host(self.getId()), loop, create));
   }
 

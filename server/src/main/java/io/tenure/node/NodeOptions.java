@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 /** Everything that an operator can set on a node. */
 final class NodeOptions {
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final Set<Role> ROLES =
       EnumSet.of(Role.EDGE, Role.HOST, Role.STORE, Role.COORDINATOR);
 
@@ -74,6 +75,13 @@ final class NodeOptions {
       description =
           "Host: release an object after so long without a call. Default: ${DEFAULT-VALUE}.")
   Duration idleRelease;
+
+  @Option(
+      names = "--object-bytes",
+      paramLabel = "N",
+      description =
+          "Host: memory for its objects. Default: half the heap, or a quarter beside other roles.")
+  Long objectBytes;
 
   @Option(
       names = "--edge-threads",
@@ -135,6 +143,10 @@ final class NodeOptions {
     return roles.contains(role);
   }
 
+  long objectBytes() {
+    return objectBytes == null ? HEAP_BYTES / (roles.size() == 1 ? 2 : 4) : objectBytes;
+  }
+
   NodeInfo self() {
     return NodeInfo.newBuilder()
         .setId(id)
@@ -176,6 +188,7 @@ final class NodeOptions {
             && partitions > 0
             && shardsPerStore > 0
             && checkpointBytes > 0
+            && objectBytes() > 0
             && cacheBytes > 0,
         "counts and sizes must be positive, and --edge-threads at most 256");
   }

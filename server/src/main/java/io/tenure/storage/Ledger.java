@@ -118,6 +118,9 @@ final class Ledger {
     if (commit.hasKey()) {
       keys.add(object, commit.getKey(), next);
     }
+    if (commit.hasStrikes()) {
+      next.setStrikes(commit.getStrikes());
+    }
     leases.put(object, next.build());
   }
 

@@ -24,7 +24,10 @@ record Queries(Table table, Ledger ledger) {
       case FIND_KEY -> Optional.of(answer.setKey(ledger.keys.find(object, question.getFindKey())));
       case READ_EVENTS -> events(object, question.getReadEvents());
       case ROSTER -> Optional.of(answer.setRoster(roster()));
-      case DESCRIBE -> Optional.of(answer.setDescription(ledger.describe(object)));
+      case DESCRIBE ->
+          Optional.of(
+              answer.setDescription(
+                  ledger.describe(object).setKeyClockMillis(ledger.keys.clock().getNowMillis())));
       default -> Optional.empty();
     };
   }

@@ -134,7 +134,7 @@ class RunawayTest {
       })
   void endlessTurn_isStopped(String method) throws Exception {
     assertThat(call(loop, method).get())
-        .isEqualTo(new Outcome.Failed(method + " was stopped: it ran for more than 150 ms"));
+        .isEqualTo(new Outcome.Harmed(method + " was stopped: it ran for more than 150 ms", false));
   }
 
   @ParameterizedTest

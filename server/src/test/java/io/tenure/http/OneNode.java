@@ -15,6 +15,7 @@ import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.host.Host;
+import io.tenure.host.MemoryBudget;
 import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
 import io.tenure.quillroom.Board;
@@ -65,7 +66,14 @@ final class OneNode implements NodeControls {
     receivers.put(edge, lane);
     Turns turns = (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get()));
     Address host = Address.host(ID);
-    receivers.put(host, new Host(context(host), QUILLROOM::type, turns, Duration.ofMinutes(1)));
+    receivers.put(
+        host,
+        new Host(
+            context(host),
+            QUILLROOM::type,
+            turns,
+            Duration.ofMinutes(1),
+            MemoryBudget.of(() -> 64 << 20)));
     startLeader(PARTITION, Partition::new);
     startLeader(SHARD, parts -> new Shard(parts, Duration.ofHours(1)));
   }

@@ -11,6 +11,7 @@ import io.tenure.directory.Partition;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.host.Host;
+import io.tenure.host.MemoryBudget;
 import io.tenure.storage.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Three regions: a store in each, four hosts and two edges; one partition and two shards. */
 final class SimCluster {
+  static final long PLENTY_OF_BYTES = 1 << 30;
+
   private static final ObjectType TAPE = Application.of(Tape.class).type("tape").orElseThrow();
 
   final SimNetwork network;
@@ -33,6 +36,9 @@ final class SimCluster {
   final List<SimNode> edges;
   final List<SimGroup> groups = new ArrayList<>();
   final MeterRegistry meters = new SimpleMeterRegistry();
+
+  /** What each host may hold. */
+  long objectBytes = PLENTY_OF_BYTES;
 
   private final World world;
   private final Weather weather;
@@ -126,7 +132,12 @@ final class SimCluster {
                     });
     node.mailboxes.put(
         address.mailbox(),
-        new Host(context, _ -> Optional.of(watched), turns, weather.idleRelease()));
+        new Host(
+            context,
+            _ -> Optional.of(watched),
+            turns,
+            weather.idleRelease(),
+            MemoryBudget.of(() -> objectBytes)));
   }
 
   private void turnStarts(SimNode host, String object) {

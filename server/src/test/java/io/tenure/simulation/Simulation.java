@@ -7,6 +7,9 @@ import java.util.TreeMap;
 
 /** One seed: load under faults, then calm and a demand for progress, and then the verdict. */
 public final class Simulation {
+  /** From this seed on, hosts have room for only a few objects until the storm is over. */
+  static final long FIRST_SEED_SHORT_OF_MEMORY = 1_000_000_000;
+
   private static final int STORM_MILLIS = 20_000;
   private static final int RECOVERY_MILLIS = 10_000;
 
@@ -18,7 +21,10 @@ public final class Simulation {
   private final SimCluster cluster;
   private final Clients clients;
 
+  private final boolean isShortOfMemory;
+
   private Simulation(long seed) {
+    isShortOfMemory = seed >= FIRST_SEED_SHORT_OF_MEMORY;
     world = new World(seed);
     weather = Weather.draw(world);
     cluster = new SimCluster(world, weather);
@@ -44,10 +50,14 @@ public final class Simulation {
 
   private Summary play() {
     var nemesis = new Nemesis(world, cluster);
+    if (isShortOfMemory) {
+      cluster.objectBytes = world.pick(List.of(2_000, 8_000, 50_000));
+    }
     clients.start();
     nemesis.strikeEvery(weather.millisBetweenFaults());
     world.runFor(STORM_MILLIS);
     nemesis.mendAll();
+    cluster.objectBytes = SimCluster.PLENTY_OF_BYTES;
     clients.stop();
     demandProgress();
     for (String object : clients.objects) {
@@ -56,7 +66,7 @@ public final class Simulation {
               clients.attempts.stream().filter(attempt -> attempt.object.equals(object)).toList(),
               clients.sockets.stream().filter(socket -> socket.object.equals(object)).toList(),
               weather)
-          .check();
+          .check(isShortOfMemory);
     }
     return new Summary(world.fingerprint(), counts());
   }

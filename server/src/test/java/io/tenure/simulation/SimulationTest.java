@@ -30,16 +30,28 @@ class SimulationTest {
       Simulation.run(Long.getLong("seed"));
       return;
     }
+    assertTakes(RARE_PATHS, LongStream.rangeClosed(1, Long.getLong("seeds", 3000)));
+  }
+
+  @Test
+  void withHostsShortOfMemory_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_SHORT_OF_MEMORY;
+    assertTakes(
+        List.of("tenure.host.evictions", "tenure.host.memory.refusals", "overloaded"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 4));
+  }
+
+  private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 
-    LongStream.rangeClosed(1, Long.getLong("seeds", 3000))
+    seeds
         .parallel()
         .mapToObj(seed -> (Simulation.Summary) Simulation.run(seed))
         .forEach(
             run -> run.counts().forEach((path, count) -> totals.merge(path, count, Double::sum)));
 
     System.out.println("Simulated: " + totals);
-    assertThat(RARE_PATHS).allSatisfy(path -> assertThat(totals.get(path)).isGreaterThan(100));
+    assertThat(rarePaths).allSatisfy(path -> assertThat(totals.get(path)).isGreaterThan(100));
   }
 
   @Test

@@ -14,10 +14,12 @@ record Verdict(List<Long> tape, List<Attempt> attempts, List<SimSocket> sockets,
   private static final Set<Code> EXPECTED =
       Set.of(Code.OK, Code.REJECTED, Code.KEY_EXPIRED, Code.UNAVAILABLE, Code.TIMEOUT);
 
-  void check() {
+  void check(boolean mayBeOverloaded) {
     for (Attempt attempt : attempts) {
       require(
-          attempt.result == null || EXPECTED.contains(attempt.result.code()),
+          attempt.result == null
+              || EXPECTED.contains(attempt.result.code())
+              || (mayBeOverloaded && attempt.result.code() == Code.OVERLOADED),
           () -> "unexpected: " + attempt);
     }
     keysAreKept();

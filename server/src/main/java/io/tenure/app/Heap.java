@@ -1,0 +1,105 @@
+package io.tenure.app;
+
+import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.GcInfo;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Watches the heap, which object code can fill in ways that nothing accounts for.
+ *
+ * <p>A turn that asks for more than there is merely fails, so the JVM must not exit on every
+ * OutOfMemoryError. But libraries swallow those, and a node that is really out of memory cannot be
+ * trusted. So while the heap is nearly full this keeps asking for more than they would, and its own
+ * error goes to the uncaught exception handler.
+ */
+public final class Heap {
+  private static final Runtime RUNTIME = Runtime.getRuntime();
+  private static final long CROWDED_BYTES = RUNTIME.maxMemory() / 4 * 3;
+  private static final long NEARLY_FULL_BYTES = RUNTIME.maxMemory() / 8 * 7;
+  private static final int PROBE_BYTES = (int) Math.min(RUNTIME.maxMemory() / 64, 32 << 20);
+  private static final long PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Only a collection of the whole heap says how much of it is alive. */
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+          .filter(collector -> collector.getName().matches(".*(Major Cycles|Old|MarkSweep).*"))
+          .toList();
+
+  private final List<String> pools =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP)
+          .map(MemoryPoolMXBean::getName)
+          .toList();
+
+  private final AtomicBoolean crowded = new AtomicBoolean();
+  private long collections;
+
+  @SuppressWarnings("unused") // Written so that the compiler cannot leave the allocation out.
+  private volatile byte[] probe;
+
+  private Heap() {}
+
+  public static Heap watch() {
+    var heap = new Heap();
+    Thread.ofPlatform().name("heap").daemon().start(heap::keepWatch);
+    return heap;
+  }
+
+  /** True once for each collection that left the heap three quarters full. Any thread may ask. */
+  public boolean wasCrowded() {
+    return crowded.getAndSet(false);
+  }
+
+  /** After an OutOfMemoryError: if there is room again, then it was this turn that took it all. */
+  static boolean hasRoomAgain() {
+    if (usedBytes() > CROWDED_BYTES) {
+      System.gc();
+    }
+    return usedBytes() <= CROWDED_BYTES;
+  }
+
+  private static long usedBytes() {
+    return RUNTIME.totalMemory() - RUNTIME.freeMemory();
+  }
+
+  private void keepWatch() {
+    while (true) {
+      LockSupport.parkNanos(PAUSE_NANOS);
+      if (usedBytes() > NEARLY_FULL_BYTES) {
+        probe();
+      }
+      long count = collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
+      if (count != collections) {
+        collections = count;
+        if (collectors.stream().anyMatch(each -> leftBytes(each.getLastGcInfo()) > CROWDED_BYTES)) {
+          crowded.set(true);
+        }
+      }
+    }
+  }
+
+  private void probe() {
+    try {
+      probe = new byte[PROBE_BYTES];
+    } catch (OutOfMemoryError _) {
+      // ZGC also fails whoever waited behind an impossible request, so only a second failure
+      // counts.
+      probe = new byte[PROBE_BYTES];
+    }
+    probe = null;
+  }
+
+  private long leftBytes(GcInfo collection) {
+    return collection == null
+        ? 0
+        : pools.stream()
+            .mapToLong(pool -> collection.getMemoryUsageAfterGc().get(pool).getUsed())
+            .sum();
+  }
+}

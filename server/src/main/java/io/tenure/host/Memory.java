@@ -1,0 +1,120 @@
+package io.tenure.host;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.tenure.cluster.Context;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Keeps what a host's activations hold within its budget, at the cost of those that were called
+ * longest ago. One that has sockets, or was called just now, loses its state but keeps its lease.
+ */
+final class Memory {
+  private static final long WARM_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Context context;
+  private final MemoryBudget budget;
+  private final Counter evictions;
+  private final Counter refusals;
+
+  /** Those with no call waiting, in the order that they were last called. */
+  private final SequencedSet<Activation> awake = new LinkedHashSet<>();
+
+  /** Those that have nothing left to give but their lease, and no sockets to keep it for. */
+  private final SequencedSet<Activation> asleep = new LinkedHashSet<>();
+
+  private long bytes;
+  private long recentKeyBytes;
+
+  Memory(Context context, MemoryBudget budget) {
+    this.context = context;
+    this.budget = budget;
+    this.evictions = context.meters().counter("tenure.host.evictions");
+    this.refusals = context.meters().counter("tenure.host.memory.refusals");
+    Gauge.builder("tenure.host.memory.bytes", () -> bytes).register(context.meters());
+    Gauge.builder("tenure.host.memory.budget.bytes", budget::bytes).register(context.meters());
+  }
+
+  long budgetBytes() {
+    return budget.bytes();
+  }
+
+  void charge(long changeBytes) {
+    bytes += changeBytes;
+  }
+
+  void idle(Activation activation) {
+    asleep.remove(activation);
+    awake.addLast(activation);
+  }
+
+  /** It has work to do, or is gone. */
+  void spare(Activation activation) {
+    if (!awake.remove(activation)) {
+      asleep.remove(activation);
+    }
+  }
+
+  /** Whether the host may take on more. If not, all that it holds is in use. */
+  boolean admits() {
+    boolean hasRoom = makeRoom();
+    if (!hasRoom) {
+      refusals.increment();
+    }
+    return hasRoom;
+  }
+
+  boolean makeRoom() {
+    while (bytes > budget.bytes()) {
+      if (!freeOne()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void tick(long recentKeyBytesNow) {
+    charge(recentKeyBytesNow - recentKeyBytes);
+    recentKeyBytes = recentKeyBytesNow;
+    makeRoom();
+    if (budget.heapWasCrowded().getAsBoolean()) {
+      // What objects keep in plain fields is in no account, but goes with their instances.
+      for (int left = Math.ceilDiv(awake.size(), 2); left > 0; left--) {
+        shrink(awake.removeFirst());
+      }
+    }
+  }
+
+  private boolean freeOne() {
+    if (!asleep.isEmpty() && (awake.isEmpty() || !isWarm(asleep.getFirst()))) {
+      release(asleep.removeFirst());
+    } else if (!awake.isEmpty()) {
+      shrink(awake.removeFirst());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void shrink(Activation activation) {
+    if (activation.isInUse()) {
+      activation.hibernate();
+    } else if (isWarm(activation)) {
+      activation.hibernate();
+      asleep.add(activation);
+    } else {
+      release(activation);
+    }
+  }
+
+  private void release(Activation activation) {
+    evictions.increment();
+    activation.retire();
+  }
+
+  private boolean isWarm(Activation activation) {
+    return context.nanoTime() - activation.lastUsedNanos() < WARM_NANOS;
+  }
+}

@@ -1,0 +1,120 @@
+package io.tenure.system.apps;
+
+import static io.tenure.system.Problems.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.system.Clusters;
+import io.tenure.system.TestJars;
+import io.tenure.testkit.Call;
+import io.tenure.testkit.Client;
+import io.tenure.testkit.Cluster;
+import io.tenure.testkit.Keys;
+import io.tenure.testkit.Name;
+import io.tenure.testkit.Node;
+import io.tenure.testkit.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Each node has every role, so an object that ended host after host would end the cluster. */
+@Order(2)
+class QuarantineTest {
+  @AutoClose private final Cluster cluster;
+  private final Client edge;
+
+  QuarantineTest() throws IOException {
+    Path folder = Clusters.emptyFolder("quarantine");
+    Path jar = TestJars.write(folder.resolve("glutton.jar"), Map.of(), Glutton.class);
+    cluster = Clusters.startIn(folder, "--app=" + jar, "--jvm-option=-Xmx384m");
+    edge = cluster.edge("c");
+  }
+
+  @BeforeEach
+  void heal() {
+    cluster.restartTheDead();
+    cluster.awaitLeadersAtHome();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gulp", "redouble"})
+  void turnRunsOutOfMemoryThreeTimes_theObjectIsQuarantinedAndNoNodeDies(String method) {
+    Name glutton = Name.fresh("glutton");
+    Name neighbour = Name.fresh("glutton");
+    long epoch = edge.insist(eat(neighbour)).epoch();
+
+    for (int strike = 0; strike < 3 && !isQuarantined(glutton); strike++) {
+      assertRefused(edge.insist(call(glutton, method)), 500, "object_failed");
+    }
+
+    assertQuarantined(edge.insist(eat(glutton)));
+    assertThat(edge.insist(eat(neighbour)).epoch()).isEqualTo(epoch);
+    assertThat(cluster.nodes()).allMatch(Node::isAlive);
+  }
+
+  @Test
+  void hostDies_theNextHonoursTheQuarantineAndSparesTheInnocent() {
+    Name glutton = Name.fresh("glutton");
+    Name buggy = Name.fresh("glutton");
+    Call before = eat(glutton);
+    edge.insist(before).value();
+    for (int strike = 0; strike < 3; strike++) {
+      assertThat(isQuarantined(glutton)).isFalse();
+      assertRefused(edge.insist(call(glutton, "gulp")), 500, "object_failed");
+      assertRefused(edge.insist(call(buggy, "fail")), 500, "object_failed");
+    }
+    Node first = cluster.ownerOf(glutton);
+
+    cluster.kill(List.of(first));
+
+    Reply refusal = edge.insist(eat(glutton));
+    assertQuarantined(refusal);
+    assertThat(refusal.owner()).isNotEqualTo(first.id());
+    assertThat(harmBy(glutton).required("reason").stringValue()).contains("gulp ran out of memory");
+    assertThat(edge.insist(before).value().intValue()).as("a repeat of an old key").isEqualTo(1);
+    assertThat(edge.insist(eat(buggy)).value().intValue()).isEqualTo(1);
+    assertThat(harmBy(buggy).isNull()).isTrue();
+  }
+
+  @Test
+  void turnFillsTheHeapAndCannotBeStopped_itCostsOneHostAtMost() {
+    Name glutton = Name.fresh("glutton");
+    edge.insist(eat(glutton)).value();
+
+    assertRefused(edge.insist(call(glutton, "gorge")), 500, "object_failed");
+
+    assertQuarantined(edge.insist(call(glutton, "gorge")));
+    // Its thread is still at it.
+    cluster.kill(cluster.region("a").stream().filter(Node::isAlive).toList());
+    assertQuarantined(edge.insist(call(glutton, "gorge")));
+    assertThat(cluster.nodes()).filteredOn(Node::isAlive).hasSize(2);
+  }
+
+  private static Call eat(Name glutton) {
+    return call(glutton, "eat");
+  }
+
+  private static Call call(Name glutton, String method) {
+    return glutton.post(method, "{}").withHome("a").withKey(Keys.timed());
+  }
+
+  private static void assertQuarantined(Reply reply) {
+    assertRefused(reply, 500, "object_failed");
+    assertThat(reply.body()).contains("quarantined");
+  }
+
+  private boolean isQuarantined(Name glutton) {
+    return harmBy(glutton).path("quarantineSeconds").asLong(0) > 0;
+  }
+
+  private JsonNode harmBy(Name glutton) {
+    return edge.get(glutton.adminPath()).value().required("harm");
+  }
+}
