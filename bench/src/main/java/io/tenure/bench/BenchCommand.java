@@ -2,6 +2,7 @@ package io.tenure.bench;
 
 import io.tenure.bench.ClusterOptions.Cluster;
 import io.tenure.bench.drive.Plan;
+import io.tenure.bench.drive.Processes;
 import io.tenure.bench.drive.Run;
 import io.tenure.bench.report.Report;
 import io.tenure.bench.scenario.Scenario;
@@ -137,7 +138,9 @@ final class BenchCommand implements Callable<Integer> {
     Plan plan = plan(settings, cluster, Part.parse(part));
     int sockets = plan.seating().seats().size();
     int count =
-        processes == null ? Children.neededFor(sockets + plan.workload().connections()) : processes;
+        processes == null
+            ? Processes.neededFor(sockets + plan.workload().connections())
+            : processes;
     log(
         "seed %d; %.0f requests/s, %d objects, %d sockets, %.0f deliveries/s, from %d processes"
             .formatted(

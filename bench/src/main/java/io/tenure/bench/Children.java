@@ -2,13 +2,12 @@ package io.tenure.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.tenure.bench.check.WrongAnswer;
+import io.tenure.bench.drive.Processes;
 import io.tenure.bench.report.Report;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -21,30 +20,16 @@ import java.util.List;
  * output, and begins the next on a line from its parent.
  */
 final class Children implements Generator {
-  private static final int SPARE_DESCRIPTORS = 500;
   private static final String DONE = "done";
 
   private final List<Process> processes = new ArrayList<>();
   private final List<Path> reports = new ArrayList<>();
 
-  /** The JVM has already raised its limit as far as it may. */
-  static int neededFor(long descriptors) {
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
-      long each = Math.max(100, system.getMaxFileDescriptorCount() - SPARE_DESCRIPTORS);
-      return (int) Math.ceilDiv(descriptors, each);
-    }
-    return 1;
-  }
-
   Children(int count, Path root, List<String> arguments) throws IOException {
     for (int number = 1; number <= count; number++) {
       Path report = Files.createTempFile("tenure-bench", ".json");
       reports.add(report);
-      List<String> command = new ArrayList<>();
-      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-      command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-      command.add("-Dtenure.root=" + root);
-      command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+      List<String> command = new ArrayList<>(Processes.command(Main.class, root));
       command.addAll(arguments);
       command.add("--child=" + new Part(number, count));
       command.add("--child-report=" + report);

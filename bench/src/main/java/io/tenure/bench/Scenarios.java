@@ -1,6 +1,7 @@
 package io.tenure.bench;
 
 import io.tenure.bench.flood.Flood;
+import io.tenure.bench.room.Room;
 import io.tenure.bench.scenario.Findings;
 import io.tenure.bench.scenario.Scenario;
 import io.tenure.bench.workload.Settings;
@@ -15,6 +16,7 @@ final class Scenarios {
     Scenario scenario =
         switch (settings.text("scenario")) {
           case "flood" -> new Flood(settings, means);
+          case "room" -> new Room(settings, means);
           default ->
               throw new IllegalArgumentException(
                   "there is no scenario '%s'".formatted(settings.text("scenario")));

@@ -58,7 +58,7 @@ public final class Ledger {
   }
 
   /** A write was acknowledged. {@code knownSeq} is {@link #highestSeq} when it was sent. */
-  synchronized void acknowledged(int ordinal, int seq, int knownSeq) {
+  public synchronized void acknowledged(int ordinal, int seq, int knownSeq) {
     if (seq <= knownSeq) {
       throw new WrongAnswer(
           "write %d got seq %d, but %d was known before it was sent"
@@ -68,7 +68,7 @@ public final class Ledger {
   }
 
   /** A read showed the state after {@code seq} writes. */
-  synchronized void read(int seq, int knownSeq) {
+  public synchronized void read(int seq, int knownSeq) {
     if (seq < knownSeq) {
       throw new WrongAnswer(
           "a read saw seq %d, but %d was known before it was sent".formatted(seq, knownSeq));
@@ -77,7 +77,7 @@ public final class Ledger {
   }
 
   /** Some answer showed that this write has this seq. Every other must agree. */
-  synchronized void applied(int ordinal, int seq) {
+  public synchronized void applied(int ordinal, int seq) {
     if (seq < 1) {
       throw new WrongAnswer("write %d has seq %d".formatted(ordinal, seq));
     }

@@ -91,7 +91,7 @@ public final class Flood implements Scenario {
 
   private Target create(Errands errands, Target target) {
     target.acknowledged(
-        errands.write(edgeOf(target), target.path + "/add", target.arguments).asInt(), 0);
+        errands.write(edgesOf(target), target.path + "/add", target.arguments).asInt(), 0);
     return target;
   }
 
@@ -146,7 +146,7 @@ public final class Flood implements Scenario {
 
   private void audit(Errands errands) {
     List<Long> totals =
-        Errands.forEach(targets, each -> errands.read(edgeOf(each), each.path + "/get").asLong());
+        Errands.forEach(targets, each -> errands.read(edgesOf(each), each.path + "/get").asLong());
     for (int index = 0; index < targets.size(); index++) {
       try {
         targets.get(index).audit(totals.get(index));
@@ -161,10 +161,10 @@ public final class Flood implements Scenario {
   }
 
   private List<Lease> leases(Errands errands) {
-    return Errands.forEach(targets, target -> errands.lease(edgeOf(target), target.path));
+    return Errands.forEach(targets, target -> errands.lease(edgesOf(target), target.path));
   }
 
-  private URI edgeOf(Target target) {
-    return site.edge(target.home, 0);
+  private List<URI> edgesOf(Target target) {
+    return site.edges().get(target.home);
   }
 }

@@ -18,6 +18,7 @@ public final class Errands implements AutoCloseable {
   private static final int AT_ONCE = 64;
   private static final int ATTEMPTS = 60;
   private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   /** Who runs an object, if anyone does. */
   public record Lease(String owner, long epoch) {}
@@ -30,41 +31,40 @@ public final class Errands implements AutoCloseable {
     return items.stream().gather(Gatherers.mapConcurrent(AT_ONCE, errand)).toList();
   }
 
-  /** {@code call} is like {@code counter/name/add}. A new object's home is that of the edge. */
-  public JsonNode write(URI edge, String call, String arguments) {
-    return JsonMapper.shared()
-        .readTree(
-            send(
-                HttpRequest.newBuilder(edge.resolve("/v1/objects/" + call))
-                    .header("Idempotency-Key", UUID.randomUUID().toString())
-                    .POST(HttpRequest.BodyPublishers.ofString(arguments))));
+  /**
+   * {@code call} is like {@code counter/name/add}. Retries go round the edges, which are those of
+   * the region that is to be a new object's home.
+   */
+  public JsonNode write(List<URI> edges, String call, String arguments) {
+    return send(
+        edges,
+        "/v1/objects/" + call,
+        HttpRequest.newBuilder()
+            .header("Idempotency-Key", UUID.randomUUID().toString())
+            .POST(HttpRequest.BodyPublishers.ofString(arguments)));
   }
 
-  public JsonNode read(URI edge, String call) {
-    return JsonMapper.shared().readTree(text(edge.resolve("/v1/objects/" + call)));
+  public JsonNode read(List<URI> edges, String call) {
+    return send(edges, "/v1/objects/" + call, HttpRequest.newBuilder());
   }
 
-  public Lease lease(URI edge, String object) {
-    JsonNode json = JsonMapper.shared().readTree(text(edge.resolve("/v1/admin/objects/" + object)));
+  public Lease lease(List<URI> edges, String object) {
+    JsonNode json = send(edges, "/v1/admin/objects/" + object, HttpRequest.newBuilder());
     return new Lease(json.path("owner").asString(""), json.path("epoch").asLong(0));
   }
 
-  public String text(URI url) {
-    return send(HttpRequest.newBuilder(url));
-  }
-
-  private String send(HttpRequest.Builder builder) {
-    HttpRequest request = builder.timeout(Duration.ofSeconds(15)).build();
+  private JsonNode send(List<URI> edges, String path, HttpRequest.Builder request) {
     String trouble = "";
     try {
       for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+        request.uri(edges.get(attempt % edges.size()).resolve(path)).timeout(TIMEOUT);
         try {
-          HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+          var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
           if (response.statusCode() == 200) {
-            return response.body();
+            return JsonMapper.shared().readTree(response.body());
           }
           trouble = response.body();
-          if (!response.headers().firstValue("Retry-After").isPresent()) {
+          if (response.headers().firstValue("Retry-After").isEmpty()) {
             break;
           }
         } catch (IOException e) {
@@ -75,7 +75,7 @@ public final class Errands implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    throw new IllegalStateException(request.uri() + ": " + trouble);
+    throw new IllegalStateException(path + ": " + trouble);
   }
 
   @Override

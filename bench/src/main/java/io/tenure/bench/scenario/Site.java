@@ -18,6 +18,25 @@ public record Site(
     return edges.size();
   }
 
+  /** The nodes on this machine that are edges. */
+  public List<String> edgeNodes() {
+    return urls.keySet().stream()
+        .filter(node -> pids.get(node) != 0)
+        .filter(node -> edges.stream().anyMatch(region -> region.contains(urls.get(node))))
+        .toList();
+  }
+
+  public String nodeAt(URI url) {
+    return urls.keySet().stream().filter(node -> urls.get(node).equals(url)).findAny().orElse("");
+  }
+
+  public void kill(String node) {
+    long pid = pids.getOrDefault(node, 0L);
+    if (pid == 0 || !ProcessHandle.of(pid).map(ProcessHandle::destroyForcibly).orElse(false)) {
+      throw new IllegalStateException("cannot kill '%s': is it on this machine?".formatted(node));
+    }
+  }
+
   /** The edges of a region take turns. */
   public URI edge(int region, int turn) {
     return edges.get(region).get(turn % edges.get(region).size());

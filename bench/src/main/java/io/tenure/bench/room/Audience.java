@@ -1,0 +1,114 @@
+package io.tenure.bench.room;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.EventLoopGroup;
+import io.tenure.bench.drive.Transport;
+import io.tenure.bench.scenario.WrongAnswers;
+import io.tenure.bench.workload.Settings;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A child process full of listeners. It reads a line each for its order, the start and the room's
+ * last seq, and answers the first and the last. Its sockets stay open until its input ends.
+ */
+public final class Audience {
+  static final String ANSWER = "audience: ";
+
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final int PATIENT_POLLS = 50;
+
+  private final WrongAnswers wrong = new WrongAnswers();
+  private final List<Gallery> galleries = new ArrayList<>();
+  private final Script script;
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    BufferedReader parent = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    Order order = JsonMapper.shared().readValue(parent.readLine(), Order.class);
+    RoomSettings settings = RoomSettings.of(new Settings(order.settings()));
+    int threads = Math.ceilDiv(settings.sockets(), settings.socketsPerThread() * order.children());
+    EventLoopGroup loops = Transport.newLoops(threads);
+    System.out.println(ANSWER + "{}");
+
+    long startNanos = Long.parseLong(parent.readLine());
+    Script script = new Script(settings, order.edges().size(), order.seed(), startNanos);
+    Audience audience = new Audience(order, script, loops, threads);
+    String lastSeq = parent.readLine();
+    if (lastSeq != null) {
+      System.out.println(ANSWER + audience.report(Integer.parseInt(lastSeq)));
+      parent.readLine();
+    }
+  }
+
+  private Audience(Order order, Script script, EventLoopGroup loops, int threads) {
+    this.script = script;
+    SplittableRandom random = new SplittableRandom(order.seed() + order.child());
+    int sockets = script.settings.sockets();
+    int regions = order.edges().size();
+    for (int thread = 0; thread < threads; thread++) {
+      Gallery gallery = new Gallery(order, script, loops.next(), wrong, random.split());
+      galleries.add(gallery);
+      int own = order.child() * threads + thread;
+      gallery.loop.execute(
+          () -> {
+            // Every gallery has all regions, so that what one has seen is demanded of the others.
+            for (int number = 0; number < sockets; number++) {
+              if (number / regions % (order.children() * threads) == own) {
+                gallery.seat(number);
+              }
+            }
+          });
+    }
+  }
+
+  private ObjectNode report(int lastSeq) throws InterruptedException {
+    long owed = awaitEvents(lastSeq);
+    if (owed > 0) {
+      wrong.add(owed + " deliveries or histories never came");
+    }
+    ObjectNode json = JsonMapper.shared().createObjectNode();
+    ArrayNode hearings = json.putArray("hearings");
+    ask(Audience::hearingOf).forEach(hearings::add);
+    ArrayNode ordinals = json.putArray("ordinalBySeq");
+    for (int seq = 0; seq <= lastSeq; seq++) {
+      ordinals.add(script.ledger.ordinalOf(seq));
+    }
+    wrong.examples().forEach(json.putArray("wrong")::add);
+    return json;
+  }
+
+  private static ObjectNode hearingOf(Gallery gallery) {
+    ObjectNode json = JsonMapper.shared().createObjectNode();
+    gallery.hearing.write(json);
+    return json;
+  }
+
+  /** Waits for as long as they keep coming, and returns how many are still owed. */
+  private long awaitEvents(int lastSeq) throws InterruptedException {
+    long owed = Long.MAX_VALUE;
+    for (int stillPolls = 0; owed > 0 && stillPolls < PATIENT_POLLS; ) {
+      Thread.sleep(POLL);
+      long before = owed;
+      owed = ask(gallery -> gallery.owed(lastSeq)).stream().mapToLong(each -> each).sum();
+      stillPolls = owed == before ? stillPolls + 1 : 0;
+    }
+    return owed;
+  }
+
+  private <T> List<T> ask(Function<Gallery, T> question) {
+    return galleries.stream()
+        .map(each -> CompletableFuture.supplyAsync(() -> question.apply(each), each.loop).join())
+        .toList();
+  }
+}

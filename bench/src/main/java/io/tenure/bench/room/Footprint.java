@@ -1,0 +1,47 @@
+package io.tenure.bench.room;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.bench.drive.Processes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The memory of a JVM on this machine, in KiB. What could not be read is not a number. */
+record Footprint(double liveHeap, double direct, double resident) {
+  static final Footprint NONE = new Footprint(0, 0, 0);
+
+  /** The JVM's own count of direct buffers misses those that Netty allocates. This one does not. */
+  static final String JVM_OPTION = "-XX:NativeMemoryTracking=summary";
+
+  static Footprint of(long pid) throws IOException {
+    Path status = Path.of("/proc/" + pid + "/status");
+    ask(pid, "GC.run");
+    return new Footprint(
+        find("Total +\\d+ +(\\d+)", ask(pid, "GC.class_histogram")) / 1024,
+        find("Other \\(reserved=\\d+KB, committed=(\\d+)KB", ask(pid, "VM.native_memory")),
+        find("VmRSS:\\s+(\\d+)", Files.exists(status) ? Files.readString(status) : ""));
+  }
+
+  Footprint plusGrowth(Footprint before, Footprint after) {
+    return new Footprint(
+        liveHeap + after.liveHeap - before.liveHeap,
+        direct + after.direct - before.direct,
+        resident + after.resident - before.resident);
+  }
+
+  private static String ask(long pid, String command) throws IOException {
+    Process jcmd =
+        new ProcessBuilder(Processes.jdkTool("jcmd"), Long.toString(pid), command)
+            .redirectErrorStream(true)
+            .start();
+    return new String(jcmd.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private static double find(String pattern, String text) {
+    Matcher matcher = Pattern.compile(pattern).matcher(text);
+    return matcher.find() ? Double.parseDouble(matcher.group(1)) : Double.NaN;
+  }
+}
