@@ -24,18 +24,20 @@ class ArchitectureTest {
           Map.entry("net", "wire loop"),
           Map.entry("group", "wire loop kv"),
           Map.entry("cluster", "wire loop"),
+          Map.entry("load", "wire cluster"),
           Map.entry("app", "api loop"),
           Map.entry("replication", "wire loop kv group"),
           Map.entry("directory", "wire loop kv group"),
           Map.entry("storage", "wire loop kv group"),
           Map.entry("coordinator", "wire loop kv group cluster"),
-          Map.entry("host", "wire loop cluster app"),
-          Map.entry("edge", "wire loop cluster"),
+          Map.entry("host", "wire loop cluster load app"),
+          Map.entry("edge", "wire loop cluster load"),
           Map.entry("http", "edge net"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.group",
     "io.tenure.cluster",
+    "io.tenure.load",
     "io.tenure.directory",
     "io.tenure.storage",
     "io.tenure.coordinator",

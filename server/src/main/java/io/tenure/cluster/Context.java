@@ -2,6 +2,7 @@ package io.tenure.cluster;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.loop.Loop;
+import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import java.util.function.Supplier;
@@ -10,6 +11,7 @@ import java.util.random.RandomGenerator;
 /** All of the outside world that a role's logic may touch. */
 public record Context(
     NodeInfo self,
+    Address address,
     Loop loop,
     Outbox outbox,
     RandomGenerator random,

@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** All of a lane's unanswered calls. It bounds how many there are, and how long each may take. */
@@ -21,6 +22,7 @@ final class Calls {
   private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   final KeyMaker keys;
+  final Door door;
 
   private final Context context;
   private final SequencedSet<Pending> open = new LinkedHashSet<>();
@@ -29,7 +31,8 @@ final class Calls {
   private final Timer waits;
   private long bytes;
 
-  Calls(Context context) {
+  Calls(Context context, Hints hints) {
+    this.door = new Door(context, hints);
     this.context = context;
     this.keys = new KeyMaker(context);
     this.taken = context.meters().counter("tenure.edge.calls");
@@ -47,6 +50,11 @@ final class Calls {
 
   long nanoTime() {
     return context.nanoTime();
+  }
+
+  /** Whether to take on a client's new call at all. If not, it is refused, now or shortly. */
+  boolean letsIn(Client client, String object, Consumer<Result> then) {
+    return door.admits(client, object, open.size(), then);
   }
 
   /** If there is no room, the call has been answered when this returns false. */

@@ -36,6 +36,10 @@ final class Feed {
     this.asker = asker;
   }
 
+  int size() {
+    return seats.size();
+  }
+
   boolean isEmpty() {
     return seats.isEmpty();
   }

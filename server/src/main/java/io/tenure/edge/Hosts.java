@@ -5,6 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Events;
+import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Unsubscribe;
@@ -112,6 +113,15 @@ final class Hosts {
     var sent = new Sent(id, route, context.nanoTime(), listener, among);
     among.put(id, sent);
     return sent;
+  }
+
+  void pace(Sent subscription, int eventsPerSecond) {
+    Pace pace =
+        Pace.newBuilder()
+            .setSubscription(subscription.id())
+            .setEventsPerSecond(eventsPerSecond)
+            .build();
+    context.outbox().send(Address.host(subscription.route().host()), pace);
   }
 
   void unsubscribe(String host, long id) {

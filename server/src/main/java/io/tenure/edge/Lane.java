@@ -5,6 +5,7 @@ import io.tenure.cluster.Asker;
 import io.tenure.cluster.Context;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Echo;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Suspended;
@@ -35,7 +36,7 @@ public final class Lane implements Receiver {
     asker = new Asker(context);
     rosters = new Rosters(context, asker, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new Calls(context);
+    calls = new Calls(context, hints);
     var homes = new Homes(context, asker);
     router = new Router(context, calls, hints, homes, hosts, rosters);
     inspector = new Inspector(context, asker, homes);
@@ -45,7 +46,10 @@ public final class Lane implements Receiver {
   }
 
   /** Answers exactly once, within the time that a failover may take. */
-  public void call(Invocation invocation, Consumer<Result> then) {
+  public void call(Client client, Invocation invocation, Consumer<Result> then) {
+    if (!calls.letsIn(client, invocation.object(), then)) {
+      return;
+    }
     if (invocation.fromQuery() && invocation.key().isEmpty()) {
       gets.add(invocation, then);
     } else {
@@ -94,6 +98,7 @@ public final class Lane implements Receiver {
         asker.heardOf(leader);
         inspector.heard(from.node(), leader);
       }
+      case Echo echo -> calls.door.lag.returned(echo);
       case Suspended suspended -> rosters.check(suspended.getShard());
       default -> hosts.receive(from.node(), message);
     }
@@ -112,6 +117,7 @@ public final class Lane implements Receiver {
 
   private void tick() {
     calls.tick();
+    calls.door.tick(TICK);
     asker.tick();
     hosts.tick();
     router.unpark();

@@ -69,6 +69,7 @@ abstract class Pending {
   }
 
   void finish(Code code, Reply reply, String host) {
+    calls.door.answered(invocation.object(), host, reply);
     if (code == Code.KEY_EXPIRED && isEdgeKey) {
       calls.keys.catchUpWith(reply.getKeyClockMillis());
       fail(Code.UNAVAILABLE, "the key that the edge gave this call has expired");

@@ -13,6 +13,9 @@ import com.google.protobuf.ByteString;
 public record Result(
     Code code, ByteString value, String owner, long epoch, boolean mayHaveApplied) {
 
+  public static final Result SHED =
+      refusal(Code.OVERLOADED, "more calls are coming than can be served; try again later");
+
   public static Result refusal(Code code, String detail) {
     return new Result(code, ByteString.copyFromUtf8(detail), "", 0, false);
   }

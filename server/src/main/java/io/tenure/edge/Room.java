@@ -4,6 +4,7 @@ import io.tenure.cluster.Asker;
 import io.tenure.wire.Events;
 import io.tenure.wire.Order;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -26,12 +27,14 @@ final class Room implements Hosts.Listener {
   final Feed feed;
 
   private final Router router;
+  private final RoomPace pace;
   private final Runnable onClose;
   private final Set<Seat> joining = new LinkedHashSet<>();
   private final Set<SocketCall> unanswered = new LinkedHashSet<>();
   private final SharedReads<SocketCall> reads;
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
+  private long shedSubscriptionId;
   private long lastOrder;
   private long callCount;
   private List<String> readOnlyMethods = List.of();
@@ -44,6 +47,7 @@ final class Room implements Hosts.Listener {
   Room(String object, Router router, Asker asker, Runnable onClose) {
     this.object = object;
     this.router = router;
+    this.pace = new RoomPace(router.context.nanoTime());
     this.onClose = onClose;
     this.feed = new Feed(object, asker);
     this.reads =
@@ -143,6 +147,12 @@ final class Room implements Hosts.Listener {
   @Override
   public void events(Events events) {
     feed.publish(events);
+    pace.delivered(
+            events.getDataCount(),
+            feed.size(),
+            router.calls.door.pressure(),
+            router.context.nanoTime())
+        .ifPresent(rate -> router.hosts.pace(subscription, rate));
   }
 
   @Override
@@ -165,6 +175,9 @@ final class Room implements Hosts.Listener {
   }
 
   void call(Seat seat, Invocation invocation, Consumer<Result> then) {
+    if (!router.calls.letsIn(seat.client, object, then)) {
+      return;
+    }
     var call = new SocketCall(seat, invocation, then);
     if (router.calls.admit(call)) {
       unanswered.add(call);
@@ -192,6 +205,7 @@ final class Room implements Hosts.Listener {
 
     /** An unkeyed read leaves no record, so running it again might show it a later write. */
     void resend() {
+      giveUpAttempt();
       sharers = List.of(this);
       if (isPlainRead() && seat.lastWriteSent > serial) {
         fail(Code.UNAVAILABLE, "the owner changed, and a later call may already have been applied");
@@ -238,15 +252,21 @@ final class Room implements Hosts.Listener {
     public void replied(Reply reply) {
       Code code = Code.of(reply.getStatus());
       String host = sent.route().host();
-      if (code == null) {
+      if (code == Code.OVERLOADED && subscription != null) {
+        // The host has ended the subscription, so that no later call overtakes this one. The calls
+        // that are out will each still be answered.
+        shedSubscriptionId = subscription.id();
+        unsubscribe();
+        reads.clear();
+      } else if (reply.getStatus() == Status.NOT_HERE && lastSubscriptionId == shedSubscriptionId) {
+        // It was on its way at the time. Sending it again would only add to the flood.
+        code = Code.OVERLOADED;
+        reply = reply.toBuilder().setStatus(Status.OVERLOADED).setValue(Result.SHED.value()).build();
+      } else if (code == null) {
         lost(false);
         return;
       }
       sent = null;
-      if (code == Code.OVERLOADED) {
-        // The host has ended the subscription, so that no later call overtakes this one.
-        lost(false);
-      }
       for (SocketCall call : sharers) {
         if (!call.isFinished()) {
           call.finish(code, reply, host);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 /** One subscriber's place in a room. */
 public final class Seat {
   final Subscriber subscriber;
+  final Client client = new Client();
   final String home;
   final OptionalLong after;
 

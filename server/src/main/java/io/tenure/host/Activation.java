@@ -9,16 +9,12 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One object on this host, from its claim to its release. It runs its calls one at a time. */
 final class Activation {
-  private static final int MAX_WAITING = 20_000;
-
   /** Measured: a counter with all of the host's records of it, less its name and its state. */
   private static final int OVERHEAD_BYTES = 1000;
 
@@ -32,7 +28,7 @@ final class Activation {
   final String object;
   final long claimedNanos;
 
-  private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+  private final CallQueue waiting = new CallQueue();
   private List<Subscriptions.Id> subscribers = List.of();
 
   /** Both null until the claim has been granted. */
@@ -43,6 +39,7 @@ final class Activation {
   /** The first waiting call is running, or loading what it needs. */
   private boolean busy;
 
+  private Tempo tempo;
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
@@ -57,8 +54,8 @@ final class Activation {
     account();
   }
 
-  boolean isFull() {
-    return waiting.size() >= MAX_WAITING;
+  boolean hasRoomFor(Request request) {
+    return waiting.hasRoomFor(request);
   }
 
   boolean isGranted() {
@@ -116,8 +113,7 @@ final class Activation {
   /** None of the waiting calls has had any effect, so all can be sent elsewhere. */
   void close(Reply refusal) {
     closed = true;
-    waiting.forEach(request -> request.reply(refusal.toBuilder()));
-    waiting.clear();
+    waiting.takeOut(_ -> true).forEach(request -> request.reply(refusal.toBuilder()));
     subscribers.forEach(tenancy.shared.subscriptions()::end);
     tenancy.shared.memory().spare(this);
     account();
@@ -140,13 +136,10 @@ final class Activation {
 
   /** Turns away the calls of edges that picked this host, and could as well pick another. */
   void turnAway(Reply refusal) {
-    Request running = busy ? waiting.element() : null;
+    Request running = busy ? waiting.first() : null;
     List<Request> refused =
-        waiting.stream()
-            .filter(
-                request -> !request.equals(running) && (!isGranted() || request.call.getChosen()))
-            .toList();
-    waiting.removeAll(Set.copyOf(refused));
+        waiting.takeOut(
+            request -> !request.equals(running) && (!isGranted() || request.call.getChosen()));
     refused.forEach(request -> request.reply(refusal.toBuilder()));
     advance();
   }
@@ -171,8 +164,8 @@ final class Activation {
     if (retiring && !busy && !closed) {
       tenancy.release(this);
     }
-    while (!busy && !waiting.isEmpty() && tenancy.mayRun(this)) {
-      Request request = waiting.element();
+    while (!busy && !waiting.isEmpty() && tenancy.mayRun(this) && keepsTempo()) {
+      Request request = waiting.first();
       FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
       if (seen == null) {
         if (!keys.hasFreshLookup(request)) {
@@ -183,7 +176,7 @@ final class Activation {
       }
       if (seen.hasRecord() || seen.getExpired()) {
         respond(repeat(request, seen), null);
-      } else if (request.call.getMethod().isEmpty()) {
+      } else if (request.isJoin()) {
         join(request);
       } else {
         quarantine
@@ -192,6 +185,16 @@ final class Activation {
       }
     }
     rest();
+  }
+
+  void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
+    tempo = tempo != null ? tempo : new Tempo(tenancy.shared.context().loop(), this::advance);
+    tempo.ask(edge, eventsPerSecond);
+  }
+
+  private boolean keepsTempo() {
+    tempo = tempo == null || tempo.hasLapsed() ? null : tempo;
+    return tempo == null || tempo.allowsTurn();
   }
 
   private FoundKey checkKey(Request request) {
@@ -298,7 +301,7 @@ final class Activation {
 
   /** Refusals and failures are recorded too, or a delayed copy of the call might yet succeed. */
   private void commit(Turn turn, Outcome outcome) {
-    Request request = waiting.element();
+    Request request = waiting.first();
     Reply.Builder reply = Replies.of(outcome);
     Commit.Builder commit = live.nextCommit();
     if (outcome instanceof Outcome.Returned) {
@@ -336,12 +339,22 @@ final class Activation {
   }
 
   private void respond(Reply.Builder reply, Events events) {
-    Request request = waiting.remove();
-    reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
+    Request request = waiting.served(tenancy.nanoTime());
+    if (tempo != null && events != null) {
+      tempo.emitted(events.getDataCount());
+    }
+    reply.setTenancy(tenancy.id()).setEpoch(live.epoch).setObjectPressure(waiting.pressure());
     // A later batch that is applied proves, without any clock, that the lease was still ours.
     // A write has such a batch already, and its events must not fall behind those of the next.
     boolean confirm = request.call.getQuorum() && events == null;
     long batch = confirm ? tenancy.nextBatch() : live.lastBatch();
     tenancy.hold(batch, new Response(request, reply, this, events, subscribers));
+    waiting.takeExcess().forEach(this::shed);
+  }
+
+  void shed(Request request) {
+    request.reply(
+        Replies.error(Status.OVERLOADED, "the object has too many calls waiting")
+            .setObjectPressure(waiting.pressure()));
   }
 }

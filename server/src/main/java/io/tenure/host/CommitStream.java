@@ -2,6 +2,7 @@ package io.tenure.host;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
+import io.tenure.load.ExtraDelay;
 import io.tenure.loop.Pacer;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
@@ -30,6 +31,7 @@ final class CommitStream {
   private final int shard;
   private final Pacer pacer;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
+  private final ExtraDelay delay = new ExtraDelay();
   private final Batch.Builder open;
   private int openBytes;
   private boolean openIsAwaited;
@@ -68,7 +70,11 @@ final class CommitStream {
   }
 
   boolean hasRoom() {
-    return inFlightBytes < WINDOW_BYTES;
+    // Renewals travel behind these commits, so a slow shard must not be given a long queue of them.
+    boolean isSlow =
+        !inFlight.isEmpty()
+            && context.nanoTime() - inFlight.element().firstSentNanos() > RESEND_NANOS / 2;
+    return inFlightBytes < (isSlow ? BATCH_BYTES : WINDOW_BYTES);
   }
 
   boolean isEmpty() {
@@ -89,7 +95,13 @@ final class CommitStream {
     Sent sent = inFlight.remove();
     inFlightBytes -= sent.batch().getSerializedSize();
     lastProgressNanos = context.nanoTime();
+    delay.add(lastProgressNanos - sent.firstSentNanos(), lastProgressNanos);
     return sent.firstSentNanos();
+  }
+
+  /** How much longer than usual batches are taking. 0 if none is answered: that is no queue. */
+  long extraDelayNanos() {
+    return context.nanoTime() - lastProgressNanos < DOUBT_NANOS ? delay.extraNanos() : 0;
   }
 
   /** A batch or its answer has probably gone missing. */

@@ -11,8 +11,10 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.Contested;
+import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
+import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
@@ -53,7 +55,7 @@ public final class Host implements Receiver {
     this.types = types;
     this.idleRelease = idleRelease;
     this.shared = new Shared(context, turns, memory);
-    this.admission = new Admission(context);
+    this.admission = new Admission(context, shared.subscriptions());
     this.trials = new Trials(turns);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
@@ -75,6 +77,11 @@ public final class Host implements Receiver {
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->
           shared.subscriptions().remove(new Subscriptions.Id(from, end.getSubscription()));
+      case Pace pace ->
+          shared
+              .subscriptions()
+              .pace(new Subscriptions.Id(from, pace.getSubscription()), pace.getEventsPerSecond());
+      case Echo echo -> admission.lag.returned(echo);
       case Ping ping -> context.outbox().send(from, ping);
       default -> {}
     }
@@ -82,22 +89,25 @@ public final class Host implements Receiver {
 
   private void take(Address edge, Call call) {
     if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
-      refuse(edge, call, Tenancy.NOT_HERE.toBuilder());
+      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;
     }
     String typeName = call.getObject().substring(0, Math.max(0, call.getObject().indexOf('/')));
     ObjectType type = types.apply(typeName).orElse(null);
     Reply.Builder mistake = mistakeIn(call, typeName, type);
     if (mistake != null) {
-      refuse(edge, call, mistake);
+      admission.send(edge, call, mistake);
     } else if (!admission.admit(call)) {
-      refuse(edge, call, overloaded(edge, call, "the object's host has too many calls waiting"));
+      admission.send(
+          edge,
+          call,
+          Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
     } else {
       var request = new Request(edge, call, typeName, type, admission);
       if (call.getShard() == 0) {
         trials.run(request);
-      } else if (!residenceOf(call.getShard()).offer(request)) {
-        request.reply(overloaded(edge, call, "the object has too many calls waiting"));
+      } else {
+        residenceOf(call.getShard()).offer(request);
       }
     }
   }
@@ -118,18 +128,6 @@ public final class Host implements Receiver {
           Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
     }
     return null;
-  }
-
-  private Reply.Builder overloaded(Address edge, Call call, String detail) {
-    if (call.hasOrder()) {
-      // If this refusal were lost and later calls ran, the resent call would apply after them.
-      shared.subscriptions().remove(new Subscriptions.Id(edge, call.getOrder().getSubscription()));
-    }
-    return Replies.error(Status.OVERLOADED, detail);
-  }
-
-  private void refuse(Address edge, Call call, Reply.Builder reply) {
-    context.outbox().send(edge, reply.setId(call.getId()).build());
   }
 
   private void heardOf(Address from, Leader leader) {
@@ -169,6 +167,8 @@ public final class Host implements Receiver {
     shared.asker().tick();
     residences.values().forEach(Residence::tick);
     shared.memory().tick(residences.values().stream().mapToLong(Residence::recentKeyBytes).sum());
+    admission.tick(
+        residences.values().stream().mapToLong(Residence::commitDelayNanos).max().orElse(0));
     activationCount = residences.values().stream().mapToInt(Residence::activationCount).sum();
     if (!residences.isEmpty()) {
       obstacle =

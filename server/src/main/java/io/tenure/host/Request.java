@@ -38,6 +38,11 @@ final class Request {
     return !call.getKey().isEmpty() && !(readOnly && call.getEdgeKey());
   }
 
+  /** It runs no code, and a room that could not make it would miss its events. */
+  boolean isJoin() {
+    return call.getMethod().isEmpty();
+  }
+
   String name() {
     return call.getObject().substring(typeName.length() + 1);
   }

@@ -66,15 +66,17 @@ final class Residence {
     return tenancy == null ? 0 : tenancy.recentKeys.bytes();
   }
 
-  /** Returns false if the object has too many calls waiting. */
-  boolean offer(Request request) {
+  long commitDelayNanos() {
+    return tenancy == null ? 0 : tenancy.stream.extraDelayNanos();
+  }
+
+  void offer(Request request) {
     Activation activation =
         tenancy == null ? null : tenancy.activations.get(request.call.getObject());
-    if (activation != null && activation.isFull()) {
-      return false;
-    }
-    // An edge that chooses us for an object that we think we hold may know better than we do.
-    if (activation != null && activation.isGranted() && !request.call.getChosen()) {
+    if (activation != null && !activation.hasRoomFor(request)) {
+      activation.shed(request);
+    } else if (activation != null && activation.isGranted() && !request.call.getChosen()) {
+      // An edge that chooses us for an object that we think we hold may know better than we do.
       activation.offer(request);
     } else if (isUnreachable()) {
       request.reply(Status.SHARD_UNREACHABLE);
@@ -91,7 +93,6 @@ final class Residence {
       lastClaimNanos = nanoTime();
       tenancy.claim(request.call.getObject(), request.call.getContests()).offer(request);
     }
-    return true;
   }
 
   private boolean isUnreachable() {
@@ -121,11 +122,7 @@ final class Residence {
     lastClaimNanos = nanoTime();
     List<Request> requests = List.copyOf(awaitingTenancy);
     awaitingTenancy.clear();
-    for (Request request : requests) {
-      if (!offer(request)) {
-        request.reply(Status.OVERLOADED);
-      }
-    }
+    requests.forEach(this::offer);
   }
 
   void receive(BatchResult result) {

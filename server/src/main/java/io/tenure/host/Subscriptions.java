@@ -55,6 +55,13 @@ final class Subscriptions {
     return false;
   }
 
+  void pace(Id id, int eventsPerSecond) {
+    State state = all.get(id);
+    if (state != null) {
+      state.activation.paceAsked(id, eventsPerSecond);
+    }
+  }
+
   /** The edge has ended it. */
   void remove(Id id) {
     State state = all.remove(id);

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.tenure.edge.Client;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import org.slf4j.Logger;
@@ -24,6 +25,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
   private static final int LINGER_SECONDS = 5;
+
+  final Client share = new Client();
 
   private final Routes routes;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);

@@ -23,6 +23,9 @@ final class Responses {
   private static final AsciiString OWNER = AsciiString.cached("Tenure-Owner");
   private static final AsciiString EPOCH = AsciiString.cached("Tenure-Epoch");
 
+  /** Encoded once, since under a flood it is most of what an edge says. */
+  private static final byte[] SHED = encode(Result.SHED);
+
   /** RFC 9457, with three more members. */
   record Problem(
       String type,
@@ -53,6 +56,10 @@ final class Responses {
   }
 
   static byte[] problem(Result result) {
+    return result.equals(Result.SHED) ? SHED : encode(result);
+  }
+
+  private static byte[] encode(Result result) {
     Code code = result.code();
     return JSON.writeValueAsBytes(
         new Problem(

@@ -104,7 +104,7 @@ final class Routes {
             isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)));
-    lane.call(invocation, result -> client.respond(Responses.of(result)));
+    lane.call(client.share, invocation, result -> client.respond(Responses.of(result)));
   }
 
   private static void answer(HttpConnection client, CompletableFuture<?> future) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,7 +25,8 @@ final class Link {
   private final Transport transport;
   private final String peer;
   private final EventLoop loop;
-  private final Queue<Queued> queue = new MpscUnboundedArrayQueue<>(128);
+  private final Queue<Queued> urgent = new MpscUnboundedArrayQueue<>(128);
+  private final Queue<Queued> ordinary = new MpscUnboundedArrayQueue<>(128);
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicBoolean overflowed = new AtomicBoolean();
@@ -49,7 +51,8 @@ final class Link {
       return;
     }
     queuedBytes.addAndGet(frame.size());
-    queue.add(new Queued(frame, System.nanoTime()));
+    (Traffic.isUrgent(frame.message()) ? urgent : ordinary)
+        .add(new Queued(frame, System.nanoTime()));
     if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
       loop.execute(this::scheduledDrain);
     }
@@ -65,33 +68,42 @@ final class Link {
       dial();
       return;
     }
-    while (connection != null && connection.channel().isWritable() && !queue.isEmpty()) {
-      long waitNanos = queue.element().sentNanos() + delayNanos - System.nanoTime();
+    while (connection != null && connection.channel().isWritable() && !isEmpty()) {
+      long dueNanos = System.nanoTime() - delayNanos;
+      long waitNanos = Math.min(waitNanos(urgent, dueNanos), waitNanos(ordinary, dueNanos));
       if (waitNanos > 0) {
         if (drainScheduled.compareAndSet(false, true)) {
           loop.schedule(this::scheduledDrain, waitNanos, NANOSECONDS);
         }
         return;
       }
-      connection.write(takeDueFrames());
+      int expectedBytes = (int) Math.min(queuedBytes.get(), WRITE_BYTES / 16);
+      ByteBuf out = connection.channel().alloc().ioBuffer(expectedBytes);
+      // Each gets its share of a write, so that a checkpoint on its way does not starve calls.
+      takeDueFrames(urgent, dueNanos, out);
+      takeDueFrames(ordinary, dueNanos, out);
+      queuedBytes.addAndGet(-out.readableBytes());
+      connection.write(out);
     }
   }
 
-  private ByteBuf takeDueFrames() {
-    int expectedBytes = (int) Math.min(queuedBytes.get(), WRITE_BYTES / 16);
-    ByteBuf out = connection.channel().alloc().ioBuffer(expectedBytes);
-    long dueNanos = System.nanoTime() - delayNanos;
-    while (out.readableBytes() < WRITE_BYTES
-        && !queue.isEmpty()
-        && queue.element().sentNanos() - dueNanos <= 0) {
+  private boolean isEmpty() {
+    return urgent.isEmpty() && ordinary.isEmpty();
+  }
+
+  private static long waitNanos(Queue<Queued> queue, long dueNanos) {
+    return queue.isEmpty() ? Long.MAX_VALUE : queue.element().sentNanos() - dueNanos;
+  }
+
+  private static void takeDueFrames(Queue<Queued> queue, long dueNanos, ByteBuf out) {
+    int limit = out.readableBytes() + WRITE_BYTES;
+    while (out.readableBytes() < limit && waitNanos(queue, dueNanos) <= 0) {
       queue.remove().frame().writeTo(out);
     }
-    queuedBytes.addAndGet(-out.readableBytes());
-    return out;
   }
 
   private void dial() {
-    if (dialling || queue.isEmpty()) {
+    if (dialling || isEmpty()) {
       return;
     }
     dialling = true;
@@ -142,8 +154,10 @@ final class Link {
   }
 
   private void lose() {
-    for (Queued dropped = queue.poll(); dropped != null; dropped = queue.poll()) {
-      queuedBytes.addAndGet(-dropped.frame().size());
+    for (Queue<Queued> queue : List.of(urgent, ordinary)) {
+      for (Queued dropped = queue.poll(); dropped != null; dropped = queue.poll()) {
+        queuedBytes.addAndGet(-dropped.frame().size());
+      }
     }
     wasLost = true;
     transport.reportLoss(peer);

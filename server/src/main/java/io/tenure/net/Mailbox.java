@@ -25,6 +25,7 @@ public final class Mailbox implements Receiver {
   private final Loop loop;
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscChunkedArrayQueue<>(1024, CAPACITY);
+  private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
@@ -35,7 +36,7 @@ public final class Mailbox implements Receiver {
 
   @Override
   public void receive(Address from, Message message) {
-    if (!letters.offer(new Letter(from, message))) {
+    if (!(Traffic.isUrgent(message) ? urgent : letters).offer(new Letter(from, message))) {
       droppedFrom.add(from.node());
     }
     schedule();
@@ -54,22 +55,27 @@ public final class Mailbox implements Receiver {
 
   private void drain() {
     scheduled.set(false);
-    for (int i = 0; i < LETTERS_PER_TASK && !letters.isEmpty(); i++) {
-      Letter letter = letters.remove();
-      if (letter.message() == null) {
-        receiver.linkLost(letter.from().node());
-      } else {
-        receiver.receive(letter.from(), letter.message());
-      }
-    }
+    deliverSome(urgent);
+    deliverSome(letters);
     if (!droppedFrom.isEmpty()) {
       for (String node : List.copyOf(droppedFrom)) {
         droppedFrom.remove(node);
         receiver.linkLost(node);
       }
     }
-    if (!letters.isEmpty()) {
+    if (!letters.isEmpty() || !urgent.isEmpty()) {
       schedule();
+    }
+  }
+
+  private void deliverSome(Queue<Letter> queue) {
+    for (int i = 0; i < LETTERS_PER_TASK && !queue.isEmpty(); i++) {
+      Letter letter = queue.remove();
+      if (letter.message() == null) {
+        receiver.linkLost(letter.from().node());
+      } else {
+        receiver.receive(letter.from(), letter.message());
+      }
     }
   }
 }

@@ -127,7 +127,8 @@ final class Node implements Member.Owner, NodeControls {
   /** Builds a role on its own loop, and gives it a mailbox. */
   private <R extends Receiver> R start(Address address, Loop loop, Function<Context, R> role) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
-    var context = new Context(self, loop, transport.outbox(address), random, () -> layout, meters);
+    var context =
+        new Context(self, address, loop, transport.outbox(address), random, () -> layout, meters);
     R receiver = CompletableFuture.supplyAsync(() -> role.apply(context), loop).join();
     transport.register(address, new Mailbox(loop, receiver));
     return receiver;

@@ -81,7 +81,10 @@ class LaneTest {
 
   private void write() {
     hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
-    lane.call(new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false), results::add);
+    lane.call(
+        new Client(),
+        new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false),
+        results::add);
   }
 
   private void reply(long id, Reply.Builder reply) {
@@ -111,6 +114,7 @@ class LaneTest {
                 .build());
     return new Context(
         NodeInfo.getDefaultInstance(),
+        Address.edgeLane("edge", 0),
         loop,
         (to, message) -> sent.add(Map.entry(to.node(), message)),
         new SplittableRandom(1),

@@ -84,7 +84,8 @@ final class OneNode implements NodeControls {
 
   private Context context(Address address) {
     var meters = new CompositeMeterRegistry();
-    return new Context(SELF, loop, outbox(address), new SplittableRandom(1), () -> LAYOUT, meters);
+    return new Context(
+        SELF, address, loop, outbox(address), new SplittableRandom(1), () -> LAYOUT, meters);
   }
 
   private Outbox outbox(Address from) {

@@ -24,6 +24,8 @@ final class Attempt {
 
   long endStep = Long.MAX_VALUE;
 
+  Runnable onAnswer = () -> {};
+
   private long length = -1;
 
   Attempt(String object, long mark, String key, ByteString arguments, long startStep) {

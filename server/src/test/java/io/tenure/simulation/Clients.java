@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import com.google.protobuf.ByteString;
+import io.tenure.edge.Client;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
@@ -34,6 +35,21 @@ final class Clients {
     if (!stopped) {
       act();
       world.after(world.nanosBetween(0, 2L * weather.millisBetweenCalls()), this::start);
+    }
+  }
+
+  /** About five times what the object can serve, from plain calls and from sockets. */
+  void flood(int calls) {
+    String object = objects.getFirst();
+    List<SimSocket> open =
+        sockets.stream().filter(s -> s.isOpen() && s.object.equals(object)).toList();
+    if (world.chance(0.3) && !open.isEmpty()) {
+      pipeline(world.pick(open));
+    } else {
+      call(write(object, "", 0, false), world.pick(cluster.edges));
+    }
+    if (calls > 1) {
+      world.after(world.nanosBetween(0, 6), () -> flood(calls - 1));
     }
   }
 
@@ -165,7 +181,7 @@ final class Clients {
             attempt.key,
             world.pick(List.of("", "", "a", "b")),
             quorum);
-    onLane(edge, lane -> lane.call(invocation, result -> answer(attempt, result)));
+    onLane(edge, lane -> lane.call(new Client(), invocation, result -> answer(attempt, result)));
   }
 
   private void pipeline(SimSocket socket) {
@@ -218,5 +234,6 @@ final class Clients {
     }
     attempt.result = result;
     attempt.endStep = world.step();
+    attempt.onAnswer.run();
   }
 }

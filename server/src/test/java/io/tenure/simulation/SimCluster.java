@@ -127,7 +127,10 @@ final class SimCluster {
                     world.nanosBetween(0, 2),
                     () -> {
                       var outcome = code.get();
-                      long turnNanos = world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
+                      long turnNanos =
+                          weather.hasFlood()
+                              ? world.nanosBetween(5, 15)
+                              : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
                       context.loop().after(turnNanos, () -> finished.accept(outcome));
                     });
     node.mailboxes.put(
@@ -151,6 +154,7 @@ final class SimCluster {
   private Context context(SimNode node, Address address) {
     return new Context(
         node.info,
+        address,
         node.loop(),
         network.outbox(address),
         world.random.split(),

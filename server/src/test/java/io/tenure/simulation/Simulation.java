@@ -1,6 +1,8 @@
 package io.tenure.simulation;
 
 import io.micrometer.core.instrument.Counter;
+import io.tenure.edge.Code;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,6 +57,9 @@ public final class Simulation {
     }
     clients.start();
     nemesis.strikeEvery(weather.millisBetweenFaults());
+    if (weather.hasFlood()) {
+      world.after(world.nanosBetween(2000, 8000), () -> clients.flood(1200));
+    }
     world.runFor(STORM_MILLIS);
     nemesis.mendAll();
     cluster.objectBytes = SimCluster.PLENTY_OF_BYTES;
@@ -72,11 +77,10 @@ public final class Simulation {
   }
 
   private void demandProgress() {
+    List<Attempt> writes = new ArrayList<>();
     for (String object : clients.objects) {
-      cluster.edges.forEach(edge -> clients.call(clients.write(object, "", 0, false), edge));
+      cluster.edges.forEach(edge -> insist(object, edge, writes));
     }
-    List<Attempt> writes =
-        clients.attempts.reversed().stream().limit(2L * clients.objects.size()).toList();
     world.runFor(RECOVERY_MILLIS);
     for (Attempt write : writes) {
       if (!write.succeeded() && weather.clocksAreSound()) {
@@ -85,6 +89,22 @@ public final class Simulation {
     }
     // Whatever is still on its way gets the time to land, so that the tape is final.
     world.runFor(weather.clocksAreSound() ? 2000 : 20_000);
+  }
+
+  /** While a flood's backlog drains a write may be refused, and is then made again. */
+  private void insist(String object, SimNode edge, List<Attempt> writes) {
+    Attempt write = clients.write(object, "", 0, false);
+    writes.add(write);
+    clients.call(write, edge);
+    write.onAnswer =
+        () -> {
+          if (weather.hasFlood() && write.result.code() == Code.OVERLOADED) {
+            world.after(world.nanosBetween(1000, 1001), () -> {
+              writes.remove(write);
+              insist(object, edge, writes);
+            });
+          }
+        };
   }
 
   private List<Long> finalTape(String object) {

@@ -15,6 +15,8 @@ class SimulationTest {
           "tenure.edge.redirects",
           "tenure.edge.shared.gets",
           "tenure.edge.shared.socket.reads",
+          "tenure.edge.shed",
+          "tenure.host.refusals",
           "tenure.host.hibernations",
           "tenure.host.key.lookups",
           "tenure.host.loads",

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * What differs from one seed to the next, besides the faults.
  *
+ * @param hasFlood turns are slow, and for a while one object gets far more calls than it can serve
  * @param clocksAreSound if not, clocks run at wild rates, and clients ask for quorum reads
  */
 record Weather(
@@ -14,7 +15,8 @@ record Weather(
     Duration keyWindow,
     int objects,
     int millisBetweenCalls,
-    int millisBetweenFaults) {
+    int millisBetweenFaults,
+    boolean hasFlood) {
 
   static Weather draw(World world) {
     return new Weather(
@@ -23,7 +25,8 @@ record Weather(
         Duration.ofSeconds(world.pick(List.of(6, 3600, 3600))),
         world.pick(List.of(1, 3, 8)),
         world.pick(List.of(60, 200, 600)),
-        world.pick(List.of(1000, 3000, 8000)));
+        world.pick(List.of(1000, 3000, 8000)),
+        world.chance(0.02));
   }
 
   double drawClockRate(World world) {

@@ -1,0 +1,135 @@
+package io.tenure.edge;
+
+import io.micrometer.core.instrument.Counter;
+import io.tenure.cluster.Context;
+import io.tenure.load.Lag;
+import io.tenure.load.Pressure;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Decides which calls a lane takes on. There is a {@link Throttle} for each object and each host
+ * that reports pressure, and one for the lane itself; while nothing is crowded there are none.
+ */
+final class Door {
+  private static final double LAG_AIM_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** So few calls cannot be what crowds a whole host or lane, so only an object may refuse them. */
+  private static final int ALWAYS_ADMITTED = 200;
+
+  /**
+   * A refusal is cheap but not free, and a client that retries at once could spend the whole edge
+   * on them. So such a client waits this long for each.
+   */
+  private static final long PUSHY_WAIT_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final int MAX_DELAYED = 500_000;
+  private static final String LANE = "";
+
+  private record Delayed(Consumer<Result> then, long dueNanos) {}
+
+  final Lag lag;
+
+  private final Context context;
+  private final Hints hints;
+  private final Counter refusals;
+  private final Pressure pressure = new Pressure(Duration.ofSeconds(1));
+
+  /** By object, by host or for the lane. Only an object's name has a slash. */
+  private final Map<String, Throttle> throttles = new HashMap<>();
+
+  private final ArrayDeque<Delayed> delayed = new ArrayDeque<>();
+  private long tickedNanos;
+
+  Door(Context context, Hints hints) {
+    this.context = context;
+    this.hints = hints;
+    this.refusals = context.meters().counter("tenure.edge.shed");
+    this.tickedNanos = context.nanoTime();
+    this.lag = new Lag(context);
+  }
+
+  /** The pressure on the lane itself. */
+  int pressure() {
+    return pressure.percent();
+  }
+
+  /** If not, the call is refused, now or shortly. */
+  boolean admits(Client client, String object, int callsOpen, Consumer<Result> then) {
+    if (throttles.isEmpty()) {
+      return true;
+    }
+    long nowNanos = context.nanoTime();
+    Hint hint = hints.of(object);
+    boolean isBusy = callsOpen > ALWAYS_ADMITTED;
+    Throttle[] passed = {
+      throttles.get(object),
+      isBusy && hint != null && hint.namesHost() ? throttles.get(hint.host()) : null,
+      isBusy ? throttles.get(LANE) : null
+    };
+    for (Throttle throttle : passed) {
+      if (throttle != null && !throttle.hasRoomFor(client, nowNanos)) {
+        refuse(client, then, nowNanos);
+        return false;
+      }
+    }
+    for (Throttle throttle : passed) {
+      if (throttle != null) {
+        throttle.admitted();
+      }
+    }
+    return true;
+  }
+
+  private void refuse(Client client, Consumer<Result> then, long nowNanos) {
+    refusals.increment();
+    client.refused(nowNanos);
+    if (client.isPushy(nowNanos) && delayed.size() < MAX_DELAYED) {
+      delayed.add(new Delayed(then, nowNanos + PUSHY_WAIT_NANOS));
+    } else {
+      then.accept(Result.SHED);
+    }
+  }
+
+  /** To be told of every answer that a host gives. */
+  void answered(String object, String host, Reply reply) {
+    if (throttles.isEmpty() && reply.getObjectPressure() == 0 && reply.getHostPressure() == 0) {
+      return;
+    }
+    boolean wasServed = reply.getStatus() != Status.OVERLOADED;
+    note(object, reply.getObjectPressure(), wasServed);
+    if (!host.isEmpty()) {
+      note(host, reply.getHostPressure(), wasServed);
+    }
+    note(LANE, pressure.percent(), wasServed);
+  }
+
+  private void note(String what, int percent, boolean wasServed) {
+    long nowNanos = context.nanoTime();
+    Throttle throttle =
+        percent > 0
+            ? throttles.computeIfAbsent(what, _ -> new Throttle(nowNanos))
+            : throttles.get(what);
+    if (throttle != null) {
+      throttle.answered(percent, wasServed, nowNanos);
+    }
+  }
+
+  /** A late tick means that one pass over the sockets takes that long. */
+  void tick(Duration interval) {
+    long nowNanos = context.nanoTime();
+    long lateNanos = nowNanos - tickedNanos - interval.toNanos();
+    tickedNanos = nowNanos;
+    pressure.observe(Math.max(lateNanos, lag.sampleNanos()) / LAG_AIM_NANOS, nowNanos);
+    note(LANE, pressure.percent(), false);
+    throttles.values().removeIf(throttle -> !throttle.tick(nowNanos));
+    while (!delayed.isEmpty() && nowNanos - delayed.element().dueNanos() >= 0) {
+      delayed.remove().then().accept(Result.SHED);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.tenure.edge;
+
+import io.tenure.load.Pressure;
+import java.time.Duration;
+import java.util.OptionalInt;
+
+/**
+ * The rate of events that a lane can deliver to one room. Writers may be at other edges, so a lane
+ * that a big room is swamping has to ask the owner to slow down; the queue then forms there.
+ */
+final class RoomPace {
+  /** Fewer deliveries a second than this are not what is crowding the lane. */
+  private static final double HEAVY_DELIVERIES = 100_000;
+
+  private static final long WINDOW_NANOS = Duration.ofMillis(200).toNanos();
+
+  private long windowStartNanos;
+  private int events;
+  private double limit;
+
+  RoomPace(long nowNanos) {
+    windowStartNanos = nowNanos;
+  }
+
+  /** Returns the events a second to ask for, if it is time to ask. */
+  OptionalInt delivered(int count, int seats, int lanePressure, long nowNanos) {
+    events += count;
+    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+      return OptionalInt.empty();
+    }
+    double rate = events * 1e9 / (nowNanos - windowStartNanos);
+    windowStartNanos = nowNanos;
+    events = 0;
+    if (lanePressure > Pressure.FULL && rate * seats > HEAVY_DELIVERIES) {
+      limit = 0.8 * rate;
+    } else {
+      limit = limit > 2 * rate ? 0 : 1.05 * limit;
+    }
+    return limit == 0 ? OptionalInt.empty() : OptionalInt.of((int) Math.ceil(limit));
+  }
+}

@@ -1,0 +1,81 @@
+package io.tenure.host;
+
+import io.tenure.load.Pressure;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The calls that wait for one object. The first is the one that is running, if any is. */
+final class CallQueue {
+  private static final int MAX_WAITING = 20_000;
+
+  /** Edges hold back at {@link Pressure#FULL}, so these are for calls already on their way. */
+  private static final int REFUSE_AT = 3 * Pressure.FULL;
+
+  private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+  private Backlog backlog;
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  boolean hasRoomFor(Request request) {
+    return waiting.size() < MAX_WAITING && (request.isJoin() || !isSwamped());
+  }
+
+  private boolean isSwamped() {
+    return backlog != null && backlog.percentWith(waiting.size()) >= REFUSE_AT;
+  }
+
+  /**
+   * What piled up before the queue was known to stand. It is always the newest calls, so none that a
+   * socket sent later is left to run.
+   */
+  List<Request> takeExcess() {
+    if (backlog == null || backlog.percentWith(waiting.size()) < 2 * REFUSE_AT) {
+      return List.of();
+    }
+    List<Request> excess = new ArrayList<>();
+    while (isSwamped()) {
+      excess.add(waiting.removeLast());
+    }
+    excess.reversed().stream().filter(Request::isJoin).forEach(waiting::add);
+    return excess.reversed().stream().filter(request -> !request.isJoin()).toList();
+  }
+
+  int pressure() {
+    return backlog == null ? 0 : backlog.percent();
+  }
+
+  void add(Request request) {
+    waiting.add(request);
+  }
+
+  Request first() {
+    return waiting.element();
+  }
+
+  Request served(long nowNanos) {
+    Request request = waiting.remove();
+    if (backlog != null) {
+      backlog.served(waiting.size(), nowNanos);
+      backlog = waiting.isEmpty() && backlog.percent() == 0 ? null : backlog;
+    } else if (waiting.size() > Backlog.SHORTEST_QUEUE) {
+      backlog = new Backlog(nowNanos);
+    }
+    return request;
+  }
+
+  void forEach(Consumer<Request> action) {
+    waiting.forEach(action);
+  }
+
+  List<Request> takeOut(Predicate<Request> which) {
+    List<Request> taken = waiting.stream().filter(which).toList();
+    waiting.removeAll(Set.copyOf(taken));
+    return taken;
+  }
+}

@@ -1,0 +1,30 @@
+package io.tenure.net;
+
+import com.google.protobuf.Message;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Leader;
+import io.tenure.wire.Ping;
+import io.tenure.wire.Question;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.WhoLeads;
+
+final class Traffic {
+  private Traffic() {}
+
+  /**
+   * What keeps leaders, tenancies and hosts from being taken for dead. It overtakes what passes
+   * between edges and hosts, or a flood of calls would cause a failover. Each kind keeps its order.
+   */
+  static boolean isUrgent(Message message) {
+    return message instanceof RaftMessage
+        || message instanceof Batch
+        || message instanceof BatchResult
+        || message instanceof Question
+        || message instanceof Answer
+        || message instanceof WhoLeads
+        || message instanceof Leader
+        || message instanceof Ping;
+  }
+}
