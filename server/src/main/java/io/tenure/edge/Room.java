@@ -261,7 +261,8 @@ final class Room implements Hosts.Listener {
       } else if (reply.getStatus() == Status.NOT_HERE && lastSubscriptionId == shedSubscriptionId) {
         // It was on its way at the time. Sending it again would only add to the flood.
         code = Code.OVERLOADED;
-        reply = reply.toBuilder().setStatus(Status.OVERLOADED).setValue(Result.SHED.value()).build();
+        reply =
+            reply.toBuilder().setStatus(Status.OVERLOADED).setValue(Result.SHED.value()).build();
       } else if (code == null) {
         lost(false);
         return;

@@ -31,8 +31,8 @@ final class CallQueue {
   }
 
   /**
-   * What piled up before the queue was known to stand. It is always the newest calls, so none that a
-   * socket sent later is left to run.
+   * What piled up before the queue was known to stand. It is always the newest calls, so none that
+   * a socket sent later is left to run.
    */
   List<Request> takeExcess() {
     if (backlog == null || backlog.percentWith(waiting.size()) < 2 * REFUSE_AT) {

@@ -106,7 +106,7 @@ final class Clients {
             answer(write, result);
             get(object, edge);
           };
-      onLane(world.pick(cluster.edges), lane -> lane.call(invocation, then));
+      onLane(world.pick(cluster.edges), lane -> lane.call(new Client(), invocation, then));
     }
   }
 
@@ -115,7 +115,7 @@ final class Clients {
       Attempt read = read(object);
       boolean quorum = !weather.clocksAreSound();
       var invocation = new Invocation(object, read.method(), read.arguments, true, "", "", quorum);
-      onLane(edge, lane -> lane.call(invocation, result -> answer(read, result)));
+      onLane(edge, lane -> lane.call(new Client(), invocation, result -> answer(read, result)));
     }
   }
 

@@ -99,10 +99,12 @@ public final class Simulation {
     write.onAnswer =
         () -> {
           if (weather.hasFlood() && write.result.code() == Code.OVERLOADED) {
-            world.after(world.nanosBetween(1000, 1001), () -> {
-              writes.remove(write);
-              insist(object, edge, writes);
-            });
+            world.after(
+                world.nanosBetween(1000, 1001),
+                () -> {
+                  writes.remove(write);
+                  insist(object, edge, writes);
+                });
           }
         };
   }
