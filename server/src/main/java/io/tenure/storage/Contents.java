@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 final class Contents {
   static final int EVENTS_KEPT = 4096;
 
+  private static final ByteString END_OF_KEYS = ByteString.copyFrom(new byte[] {(byte) 0xff});
   private static final int PAGE_BYTES = 1 << 20;
   private static final int PRELOAD_BYTES = 8 << 10;
   private static final Load PRELOAD =
@@ -59,7 +60,10 @@ final class Contents {
 
   private Page read(String object, Load load, int maxBytes, int minEntries) {
     int prefixBytes = Rows.state(object, ByteString.EMPTY).length;
-    Page.Builder page = Page.newBuilder().setFrom(load.getFrom()).setTo(load.getTo());
+    // Going up, a page also says how far beyond its range there is nothing. Otherwise each append
+    // to a log would leave an unknown gap before it, and the next read would have to load again.
+    ByteString end = load.getDownwards() ? load.getTo() : END_OF_KEYS;
+    Page.Builder page = Page.newBuilder().setFrom(load.getFrom()).setTo(end);
     var visitor =
         new BiPredicate<byte[], byte[]>() {
           private long bytes;
@@ -69,7 +73,9 @@ final class Contents {
             ByteString key = ByteString.copyFrom(row, prefixBytes, row.length - prefixBytes);
             bytes += key.size() + value.length;
             int count = page.getEntriesCount();
-            if (count < minEntries || (count < load.getLimit() && bytes <= maxBytes)) {
+            boolean fits = count < minEntries || (count < load.getLimit() && bytes <= maxBytes);
+            if (fits
+                && ByteString.unsignedLexicographicalComparator().compare(key, load.getTo()) < 0) {
               page.addEntries(
                   Entry.newBuilder().setKey(key).setValue(UnsafeByteOperations.unsafeWrap(value)));
               return true;
@@ -84,10 +90,7 @@ final class Contents {
           }
         };
     table.scan(
-        Rows.state(object, load.getFrom()),
-        Rows.state(object, load.getTo()),
-        load.getDownwards(),
-        visitor);
+        Rows.state(object, load.getFrom()), Rows.state(object, end), load.getDownwards(), visitor);
     return page.build();
   }
 

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -47,6 +48,23 @@ class LazyStateTest {
       }
     }
     assertThat(loads).isGreaterThan(50);
+  }
+
+  @Test
+  void onceTheTailOfALogIsLoaded_readsAfterAppendsLoadNothing() {
+    for (int size = 1; size < 50; size++) {
+      Turn append = live.newTurn();
+      append.put(key(size - 1), key(size));
+      live.committed(live.nextCommit().addAllWrites(append.writes()).build(), size);
+      Turn read = live.newTurn();
+      try {
+        assertThat(read.range(key(0), key(size), size + 1, false)).hasSize(size);
+      } catch (TurnState.NotLoaded miss) {
+        loads++;
+        live.loaded(storage.load(read.missing()));
+      }
+    }
+    assertThat(loads).isEqualTo(1);
   }
 
   private void runCall(long seed, boolean commits) {
