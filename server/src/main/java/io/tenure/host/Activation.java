@@ -113,10 +113,14 @@ final class Activation {
   /** None of the waiting calls has had any effect, so all can be sent elsewhere. */
   void close(Reply refusal) {
     closed = true;
-    waiting.takeOut(_ -> true).forEach(request -> request.reply(refusal.toBuilder()));
+    refuseWaiting(refusal);
     subscribers.forEach(tenancy.shared.subscriptions()::end);
     tenancy.shared.memory().spare(this);
     account();
+  }
+
+  private void refuseWaiting(Reply refusal) {
+    waiting.takeOut(_ -> true).forEach(request -> request.reply(refusal.toBuilder()));
   }
 
   private void account() {
@@ -272,7 +276,7 @@ final class Activation {
   private void load(Turn turn) {
     if (!tenancy.shared.memory().admits()) {
       // Waiting would not do: all that could make room may be waiting too, with half of its state.
-      tenancy.shared.subscriptions().refuseAll(waiting, Replies.NO_MEMORY);
+      refuseWaiting(Replies.NO_MEMORY);
       live.emptyCache();
       busy = false;
       advance();

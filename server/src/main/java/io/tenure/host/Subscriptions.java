@@ -5,9 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.wire.Address;
 import io.tenure.wire.Order;
 import io.tenure.wire.Outbox;
-import io.tenure.wire.Reply;
 import io.tenure.wire.Unsubscribe;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,18 +72,6 @@ final class Subscriptions {
   void end(Id id) {
     remove(id);
     outbox.send(id.edge(), Unsubscribe.newBuilder().setSubscription(id.number()).build());
-  }
-
-  /** Empties a queue of calls that have not run, and sees that no later one overtakes them. */
-  void refuseAll(Collection<Request> waiting, Reply refusal) {
-    List<Request> refused = List.copyOf(waiting);
-    waiting.clear();
-    refused.forEach(request -> request.reply(refusal.toBuilder()));
-    refused.stream()
-        .filter(request -> request.call.hasOrder())
-        .map(request -> new Id(request.edge, request.call.getOrder().getSubscription()))
-        .distinct()
-        .forEach(this::end);
   }
 
   /** Events to this node may have been lost, and it cannot tell unless another follows. */

@@ -19,7 +19,8 @@ record Verdict(List<Long> tape, List<Attempt> attempts, List<SimSocket> sockets,
       require(
           attempt.result == null
               || EXPECTED.contains(attempt.result.code())
-              || ((mayBeOverloaded || weather.hasFlood()) && attempt.result.code() == Code.OVERLOADED),
+              || ((mayBeOverloaded || weather.hasFlood())
+                  && attempt.result.code() == Code.OVERLOADED),
           () -> "unexpected: " + attempt);
     }
     keysAreKept();
