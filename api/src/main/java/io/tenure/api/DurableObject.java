@@ -46,6 +46,13 @@ public abstract class DurableObject {
     return context.name();
   }
 
+  /**
+   * Override this to hear of sockets that open and close. It runs as an ordinary turn, so it may
+   * write and emit, but no client can call it. Changes come in batches, shortly after the fact. One
+   * that throws is rolled back, and is not told again.
+   */
+  protected void onPresence(Presence change) {}
+
   /** Declares a cell of the initial value's class, which must not be generic. */
   protected final <T> Cell<T> cell(String name, T initial) {
     Objects.requireNonNull(initial, "a cell that starts as null needs a type: cell(name, type)");

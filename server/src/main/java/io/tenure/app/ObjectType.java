@@ -5,9 +5,14 @@ import java.util.Set;
 
 /** One of the user's classes. Any thread may use it. */
 public interface ObjectType {
+  /** Runs like a method, with a {@code Presence} named "change", but is not among the methods. */
+  String PRESENCE_HOOK = "onPresence(Presence)";
+
   Set<String> methods();
 
   Set<String> readOnlyMethods();
+
+  boolean hasPresenceHook();
 
   /** Says what is wrong with the arguments, if anything. This may run the user's code. */
   Optional<Outcome.BadArguments> check(String method, Arguments arguments);

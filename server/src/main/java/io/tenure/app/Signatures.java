@@ -1,5 +1,6 @@
 package io.tenure.app;
 
+import io.tenure.api.DurableObject;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.Attributes;
@@ -17,18 +18,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Which methods of a class can be called, and what their parameters are named. */
 final class Signatures {
+  static final Method PRESENCE_HOOK =
+      Arrays.stream(DurableObject.class.getDeclaredMethods())
+          .filter(method -> method.getName().equals("onPresence"))
+          .findAny()
+          .orElseThrow();
+
   private Signatures() {}
 
-  /** The public instance methods, inherited ones too, except those that every Object has. */
+  static boolean overridesPresenceHook(Class<?> type) {
+    return Stream.<Class<?>>iterate(type, each -> each != DurableObject.class, Class::getSuperclass)
+        .anyMatch(each -> declaredLike(PRESENCE_HOOK, each).isPresent());
+  }
+
+  /** The public instance methods, inherited ones too, except the hook and those of Object. */
   static Collection<Method> callableMethods(Class<?> type) {
     var byName = new TreeMap<String, Method>();
     Method[] all = type.getMethods();
     for (Method method : all) {
       if (Modifier.isStatic(method.getModifiers())
           || declaredLike(method, Object.class).isPresent()
+          || declaredLike(method, DurableObject.class).equals(Optional.of(PRESENCE_HOOK))
           || (method.isBridge() && bridgesToSibling(method, all))) {
         continue;
       }

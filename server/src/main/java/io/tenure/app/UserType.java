@@ -31,6 +31,9 @@ final class UserType implements ObjectType {
     methodNames = Set.copyOf(methods.keySet());
     readOnlyNames =
         methodNames.stream().filter(m -> methods.get(m).readOnly()).collect(toUnmodifiableSet());
+    if (Signatures.overridesPresenceHook(type)) {
+      methods.put(PRESENCE_HOOK, new UserMethod(name, type, Signatures.PRESENCE_HOOK));
+    }
   }
 
   @Override
@@ -41,6 +44,11 @@ final class UserType implements ObjectType {
   @Override
   public Set<String> readOnlyMethods() {
     return readOnlyNames;
+  }
+
+  @Override
+  public boolean hasPresenceHook() {
+    return methods.containsKey(PRESENCE_HOOK);
   }
 
   @Override

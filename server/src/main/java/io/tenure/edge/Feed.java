@@ -5,6 +5,7 @@ import io.tenure.wire.Events;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,10 @@ final class Feed {
 
   boolean isEmpty() {
     return seats.isEmpty();
+  }
+
+  Collection<Seat> seats() {
+    return seats;
   }
 
   /** The owner has said that the events up to this one are durable. */

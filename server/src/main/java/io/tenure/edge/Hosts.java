@@ -7,6 +7,7 @@ import io.tenure.wire.Call;
 import io.tenure.wire.Events;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
+import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Unsubscribe;
 import java.time.Duration;
@@ -38,6 +39,8 @@ final class Hosts {
     default void replied(Reply reply) {}
 
     default void events(Events events) {}
+
+    default void view(PresenceView view) {}
 
     /** Nothing more will be heard. If the route is to blame, its hint should go. */
     void lost(boolean blameRoute);
@@ -136,6 +139,8 @@ final class Hosts {
           peer.attempts().remove(reply.getId()).listener().replied(reply);
       case Events events when peer.subscriptions().containsKey(events.getSubscription()) ->
           peer.subscriptions().get(events.getSubscription()).listener().events(events);
+      case PresenceView view when peer.subscriptions().containsKey(view.getSubscription()) ->
+          peer.subscriptions().get(view.getSubscription()).listener().view(view);
       case Unsubscribe end when peer.subscriptions().containsKey(end.getSubscription()) ->
           peer.subscriptions().get(end.getSubscription()).lose(false);
       // It has ended before the reply that starts it got through the output gate.

@@ -3,6 +3,7 @@ package io.tenure.edge;
 import io.tenure.cluster.Asker;
 import io.tenure.wire.Events;
 import io.tenure.wire.Order;
+import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
@@ -25,6 +26,7 @@ final class Room implements Hosts.Listener {
 
   final String object;
   final Feed feed;
+  final Attendance attendance;
 
   private final Router router;
   private final RoomPace pace;
@@ -50,6 +52,7 @@ final class Room implements Hosts.Listener {
     this.pace = new RoomPace(router.context.nanoTime());
     this.onClose = onClose;
     this.feed = new Feed(object, asker);
+    this.attendance = new Attendance(router.context);
     this.reads =
         new SharedReads<>(
             router.context,
@@ -58,7 +61,7 @@ final class Room implements Hosts.Listener {
   }
 
   Seat join(Subscriber subscriber, String home, OptionalLong after) {
-    var seat = new Seat(this, subscriber, home, after);
+    var seat = new Seat(this, router.context.random().nextLong(), subscriber, home, after);
     joining.add(seat);
     // Not within this call, so that the caller has its seat before it hears anything.
     router.context.loop().execute(this::proceed);
@@ -68,6 +71,7 @@ final class Room implements Hosts.Listener {
   void leave(Seat seat) {
     joining.remove(seat);
     feed.remove(seat);
+    attendance.remove(seat);
     proceed();
   }
 
@@ -78,6 +82,7 @@ final class Room implements Hosts.Listener {
     }
     if (joining.isEmpty() && feed.isEmpty() && unanswered.isEmpty()) {
       closed = true;
+      attendance.report();
       unsubscribe();
       onClose.run();
     } else if (subscription == null || !joining.isEmpty()) {
@@ -118,10 +123,12 @@ final class Room implements Hosts.Listener {
       lastSubscriptionId = reply.getId();
       lastOrder = 0;
       readOnlyMethods = reply.getReadOnlyMethodsList();
+      attendance.subscribed(subscription, reply.getWantsIds(), feed.seats());
       List.copyOf(unanswered).forEach(SocketCall::resend);
     }
     feed.reached(route.shard(), reply.getLastEvent());
     joiners.forEach(feed::add);
+    joiners.forEach(attendance::add);
     feed.catchUp();
     asking = false;
     if (reply.getSubscribed() && router.rosters.hasEnded(route)) {
@@ -156,6 +163,11 @@ final class Room implements Hosts.Listener {
   }
 
   @Override
+  public void view(PresenceView view) {
+    attendance.show(view);
+  }
+
+  @Override
   public void lost(boolean blameRoute) {
     if (blameRoute && subscription != null) {
       router.hints.evict(object, subscription.route());
@@ -171,6 +183,7 @@ final class Room implements Hosts.Listener {
       subscription.forget();
       router.hosts.unsubscribe(subscription.route().host(), subscription.id());
       subscription = null;
+      attendance.unsubscribed();
     }
   }
 

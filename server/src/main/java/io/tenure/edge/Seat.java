@@ -1,6 +1,7 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
+import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -21,12 +22,24 @@ public final class Seat {
   Invocation gatheringRead;
 
   private final Room room;
+  private final long id;
 
-  Seat(Room room, Subscriber subscriber, String home, OptionalLong after) {
+  Seat(Room room, long id, Subscriber subscriber, String home, OptionalLong after) {
     this.room = room;
+    this.id = id;
     this.subscriber = subscriber;
     this.home = home;
     this.after = after;
+  }
+
+  /** How others in the room, and the object, know it. */
+  public String id() {
+    return HexFormat.of().toHexDigits(id);
+  }
+
+  /** Replaces the JSON that views show for it. */
+  public void present(ByteString data) {
+    room.attendance.update(this, data);
   }
 
   /** Of the calls made here, those that apply do so in the order made. */
@@ -37,6 +50,7 @@ public final class Seat {
   /** The subscriber has become {@link Subscriber#isReady ready} again. */
   public void resume() {
     room.feed.catchUp();
+    room.attendance.catchUp(this);
   }
 
   public void leave() {

@@ -14,4 +14,11 @@ public interface Subscriber {
 
   /** Whether it could take old events now. New ones come regardless. */
   boolean isReady();
+
+  /** Whether it takes part in presence. The answer never changes. */
+  default boolean wantsViews() {
+    return false;
+  }
+
+  default void view(View view) {}
 }

@@ -36,6 +36,9 @@ final class Activation {
 
   private KeyCheck keys;
 
+  /** Null until presence is of use to somebody. */
+  private Audience audience;
+
   /** The first waiting call is running, or loading what it needs. */
   private boolean busy;
 
@@ -63,7 +66,18 @@ final class Activation {
   }
 
   boolean isInUse() {
-    return !waiting.isEmpty() || !subscribers.isEmpty();
+    return !waiting.isEmpty()
+        || !subscribers.isEmpty()
+        || (audience != null && audience.isAwaited());
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  Audience audience() {
+    audience = audience != null ? audience : new Audience(this, null);
+    return audience;
   }
 
   long epoch() {
@@ -80,6 +94,17 @@ final class Activation {
 
   void offer(Request request) {
     markUsed();
+    if (request.type.hasPresenceHook()) {
+      audience =
+          audience != null
+              ? audience
+              : new Audience(this, new Roll(this, request.typeName, request.type));
+      audience.tellObject();
+    }
+    enqueue(request);
+  }
+
+  void enqueue(Request request) {
     tenancy.shared.memory().spare(this);
     waiting.add(request);
     if (isGranted()) {
@@ -153,6 +178,9 @@ final class Activation {
   }
 
   void unsubscribed(Subscriptions.Id id) {
+    if (audience != null) {
+      audience.unsubscribed(id);
+    }
     subscribers = subscribers.stream().filter(other -> !other.equals(id)).toList();
     rest();
   }
@@ -238,6 +266,7 @@ final class Activation {
     if (request.call.hasSubscribe()) {
       tenancy.shared.subscriptions().start(request, this);
       reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
+      reply.setWantsIds(request.type.hasPresenceHook());
     }
     respond(reply, null);
   }

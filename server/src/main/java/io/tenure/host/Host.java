@@ -16,6 +16,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
+import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -71,6 +72,7 @@ public final class Host implements Receiver {
     switch (message) {
       case Call call -> take(from, call);
       case BatchResult result -> residenceOf(result.getShard()).receive(result);
+      case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested ->
           residenceOf(contested.getShard()).contested(contested.getObject());
       case Answer answer -> shared.asker().answered(answer);
@@ -103,7 +105,7 @@ public final class Host implements Receiver {
           call,
           Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
     } else {
-      var request = new Request(edge, call, typeName, type, admission);
+      var request = new Request(edge, call, typeName, type, admission::finish);
       if (call.getShard() == 0) {
         trials.run(request);
       } else {

@@ -10,7 +10,13 @@ import io.tenure.wire.Status;
 
 /** A call that the host has taken on, and owes exactly one reply. */
 final class Request {
+  interface Replier {
+    void finish(Address edge, Call call, Reply.Builder reply);
+  }
+
+  /** Null for a call that the host makes itself. */
   final Address edge;
+
   final Call call;
   final String typeName;
   final ObjectType type;
@@ -22,15 +28,15 @@ final class Request {
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
   long lookedUpAtBatch = -1;
 
-  private final Admission admission;
+  private final Replier replier;
 
-  Request(Address edge, Call call, String typeName, ObjectType type, Admission admission) {
+  Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
     this.edge = edge;
     this.call = call;
     this.typeName = typeName;
     this.type = type;
     this.readOnly = call.getMethod().isEmpty() || type.readOnlyMethods().contains(call.getMethod());
-    this.admission = admission;
+    this.replier = replier;
   }
 
   /** Whether the outcome is recorded under the key. A client's own key counts even for a read. */
@@ -56,7 +62,7 @@ final class Request {
   }
 
   void reply(Reply.Builder reply) {
-    admission.finish(edge, call, reply);
+    replier.finish(edge, call, reply);
   }
 
   void reply(Status status) {

@@ -5,6 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.wire.Address;
 import io.tenure.wire.Order;
 import io.tenure.wire.Outbox;
+import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Unsubscribe;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,14 @@ final class Subscriptions {
     var id = new Id(request.edge, request.call.getId());
     all.put(id, new State(activation));
     activation.subscribed(id);
+  }
+
+  void reported(Address edge, PresenceReport report) {
+    var id = new Id(edge, report.getSubscription());
+    State state = all.get(id);
+    if (state != null) {
+      state.activation.audience().reported(id, report);
+    }
   }
 
   /** Whether this call is the next of its subscription. If not, the subscription ends. */

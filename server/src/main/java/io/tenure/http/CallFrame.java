@@ -15,6 +15,8 @@ import tools.jackson.core.json.JsonFactory;
 
 /** What a client sent up a socket. The arguments are cut out as they are, for the host to read. */
 final class CallFrame {
+  private static final int MAX_PRESENCE_BYTES = 1 << 10;
+
   /** It takes all that the host does, so that a call fares the same here as over HTTP. */
   private static final JsonFactory JSON =
       JsonFactory.builder()
@@ -33,6 +35,10 @@ final class CallFrame {
   ByteString arguments = ByteString.EMPTY;
   String key;
 
+  /** Null unless this is no call, but a presence frame. */
+  ByteString presence;
+
+  private ByteString data;
   private String kind;
   private String mistake;
 
@@ -65,6 +71,13 @@ final class CallFrame {
       case "method" -> method = string(name, parser);
       case "key" -> key = string(name, parser);
       case "id" -> id = id(parser);
+      case "data" -> {
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        data =
+            UnsafeByteOperations.unsafeWrap(
+                text, start, (int) parser.currentLocation().getByteOffset() - start);
+      }
       case "args" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();
         if (token == JsonToken.START_OBJECT) {
@@ -102,6 +115,10 @@ final class CallFrame {
     if (mistake != null) {
       throw Refusal.badRequest(mistake);
     }
+    if ("presence".equals(kind)) {
+      checkPresence();
+      return;
+    }
     if (!"call".equals(kind) || id.equals("null") || method == null) {
       throw Refusal.badRequest(
           "a frame looks like {\"t\":\"call\",\"id\":1,\"method\":…,\"args\":{…}}");
@@ -111,5 +128,16 @@ final class CallFrame {
     }
     method = Inputs.method(method);
     key = Inputs.key(key);
+  }
+
+  private void checkPresence() throws Refusal {
+    if (data == null) {
+      throw Refusal.badRequest("a presence frame looks like {\"t\":\"presence\",\"data\":…}");
+    }
+    if (data.size() > MAX_PRESENCE_BYTES) {
+      throw new Refusal(Code.TOO_LARGE, "presence data is at most 1 KiB");
+    }
+    // A copy, since it is kept, and the frame may be much larger.
+    presence = ByteString.copyFrom(data.asReadOnlyByteBuffer());
   }
 }

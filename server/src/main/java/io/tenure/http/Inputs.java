@@ -82,6 +82,14 @@ final class Inputs {
     return after == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(after));
   }
 
+  static boolean wantsPresence(String query) throws Refusal {
+    String presence = parameters(query).getOrDefault("presence", "false");
+    if (!Set.of("", "1", "true", "0", "false").contains(presence)) {
+      throw Refusal.badRequest("'presence' needs no value, or else true or false");
+    }
+    return !presence.equals("false") && !presence.equals("0");
+  }
+
   /** A JSON object whose values are all strings. */
   static ByteString argumentsIn(String query) throws Refusal {
     return query.isEmpty()

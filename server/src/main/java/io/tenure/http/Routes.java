@@ -88,7 +88,7 @@ final class Routes {
     String object = Inputs.object(segments[0], segments[1]);
     String home = Inputs.home(headers.get(HOME), edge().regions());
     if (segments.length == 2) {
-      var socket = new Socket(request, client, flusher);
+      var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.seated(lane.join(object, home, Inputs.after(query), socket));
       return;
     }

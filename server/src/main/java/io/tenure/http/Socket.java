@@ -34,6 +34,7 @@ import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.edge.Seat;
 import io.tenure.edge.Subscriber;
+import io.tenure.edge.View;
 import java.nio.ByteBuffer;
 
 /** One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. */
@@ -49,10 +50,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
           .build();
 
   private static final int MAX_UNANSWERED = 4096;
-  private static final byte[] NOTHING = new byte[0];
 
   private final Channel channel;
   private final Flusher flusher;
+  private final boolean wantsViews;
   private final ChannelFutureListener leaveOnClose = _ -> leave();
   private FullHttpRequest upgrade;
   private HttpConnection connection;
@@ -60,7 +61,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private Seat seat;
   private int unanswered;
 
-  Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher) throws Refusal {
+  Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher, boolean wantsViews)
+      throws Refusal {
     HttpHeaders headers = request.headers();
     if (!request.method().equals(HttpMethod.GET)
         || !headers.containsValue(CONNECTION, HttpHeaderValues.UPGRADE, true)
@@ -73,6 +75,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.connection = connection;
     this.channel = connection.context().channel();
     this.flusher = flusher;
+    this.wantsViews = wantsViews;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
   }
 
@@ -98,7 +101,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       channel.config().setAutoRead(true);
       writer =
           new SocketWriter(pipeline.context(WebSocketFrameEncoder.class), flusher, seat::resume);
-      write(SocketWriter.frame("{\"t\":\"hello\",\"seq\":" + number, NOTHING));
+      write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number));
     }
     upgrade = null;
     connection = null;
@@ -112,17 +115,22 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void event(Event event) {
-    write(event.encodedBy(Socket::encode));
+    write(event.encodedBy(Frames::event));
   }
 
-  private static ByteBuffer encode(Event event) {
-    String start = "{\"t\":\"event\",\"seq\":" + event.number + ",\"data\":";
-    return SocketWriter.frame(start, event.json.toByteArray());
+  @Override
+  public boolean wantsViews() {
+    return wantsViews;
+  }
+
+  @Override
+  public void view(View view) {
+    write(view.encodedBy(Frames::view));
   }
 
   @Override
   public void reset(long number) {
-    write(SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, NOTHING));
+    write(Frames.reset(number));
   }
 
   @Override
@@ -142,7 +150,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
       case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
       case WebSocketFrame _ when writer.isClosing() -> {}
-      case TextWebSocketFrame _ -> call(ByteBufUtil.getBytes(frame.content()));
+      case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()));
       case PingWebSocketFrame _ -> {
         if (channel.isWritable()) {
           context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
@@ -154,7 +162,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     }
   }
 
-  private void call(byte[] text) {
+  private void receive(byte[] text) {
     var frame = new CallFrame();
     try {
       frame.read(text);
@@ -162,6 +170,18 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       answer(frame.id, refusal.result());
       return;
     }
+    if (frame.presence == null) {
+      call(frame);
+    } else if (wantsViews) {
+      seat.present(frame.presence);
+    } else {
+      answer(
+          frame.id,
+          Result.refusal(Code.BAD_REQUEST, "for presence, open the socket with ?presence"));
+    }
+  }
+
+  private void call(CallFrame frame) {
     countUnanswered(1);
     String id = frame.id;
     seat.call(
@@ -180,12 +200,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private void answer(String id, Result result) {
-    write(
-        result.code() == Code.OK
-            ? SocketWriter.frame(
-                "{\"t\":\"result\",\"id\":" + id + ",\"value\":", result.value().toByteArray())
-            : SocketWriter.frame(
-                "{\"t\":\"error\",\"id\":" + id + ",\"error\":", Responses.problem(result)));
+    write(Frames.answer(id, result));
   }
 
   @Override

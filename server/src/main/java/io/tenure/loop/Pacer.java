@@ -33,6 +33,11 @@ public final class Pacer {
     }
   }
 
+  /** The next request waits until this much from now, instead of for the usual interval. */
+  public void restFor(Duration pause) {
+    lastRunNanos = loop.nanoTime() + pause.toNanos() - intervalNanos;
+  }
+
   private void run() {
     requested = false;
     lastRunNanos = loop.nanoTime();

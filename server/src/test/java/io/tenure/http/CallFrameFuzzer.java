@@ -29,6 +29,12 @@ public final class CallFrameFuzzer {
       return;
     }
     JsonNode call = tree.orElseThrow(() -> new AssertionError("took a frame that is not JSON"));
+    if (frame.presence != null) {
+      assertThat(call.required("t").stringValue()).isEqualTo("presence");
+      assertThat((Object) StrictJson.require(frame.presence.toByteArray()))
+          .isEqualTo(call.get("data"));
+      return;
+    }
     assertThat(call.required("t").stringValue()).isEqualTo("call");
     assertThat(frame.method).isEqualTo(call.required("method").stringValue());
     assertThat(frame.key).isEqualTo(call.hasNonNull("key") ? call.get("key").stringValue() : "");

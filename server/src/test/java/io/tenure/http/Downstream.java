@@ -124,6 +124,7 @@ final class Downstream {
         assertThat(message.required("seq").longValue()).isEqualTo(++lastEvent);
         assertThat(message.propertyNames()).containsExactly("t", "seq", "data");
       }
+      case "presence" -> assertThat(message.propertyNames()).containsExactly("t", "count", "peers");
       case "result" -> {
         answers++;
         assertThat(message.propertyNames()).containsExactly("t", "id", "value");

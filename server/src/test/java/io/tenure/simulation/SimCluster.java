@@ -29,6 +29,7 @@ final class SimCluster {
   static final long PLENTY_OF_BYTES = 1 << 30;
 
   private static final ObjectType TAPE = Application.of(Tape.class).type("tape").orElseThrow();
+  private static final ObjectType LOBBY = Application.of(Lobby.class).type("lobby").orElseThrow();
 
   final SimNetwork network;
   final List<SimNode> stores;
@@ -137,7 +138,7 @@ final class SimCluster {
         address.mailbox(),
         new Host(
             context,
-            _ -> Optional.of(watched),
+            type -> Optional.of(type.equals("lobby") ? LOBBY : watched),
             turns,
             weather.idleRelease(),
             MemoryBudget.of(() -> objectBytes)));

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Links that behave as the transport's do. Messages keep their order; a cut holds them; a reset
@@ -24,6 +25,9 @@ final class SimNetwork {
   }
 
   final Map<String, SimNode> nodes = new TreeMap<>();
+
+  /** Sees every message as it is sent. */
+  Consumer<Message> tap = _ -> {};
 
   private final World world;
   private final Map<List<String>, Wire> wires = new LinkedHashMap<>();
@@ -48,6 +52,7 @@ final class SimNetwork {
 
   Outbox outbox(Address from) {
     return (to, message) -> {
+      tap.accept(message);
       Wire wire = wire(from.node(), to.node());
       long delayNanos = oneWayNanos(nodes.get(from.node()), nodes.get(to.node()));
       wire.letters.add(new Letter(from, to, message, world.nowNanos() + delayNanos));

@@ -20,6 +20,11 @@ record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectTy
   }
 
   @Override
+  public boolean hasPresenceHook() {
+    return type.hasPresenceHook();
+  }
+
+  @Override
   public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
     return type.check(method, arguments);
   }
