@@ -10,7 +10,7 @@ final class KeyMaker {
   private final Context context;
   private final long startNanos;
 
-  /** Read once, so that a wall clock which jumps later cannot make keys look old or early. */
+  /** Read once, so that a wall clock which jumps back later cannot make keys look old. */
   private long startMillis;
 
   KeyMaker(Context context) {
@@ -20,7 +20,10 @@ final class KeyMaker {
   }
 
   String next() {
-    long high = nowMillis() << 16 | 0x7000 | context.random().nextInt(0x1000);
+    // The wall clock may have been behind at the start. An early key costs lookups; an old one
+    // fails.
+    long millis = Math.max(nowMillis(), context.loop().wallMillis());
+    long high = millis << 16 | 0x7000 | context.random().nextInt(0x1000);
     long low = Long.MIN_VALUE | context.random().nextLong() >>> 2;
     return new UUID(high, low).toString();
   }
