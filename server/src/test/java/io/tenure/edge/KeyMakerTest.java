@@ -14,7 +14,7 @@ class KeyMakerTest implements Loop {
 
   private long wallMillis = START_MILLIS;
   private final KeyMaker keys =
-      new KeyMaker(new Context(null, this, null, new SplittableRandom(1), null, null));
+      new KeyMaker(new Context(null, null, this, null, new SplittableRandom(1), null, null));
 
   @Test
   void whenASlowWallClockIsCorrected_keysFollowIt() {

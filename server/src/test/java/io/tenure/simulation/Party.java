@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
@@ -60,7 +61,7 @@ final class Party {
   Result call(String method) {
     List<Result> results = new ArrayList<>();
     var invocation = new Invocation(object, method, ByteString.EMPTY, false, "", "", false);
-    cluster.laneOf(cluster.edges.getFirst()).call(invocation, results::add);
+    cluster.laneOf(cluster.edges.getFirst()).call(new Client(), invocation, results::add);
     while (results.isEmpty()) {
       world.runFor(10);
     }

@@ -69,6 +69,10 @@ public record Client(URI url) {
     return Socket.open(HTTP, socketUrl(object.path() + "?after=" + seq));
   }
 
+  public Socket openWithPresence(Name object) {
+    return Socket.open(HTTP, socketUrl(object.path() + "?presence"));
+  }
+
   private URI socketUrl(String path) {
     return URI.create("ws://" + url.getAuthority() + path);
   }
