@@ -21,7 +21,6 @@ import java.util.function.Predicate;
 /** All the clients of a flood, as the run's own thread sees them. */
 final class Cast implements AutoCloseable {
   private static final int QUIET_CONNECTIONS = 100;
-  private static final int LIGHT_CONNECTIONS = 8;
   private static final long NOTICE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long POLL_MILLIS = 50;
   private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -69,13 +68,16 @@ final class Cast implements AutoCloseable {
     }
   }
 
-  void addLightClient(Target target) {
+  void addLightClients(Target target) {
     Clients http = clients(quietLoop.next(), 1, new Aim(List.of(target), 0, 0));
     Clients socket = clients(quietLoop.next(), 1, new Aim(List.of(target), 1, 0));
     double rate = settings.lightRate() / 2;
-    members.add(new Member(Role.LIGHT_OVER_HTTP, http.withConnections(LIGHT_CONNECTIONS), rate));
     members.add(
-        new Member(Role.LIGHT_OVER_SOCKET, socket.withSocket(target, settings.window()), rate));
+        new Member(Role.LIGHT_OVER_HTTP, http.withConnections(settings.lightClients() / 2), rate));
+    for (int client = 0; client < settings.lightClients() / 2; client++) {
+      socket.withSocket(target, settings.window());
+    }
+    members.add(new Member(Role.LIGHT_OVER_SOCKET, socket, rate));
   }
 
   void addBystanders(Role role, List<Target> targets) {

@@ -83,7 +83,7 @@ public final class Flood implements Scenario {
       (near ? neighbours : strangers).add(targets.get(index));
     }
     cast.addHogs(List.copyOf(targets.subList(0, settings.objects())));
-    cast.addLightClient(targets.getFirst());
+    cast.addLightClients(targets.getFirst());
     cast.addBystanders(Role.NEIGHBOURS, neighbours);
     cast.addBystanders(Role.STRANGERS, strangers);
     cast.connect();

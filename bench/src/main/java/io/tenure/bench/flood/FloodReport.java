@@ -61,7 +61,7 @@ final class FloodReport {
         all.otherErrors);
     findings.add(
         "fairness",
-        "writes that succeeded: light client %.1f%% over HTTP, %.1f%% over a socket; hogs %.1f%%",
+        "writes that succeeded: light clients %.1f%% over HTTP, %.1f%% over sockets; hogs %.1f%%",
         successPercent(Role.LIGHT_OVER_HTTP),
         successPercent(Role.LIGHT_OVER_SOCKET),
         successPercent(Role.HOGS));

@@ -21,6 +21,7 @@ record FloodSettings(
     double remoteShare,
     int attempts,
     long patienceNanos,
+    int lightClients,
     double lightRate,
     int bystanders,
     double bystanderRate) {
@@ -44,6 +45,7 @@ record FloodSettings(
         settings.share("share.remote"),
         settings.count("attempts", 1),
         settings.duration("patience").toNanos(),
+        settings.count("light", 2),
         settings.number("light.rate"),
         settings.count("bystanders", 1),
         settings.number("bystanders.rate"));
