@@ -12,6 +12,8 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Writes text frames to one socket. They are encoded here rather than by Netty, so that a room
@@ -30,9 +32,14 @@ final class SocketWriter {
   private final ChannelHandlerContext wire;
   private final Flusher flusher;
   private final Runnable onDrained;
-  private ByteBuf gathered;
+
+  /**
+   * What the next flush will send, or null. Frames are copied only then, so a burst to a whole room
+   * needs one socket's buffer at a time, and the allocator is not left holding one for each.
+   */
+  private List<ByteBuffer> owed;
+
   private long backlogBytes;
-  private boolean isDirty;
   private boolean closing;
 
   /** Writes through {@code wire} go straight to the socket. */
@@ -69,22 +76,15 @@ final class SocketWriter {
 
   /** Leaves the frame as it is, for the next socket. */
   void write(ByteBuffer frame) {
-    if (closing || (!isDirty && !keepsUp())) {
+    if (closing || (owed == null && !keepsUp())) {
       return;
     }
-    if (!isDirty) {
-      isDirty = true;
+    if (owed == null) {
+      owed = new ArrayList<>(2);
       flusher.add(this);
     }
+    owed.add(frame);
     backlogBytes += frame.remaining();
-    if (frame.isDirect()) {
-      writeGathered();
-      write(Unpooled.wrappedBuffer(frame), 0);
-    } else {
-      gathered = gathered != null ? gathered : wire.alloc().ioBuffer(frame.remaining());
-      gathered.writeBytes(frame.duplicate());
-      flusher.copiedBytes += frame.remaining();
-    }
   }
 
   /** Judged only between passes: the reader has had no chance at what this one writes. */
@@ -97,16 +97,35 @@ final class SocketWriter {
   }
 
   void flush() {
-    isDirty = false;
-    writeGathered();
+    if (owed == null) {
+      return;
+    }
+    List<ByteBuffer> frames = owed;
+    owed = null;
+    int from = 0;
+    for (int i = 0; i < frames.size(); i++) {
+      if (frames.get(i).isDirect()) {
+        writeCopyOf(frames.subList(from, i));
+        write(Unpooled.wrappedBuffer(frames.get(i)), 0);
+        from = i + 1;
+      }
+    }
+    writeCopyOf(frames.subList(from, frames.size()));
     wire.flush();
   }
 
-  private void writeGathered() {
-    if (gathered != null) {
-      ByteBuf frames = gathered;
-      gathered = null;
-      write(frames, frames.readableBytes());
+  private void writeCopyOf(List<ByteBuffer> frames) {
+    int bytes = 0;
+    for (ByteBuffer frame : frames) {
+      bytes += frame.remaining();
+    }
+    if (bytes > 0) {
+      ByteBuf copy = wire.alloc().ioBuffer(bytes);
+      for (ByteBuffer frame : frames) {
+        copy.writeBytes(frame.duplicate());
+      }
+      flusher.copiedBytes += bytes;
+      write(copy, bytes);
     }
   }
 
