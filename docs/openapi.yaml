@@ -48,6 +48,7 @@ paths:
         - $ref: "#/components/parameters/Type"
         - $ref: "#/components/parameters/Name"
         - {name: after, in: query, schema: {type: integer, minimum: 0}}
+        - {name: presence, in: query, allowEmptyValue: true, schema: {type: boolean}}
       responses:
         "101": {description: Upgraded.}
         default: {$ref: "#/components/responses/Problem"}

@@ -1,0 +1,137 @@
+package io.tenure.system.apps;
+
+import static io.tenure.system.Quillroom.assertEvent;
+import static io.tenure.system.Quillroom.assertHello;
+import static io.tenure.system.Quillroom.assertJson;
+import static io.tenure.system.Quillroom.textArguments;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.system.Clusters;
+import io.tenure.system.TestJars;
+import io.tenure.testkit.Client;
+import io.tenure.testkit.Cluster;
+import io.tenure.testkit.Json;
+import io.tenure.testkit.Name;
+import io.tenure.testkit.Node;
+import io.tenure.testkit.Patience;
+import io.tenure.testkit.Reply;
+import io.tenure.testkit.Socket;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import tools.jackson.databind.JsonNode;
+
+@Order(2)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class PresenceTest {
+  @AutoClose private final Cluster cluster;
+  private final Client edge;
+
+  PresenceTest() throws IOException {
+    Path folder = Clusters.emptyFolder("presence");
+    Path jar = TestJars.write(folder.resolve("lounge.jar"), Map.of(), Lounge.class);
+    cluster = Clusters.startIn(folder, "--app=" + jar, "--node-option=--idle-release=2s");
+    edge = cluster.edge("b");
+  }
+
+  @Test
+  void socketDidNotAskForPresence_seesNoneOfItAndMaySendNone() {
+    Name lounge = Name.fresh("lounge");
+    try (Socket plain = edge.open(lounge);
+        Socket viewer = edge.openWithPresence(lounge)) {
+      assertHello(plain, 0);
+      awaitView(viewer, 1, "{\"%s\": null}".formatted(idOf(viewer)));
+
+      plain.send("{\"t\": \"presence\", \"data\": 1}");
+      viewer.send("{\"t\": \"presence\", \"data\": \"%s\"}".formatted("x".repeat(1023)));
+      say(lounge);
+
+      assertJson(plain.nextAnswer().at("/error/code"), "\"bad_request\"");
+      assertJson(viewer.nextAnswer().at("/error/code"), "\"too_large\"");
+      assertEvent(plain, 1);
+    }
+  }
+
+  @Test
+  @Order(1)
+  void roomIsQuiet_itsInstanceGoesButItsLeaseAndSocketsStay() {
+    Name lounge = Name.fresh("lounge");
+    assertJson(say(lounge).value(), "1");
+    try (Socket socket = edge.open(lounge)) {
+      assertHello(socket, 1);
+      long epoch = cluster.admin().placementOf(lounge).epoch();
+      Node owner = cluster.ownerOf(lounge);
+      Patience.await("hibernation").until(() -> owner.metric("tenure_host_hibernations_total") > 0);
+
+      Reply after = say(lounge);
+
+      assertJson(after.value(), "1");
+      assertThat(after.epoch()).isEqualTo(epoch);
+      assertEvent(socket, 2);
+      assertThat(edge.send(lounge.get("who")).value().size()).isOne();
+    }
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void ownerIsKilled_viewersAndTheObjectLearnAgainWhoIsHere() {
+    Name lounge = Name.fresh("lounge");
+    try (Socket lost = cluster.edge("a").openWithPresence(lounge);
+        Socket ann = edge.openWithPresence(lounge)) {
+      String lostId = idOf(lost);
+      String annId = idOf(ann);
+      try (Socket bob = cluster.edge("c").openWithPresence(lounge)) {
+        String bobId = idOf(bob);
+        ann.send("{\"t\": \"presence\", \"data\": {\"x\": 1}}");
+        awaitView(
+            bob,
+            3,
+            "{\"%s\": null, \"%s\": {\"x\": 1}, \"%s\": null}".formatted(lostId, annId, bobId));
+        awaitHere(lounge, lostId, annId, bobId);
+        Node owner = cluster.ownerOf(lounge);
+        assertThat(owner.region()).isEqualTo("a");
+
+        owner.kill();
+        bob.send("{\"t\": \"presence\", \"data\": \"hi\"}");
+
+        awaitView(ann, 2, "{\"%s\": {\"x\": 1}, \"%s\": \"hi\"}".formatted(annId, bobId));
+        awaitHere(lounge, annId, bobId);
+      }
+      awaitView(ann, 1, "{\"%s\": {\"x\": 1}}".formatted(annId));
+      awaitHere(lounge, annId);
+    }
+  }
+
+  private Reply say(Name lounge) {
+    return edge.send(lounge.post("say", textArguments("hello")));
+  }
+
+  private static String idOf(Socket socket) {
+    return socket.nextInFeed().required("id").stringValue();
+  }
+
+  private static void awaitView(Socket socket, int count, String peers) {
+    JsonNode expected =
+        Json.object().put("t", "presence").put("count", count).set("peers", Json.parse(peers));
+    Patience.await("the view " + expected).until(() -> socket.nextInFeed().equals(expected));
+  }
+
+  private void awaitHere(Name lounge, String... ids) {
+    Patience.await("the object's list")
+        .until(
+            () ->
+                edge.insist(lounge.get("who"))
+                    .value()
+                    .valueStream()
+                    .map(JsonNode::stringValue)
+                    .collect(Collectors.toSet()),
+            Set.of(ids)::equals);
+  }
+}
