@@ -42,7 +42,11 @@ final class FakeEdge implements AutoCloseable {
     /** Loses answers, and applies their retries again. */
     FORGETS_KEYS,
     READS_STALE,
-    STOPS_DELIVERING
+    STOPS_DELIVERING,
+    SKIPS_AN_EVENT,
+    GARBLES_AN_EVENT_FOR_ONE,
+    /** Says of some calls over sockets that they were not applied, though they were. */
+    APPLIES_REFUSALS
   }
 
   private static final JsonMapper JSON = JsonMapper.shared();
@@ -124,6 +128,10 @@ final class FakeEdge implements AutoCloseable {
       String key = call.path("key").asString(null);
       String value = object.call(call.required("method").asString(), call.required("args"), key);
       int id = call.required("id").intValue();
+      if (flaw == Flaw.APPLIES_REFUSALS && id == 5) {
+        String error = "{\"code\":\"overloaded\",\"retryable\":true,\"applied\":\"no\"}";
+        return new TextWebSocketFrame("{\"t\":\"error\",\"id\":5,\"error\":" + error + "}");
+      }
       if (refuse) {
         return new TextWebSocketFrame(
             "{\"t\":\"error\",\"id\":" + id + ",\"error\":{\"retryable\":true}}");

@@ -79,7 +79,16 @@ final class FakeObject {
   }
 
   private void deliver(Channel subscriber, int seq) {
-    send(subscriber, "{\"t\":\"event\",\"seq\":" + seq + ",\"data\":" + events.get(seq - 1) + "}");
+    String frame = "{\"t\":\"event\",\"seq\":" + seq + ",\"data\":" + events.get(seq - 1) + "}";
+    boolean victim =
+        seq >= FLAWS_FROM_SEQ
+            && seq % 10 == 0
+            && subscribers.indexOf(subscriber) == subscribers.size() - 1;
+    if (victim && flaw == Flaw.GARBLES_AN_EVENT_FOR_ONE) {
+      send(subscriber, frame.replace(" ", " ?"));
+    } else if (!victim || flaw != Flaw.SKIPS_AN_EVENT) {
+      send(subscriber, frame);
+    }
   }
 
   /** Always through the queue, so that frames leave in this order whichever thread sends them. */

@@ -27,6 +27,8 @@ final class Listener {
   private Channel channel;
   private boolean greeted;
   private boolean joined;
+  // After a wrong answer, all that follows would only look wrong too.
+  private boolean disqualified;
   private int lastSeq;
   private int heardPhase;
   // What this process had seen when the join or the read was sent, which they must see too.
@@ -53,7 +55,7 @@ final class Listener {
 
   /** The events that it has yet to hear, and its history if it has none. */
   int owed(int finalSeq) {
-    return Math.max(0, finalSeq - lastSeq) + (joined ? 0 : 1);
+    return disqualified ? 0 : Math.max(0, finalSeq - lastSeq) + (joined ? 0 : 1);
   }
 
   private void receive(ByteBuf bytes) {
@@ -148,8 +150,11 @@ final class Listener {
     @Override
     protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
       try {
-        receive(frame.content());
+        if (!disqualified) {
+          receive(frame.content());
+        }
       } catch (WrongAnswer | JacksonException e) {
+        disqualified = true;
         gallery.wrong.add("listener %d: %s".formatted(number, e.getMessage()));
       }
     }
