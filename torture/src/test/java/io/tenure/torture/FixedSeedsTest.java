@@ -25,7 +25,8 @@ class FixedSeedsTest {
     Verdict verdict = run(1, ISOLATE_REGION, POWER_LOSS, ROLLBACK, EMPTY_DISK, LOSE_REGION);
 
     assertThat(verdict.examples()).isEmpty();
-    assertThat(verdict.table()).doesNotContain("not put to the test");
+    assertThat(verdict.table().lines().filter(line -> line.contains("not put to the test")))
+        .allMatch(line -> line.contains(Promise.OVERLOAD.title()));
   }
 
   @Test

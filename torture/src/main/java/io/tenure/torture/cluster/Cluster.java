@@ -57,6 +57,7 @@ public final class Cluster implements AutoCloseable {
     return List.of(
         "--seeds=" + with(Role.COORDINATOR).stream().map(Node::advertised).collect(joining(",")),
         "--app=examples/quillroom/target/quillroom.jar",
+        "--app=examples/mill/target/mill.jar",
         "--initial-stores=" + with(Role.STORE).size(),
         "--partitions=3",
         "--rtt=a-b=30,a-c=80,b-c=150",

@@ -30,6 +30,9 @@ public enum Fault {
   POWER_LOSS,
   ROLLBACK,
   TWO_AT_ONCE,
+  HOT_FLOOD,
+  FLOOD,
+  BIG_ROOM,
   LOSE_STORE,
   LOSE_REGION,
   VOUCH,
@@ -42,6 +45,11 @@ public enum Fault {
       case LOSE_STORE -> layout == Layout.SPARE;
       default -> true;
     };
+  }
+
+  /** These bring clients of their own, and are played only when asked for. */
+  boolean bringsCrowd() {
+    return this == HOT_FLOOD || this == FLOOD || this == BIG_ROOM;
   }
 
   /** With a region gone for good, any further fault would go beyond the promises. */

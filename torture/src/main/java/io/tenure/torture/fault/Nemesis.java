@@ -41,6 +41,7 @@ public final class Nemesis {
   private final NetworkFaults network;
   private final DiskFaults disks;
   private final LossFaults losses;
+  private final CrowdFaults crowds;
 
   public Nemesis(Stage stage) {
     this.stage = stage;
@@ -49,6 +50,7 @@ public final class Nemesis {
     this.network = new NetworkFaults(stage, cluster);
     this.disks = new DiskFaults(stage, cluster);
     this.losses = new LossFaults(stage, cluster);
+    this.crowds = new CrowdFaults(stage, cluster, stage.recorder());
   }
 
   /** Returns the faults that were injected: all, unless the cluster failed to come back. */
@@ -89,6 +91,9 @@ public final class Nemesis {
       case LOSE_REGION -> losses.loseRegion(stage.anyRegion());
       case VOUCH -> losses.vouch();
       case FALSE_VOUCH -> losses.vouchFalsely();
+      case HOT_FLOOD -> crowds.flood(fault, 1, 300);
+      case FLOOD -> crowds.flood(fault, 6, 180);
+      case BIG_ROOM -> crowds.bigRoom();
       case TWO_AT_ONCE -> overlapTwo();
       default -> endure(fault, begin(fault));
     }

@@ -19,6 +19,7 @@ public final class Schedule {
           new ArrayList<>(
               Stream.of(Fault.values())
                   .filter(fault -> fault.suits(layout) && !fault.endsTheRun())
+                  .filter(fault -> !fault.bringsCrowd())
                   .filter(fault -> fault != Fault.LOSE_STORE || faults.isEmpty())
                   .toList());
       Collections.shuffle(round, random);

@@ -7,6 +7,9 @@ public record Name(String type, String name) {
   public static final String CHAT = "chat";
   public static final String BOARD = "board";
 
+  /** A counter whose additions take real work. */
+  public static final String MILL = "mill";
+
   public boolean is(String otherType) {
     return type.equals(otherType);
   }

@@ -12,6 +12,7 @@ public enum Promise {
   EVENTS("Events in order"),
   SOCKETS("Sockets"),
   REPAIR("Repair"),
+  OVERLOAD("Overload"),
   CONTRACT("Contract");
 
   private final String title;
