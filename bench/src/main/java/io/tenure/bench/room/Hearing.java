@@ -27,7 +27,8 @@ final class Hearing {
   /** The same moments, from the start. */
   final Waits joinedAt = new Waits(3);
 
-  long joinRetries;
+  long failedConnects;
+  long refusedReads;
 
   Hearing(RoomSettings settings) {
     phases = Stream.generate(Phase::new).limit(settings.phases().size()).toList();
@@ -36,7 +37,7 @@ final class Hearing {
   void write(ObjectNode json) {
     joins.write(json.putObject("joins"));
     joinedAt.write(json.putObject("joinedAt"));
-    json.put("joinRetries", joinRetries);
+    json.put("failedConnects", failedConnects).put("refusedReads", refusedReads);
     ArrayNode array = json.putArray("phases");
     for (Phase phase : phases) {
       ObjectNode each = array.addObject().put("socketsLost", phase.socketsLost);
@@ -49,7 +50,8 @@ final class Hearing {
   void add(JsonNode json) {
     joins.add(json.required("joins"));
     joinedAt.add(json.required("joinedAt"));
-    joinRetries += json.required("joinRetries").longValue();
+    failedConnects += json.required("failedConnects").longValue();
+    refusedReads += json.required("refusedReads").longValue();
     for (int index = 0; index < phases.size(); index++) {
       Phase phase = phases.get(index);
       JsonNode each = json.required("phases").required(index);

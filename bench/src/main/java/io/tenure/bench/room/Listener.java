@@ -79,7 +79,7 @@ final class Listener {
       }
       case "error" -> {
         require(frame.retryable, bytes);
-        gallery.hearing.joinRetries++;
+        gallery.hearing.refusedReads++;
         Channel asked = channel;
         later(() -> readHistory(asked));
       }
@@ -128,7 +128,7 @@ final class Listener {
     if (greeted) {
       gallery.hearing.phases.get(script.phaseAt(gallery.nowNanos())).socketsLost++;
     } else if (!joined) {
-      gallery.hearing.joinRetries++;
+      gallery.hearing.failedConnects++;
     }
     greeted = false;
     later(this::connect);

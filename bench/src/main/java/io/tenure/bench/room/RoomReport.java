@@ -35,11 +35,12 @@ final class RoomReport {
   void addTo(Findings findings) {
     findings.add(
         "joined",
-        "%d of %d in %.1f s, with %d retries; each in %s",
+        "%d of %d in %.1f s, after %d failed connects and %d refused reads; each in %s",
         hearing.joins.count(),
         settings.sockets(),
         hearing.joinedAt.percentileMillis(100) / 1e3,
-        hearing.joinRetries,
+        hearing.failedConnects,
+        hearing.refusedReads,
         Findings.percentiles(hearing.joins));
     for (int phase = 0; phase < settings.phases().size(); phase++) {
       addPhase(findings, phase);
