@@ -1,5 +1,6 @@
 package io.tenure.http;
 
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
@@ -31,12 +32,30 @@ final class BodyAggregator extends HttpObjectAggregator {
 
   @Override
   protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
-    var failed = new DefaultFullHttpRequest(oversized.protocolVersion(), HttpMethod.POST, "/");
     // A client that waits to be asked for its body will not send it, and we would be out of step.
-    HttpUtil.setKeepAlive(
-        failed, HttpUtil.isKeepAlive(oversized) && !HttpUtil.is100ContinueExpected(oversized));
-    failed.setDecoderResult(
-        DecoderResult.failure(new Refusal(Code.TOO_LARGE, "a body is at most 1 MiB")));
+    refuse(
+        context,
+        oversized.protocolVersion(),
+        HttpUtil.isKeepAlive(oversized) && !HttpUtil.is100ContinueExpected(oversized),
+        new Refusal(Code.TOO_LARGE, "a body is at most 1 MiB"));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Holding.Shed) {
+      releaseCurrentMessage();
+      var refusal = new Refusal(Code.OVERLOADED, "this edge has no room for the request");
+      refuse(context, HttpVersion.HTTP_1_1, /* keepAlive= */ false, refusal);
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
+  private static void refuse(
+      ChannelHandlerContext context, HttpVersion version, boolean keepAlive, Refusal why) {
+    var failed = new DefaultFullHttpRequest(version, HttpMethod.POST, "/");
+    HttpUtil.setKeepAlive(failed, keepAlive);
+    failed.setDecoderResult(DecoderResult.failure(why));
     context.fireChannelRead(failed);
   }
 }

@@ -27,6 +27,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private static final int LINGER_SECONDS = 5;
 
   final Client share = new Client();
+  final Holding holding;
 
   private final Routes routes;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);
@@ -38,8 +39,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean keepAlive;
   private HttpVersion version;
 
-  HttpConnection(Routes routes) {
+  HttpConnection(Routes routes, Holding holding) {
     super(false);
+    this.holding = holding;
     this.routes = routes;
   }
 
@@ -78,6 +80,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private void serve(FullHttpRequest request) {
     busy = true;
+    holding.taken();
     keepAlive = HttpUtil.isKeepAlive(request);
     version = request.protocolVersion();
     try {
@@ -99,14 +102,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   void respond(FullHttpResponse response) {
     HttpUtil.setKeepAlive(
         response.headers(), keepAlive ? version : HttpVersion.HTTP_1_1, keepAlive);
+    int bytes = response.content().readableBytes();
     if (keepAlive) {
       context.writeAndFlush(response, context.voidPromise());
+      holding.wrote(bytes);
       busy = false;
       serveWaiting();
     } else {
       closing = true;
       dropWaiting();
       context.writeAndFlush(response).addListener(_ -> closeGently());
+      holding.wrote(bytes);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tenure.http;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -29,6 +32,9 @@ public final class HttpServer {
   /** Left for links and storage, which must not fail because clients have taken every one. */
   private static final int SPARE_DESCRIPTORS = 1000;
 
+  /** Connections bound rooms and seats too, so this bounds all three. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 12 << 10;
+
   private HttpServer() {}
 
   /** An edge has a lane for each of the loops, and any other node has none. */
@@ -36,10 +42,11 @@ public final class HttpServer {
       InetSocketAddress address,
       EventLoopGroup loops,
       Map<EventLoop, Lane> lanes,
-      NodeControls node) {
+      NodeControls node, MeterRegistry meters) {
     Map<Executor, Routes> routes = new HashMap<>();
     loops.forEach(
         loop -> routes.put(loop, new Routes(node, lanes.get((EventLoop) loop), new Flusher(loop))));
+    measure(routes.values().stream().map(each -> each.holdings).toList(), meters);
     var room = new Semaphore(maxConnections());
     var initializer =
         new ChannelInitializer<>() {
@@ -61,12 +68,22 @@ public final class HttpServer {
         address);
   }
 
+  private static void measure(List<Holdings> all, MeterRegistry meters) {
+    Gauge.builder("tenure.edge.buffered.bytes", () -> all.stream().mapToLong(Holdings::bytes).sum())
+        .register(meters);
+    Gauge.builder(
+            "tenure.edge.connections.shed", () -> all.stream().mapToLong(Holdings::shedCount).sum())
+        .register(meters);
+  }
+
   private static int maxConnections() {
     long limit =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             ? unix.getMaxFileDescriptorCount()
             : Integer.MAX_VALUE;
-    return Math.clamp(limit - Math.min(SPARE_DESCRIPTORS, limit / 2), 1, Integer.MAX_VALUE);
+    long byDescriptors = limit - Math.min(SPARE_DESCRIPTORS, limit / 2);
+    long byHeap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+    return Math.clamp(Math.min(byDescriptors, byHeap), 1, Integer.MAX_VALUE);
   }
 
   static void install(Channel channel, Routes routes) {
@@ -74,11 +91,13 @@ public final class HttpServer {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES);
+    var holding = new Holding(routes.holdings);
     channel
         .pipeline()
         .addLast(
+            holding,
             new HttpServerCodec(limits, MAX_PIPELINED),
             new BodyAggregator(),
-            new HttpConnection(routes));
+            new HttpConnection(routes, holding));
   }
 }

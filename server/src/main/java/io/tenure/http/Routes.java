@@ -26,6 +26,8 @@ final class Routes {
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
   private static final AsciiString READ = AsciiString.cached("tenure-read");
 
+  final Holdings holdings = new Holdings(Holdings.BYTES_PER_LOOP, System::nanoTime);
+
   private final NodeControls node;
   private final Lane lane;
   private final Flusher flusher;

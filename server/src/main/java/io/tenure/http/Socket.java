@@ -26,7 +26,6 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.tenure.edge.Code;
@@ -52,6 +51,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private static final int MAX_UNANSWERED = 4096;
 
   private final Channel channel;
+  private final Holding holding;
   private final Flusher flusher;
   private final boolean wantsViews;
   private final ChannelFutureListener leaveOnClose = _ -> leave();
@@ -73,6 +73,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     }
     this.upgrade = request.replace(Unpooled.EMPTY_BUFFER);
     this.connection = connection;
+    this.holding = connection.holding;
     this.channel = connection.context().channel();
     this.flusher = flusher;
     this.wantsViews = wantsViews;
@@ -97,7 +98,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
-      pipeline.addLast(new WebSocketFrameAggregator(MAX_FRAME_BYTES), this);
+      pipeline.addLast(new FrameAggregator(MAX_FRAME_BYTES, holding), this);
       channel.config().setAutoRead(true);
       writer =
           new SocketWriter(pipeline.context(WebSocketFrameEncoder.class), flusher, seat::resume);
@@ -190,6 +191,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         frame.key,
         result -> {
           answer(id, result);
+          holding.wrote(result.value().size());
           countUnanswered(-1);
         });
   }
@@ -201,6 +203,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private void answer(String id, Result result) {
     write(Frames.answer(id, result));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Holding.Shed) {
+      writer.closeNow(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));
+      context.close();
+    }
   }
 
   @Override

@@ -113,7 +113,7 @@ final class Node implements Member.Owner, NodeControls {
       Address address = Address.edgeLane(self.getId(), i);
       lanes.put(loop, start(address, new NettyLoop(loop), context -> new Lane(context, hints)));
     }
-    HttpServer.start(Sockets.parse(options.http), loops, lanes, this);
+    HttpServer.start(Sockets.parse(options.http), loops, lanes, this, meters);
   }
 
   private void startHost(Application types) {
