@@ -32,7 +32,7 @@ class ArchitectureTest {
           Map.entry("coordinator", "wire loop kv group cluster"),
           Map.entry("host", "wire loop cluster load app"),
           Map.entry("edge", "wire loop cluster load"),
-          Map.entry("http", "edge net"));
+          Map.entry("http", "edge net loop"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.group",

@@ -9,30 +9,26 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Gives each seat of a room every event once, in order. New events come from the owner. Whatever a
  * seat has missed, by joining late or through a failover, comes from storage.
  */
 final class Feed {
-  private static final long MAX_RECENT_BYTES = 4 << 20;
-  private static final int EVENT_OVERHEAD_BYTES = 100;
-
   private final String object;
   private final Asker asker;
   private final Set<Seat> seats = new LinkedHashSet<>();
   private final Set<Seat> behind = new LinkedHashSet<>();
 
   /** New events, kept only while somebody is behind, who would otherwise chase them for ever. */
-  private final TreeMap<Long, Event> recent = new TreeMap<>();
+  private final RecentEvents recent;
 
-  private long recentBytes;
   private int shard;
   private long latest;
   private boolean fetching;
 
-  Feed(String object, Asker asker) {
+  Feed(String object, Asker asker, RecentEvents.Total keptByLane) {
+    this.recent = new RecentEvents(keptByLane);
     this.object = object;
     this.asker = asker;
   }
@@ -70,6 +66,9 @@ final class Feed {
   void remove(Seat seat) {
     seats.remove(seat);
     behind.remove(seat);
+    if (behind.isEmpty()) {
+      recent.clear();
+    }
   }
 
   void publish(Events events) {
@@ -81,25 +80,16 @@ final class Feed {
         }
       }
       if (!behind.isEmpty()) {
-        keep(event);
+        recent.keep(event);
       }
     }
     catchUp();
   }
 
-  private void keep(Event event) {
-    if (recent.put(event.number, event) == null) {
-      recentBytes += event.json.size() + EVENT_OVERHEAD_BYTES;
-    }
-    while (recentBytes > MAX_RECENT_BYTES) {
-      recentBytes -= recent.pollFirstEntry().getValue().json.size() + EVENT_OVERHEAD_BYTES;
-    }
-  }
-
   void catchUp() {
     long oldestWanted = Long.MAX_VALUE;
     for (Seat seat : behind) {
-      while (seat.subscriber.isReady() && recent.containsKey(seat.next)) {
+      while (seat.subscriber.isReady() && recent.get(seat.next) != null) {
         offer(seat, recent.get(seat.next));
       }
       if (seat.subscriber.isReady() && seat.next <= latest) {
@@ -109,7 +99,6 @@ final class Feed {
     behind.removeIf(seat -> seat.next > latest);
     if (behind.isEmpty()) {
       recent.clear();
-      recentBytes = 0;
     } else if (oldestWanted != Long.MAX_VALUE && !fetching) {
       fetchFrom(oldestWanted);
     }

@@ -51,7 +51,7 @@ final class Room implements Hosts.Listener {
     this.router = router;
     this.pace = new RoomPace(router.context.nanoTime());
     this.onClose = onClose;
-    this.feed = new Feed(object, asker);
+    this.feed = new Feed(object, asker, router.recentEvents);
     this.attendance = new Attendance(router.context);
     this.reads =
         new SharedReads<>(

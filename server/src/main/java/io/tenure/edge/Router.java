@@ -12,6 +12,7 @@ final class Router {
   final Context context;
   final Calls calls;
   final Hints hints;
+  final RecentEvents.Total recentEvents = new RecentEvents.Total();
   final Homes homes;
   final Hosts hosts;
   final Rosters rosters;

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** One object on this host, from its claim to its release. It runs its calls one at a time. */
 final class Activation {
   /** Measured: a counter with all of the host's records of it, less its name and its state. */
-  private static final int OVERHEAD_BYTES = 1000;
+  static final int OVERHEAD_BYTES = 1000;
 
   private static final Outcome UNSTOPPABLE =
       new Outcome.Harmed("its code would not stop", /* stillRuns= */ true);
@@ -303,19 +303,17 @@ final class Activation {
   }
 
   private void load(Turn turn) {
-    if (!tenancy.shared.memory().admits()) {
-      // Waiting would not do: all that could make room may be waiting too, with half of its state.
-      refuseWaiting(Replies.NO_MEMORY);
-      live.emptyCache();
-      busy = false;
-      advance();
-      return;
-    }
     tenancy.loads.ask(
         Question.newBuilder().setObject(object).setLoad(turn.missing()),
         () -> !closed,
         page -> {
           live.loaded(page);
+          busy = false;
+          advance();
+        },
+        () -> {
+          refuseWaiting(Replies.NO_MEMORY);
+          live.emptyCache();
           busy = false;
           advance();
         });

@@ -70,15 +70,16 @@ final class Admission {
 
   /** For a call that was never admitted. */
   void send(Address edge, Call call, Reply.Builder reply) {
+    context
+        .outbox()
+        .send(edge, reply.setId(call.getId()).setHostPressure(pressure.percent()).build());
     if (reply.getStatus() == Status.OVERLOADED) {
       refusals.increment();
       if (call.hasOrder()) {
         // If this refusal were lost and later calls ran, the resent call would apply after them.
-        subscriptions.remove(new Subscriptions.Id(edge, call.getOrder().getSubscription()));
+        // The edge is told so too, for it ignores the refusal of a call that it has given up on.
+        subscriptions.end(new Subscriptions.Id(edge, call.getOrder().getSubscription()));
       }
     }
-    context
-        .outbox()
-        .send(edge, reply.setId(call.getId()).setHostPressure(pressure.percent()).build());
   }
 }

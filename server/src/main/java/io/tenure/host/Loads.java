@@ -16,7 +16,8 @@ final class Loads {
   private static final int FEWEST_AT_ONCE = 2;
   private static final int MOST_AT_ONCE = 64;
 
-  private record Wanted(Question.Builder question, BooleanSupplier still, Consumer<Page> then) {}
+  private record Wanted(
+      Question.Builder question, BooleanSupplier still, Consumer<Page> then, Runnable refused) {}
 
   private final Tenancy tenancy;
   private final Memory memory;
@@ -34,8 +35,13 @@ final class Loads {
     this.shareBytes = Math.min(PAGE_BYTES, allowedBytes / mostOut);
   }
 
-  void ask(Question.Builder question, BooleanSupplier stillWanted, Consumer<Page> then) {
-    waiting.add(new Wanted(question, stillWanted, then));
+  /** A full host refuses. If it waited, so might all that could make room, each half loaded. */
+  void ask(
+      Question.Builder question,
+      BooleanSupplier stillWanted,
+      Consumer<Page> then,
+      Runnable refused) {
+    waiting.add(new Wanted(question, stillWanted, then, refused));
     advance();
   }
 
@@ -48,7 +54,12 @@ final class Loads {
   private void advance() {
     while (out < mostOut && !waiting.isEmpty()) {
       Wanted load = waiting.remove();
-      if (load.still().getAsBoolean()) {
+      if (!load.still().getAsBoolean()) {
+        continue;
+      }
+      if (!memory.admitsLoad()) {
+        load.refused().run();
+      } else {
         out++;
         memory.charge(shareBytes);
         tenancy.shared.loads().increment();

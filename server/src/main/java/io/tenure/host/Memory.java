@@ -57,8 +57,15 @@ final class Memory {
     }
   }
 
-  /** Whether the host may take on more. If not, all that it holds is in use. */
-  boolean admits() {
+  /** As a last resort this takes even warm leases, if that would be enough. */
+  boolean admitsClaim() {
+    while (!makeRoom() && excessBytes() <= (long) asleep.size() * Activation.OVERHEAD_BYTES) {
+      release(asleep.removeFirst());
+    }
+    return admitsLoad();
+  }
+
+  boolean admitsLoad() {
     boolean hasRoom = makeRoom();
     if (!hasRoom) {
       refusals.increment();
@@ -66,9 +73,14 @@ final class Memory {
     return hasRoom;
   }
 
+  /** Returns false if that was not possible, because all that is left is in use. */
   boolean makeRoom() {
-    while (bytes > budget.bytes()) {
-      if (!freeOne()) {
+    while (excessBytes() > 0) {
+      if (!asleep.isEmpty() && !isWarm(asleep.getFirst())) {
+        release(asleep.removeFirst());
+      } else if (!awake.isEmpty()) {
+        shrink(awake.removeFirst());
+      } else {
         return false;
       }
     }
@@ -87,15 +99,8 @@ final class Memory {
     }
   }
 
-  private boolean freeOne() {
-    if (!asleep.isEmpty() && (awake.isEmpty() || !isWarm(asleep.getFirst()))) {
-      release(asleep.removeFirst());
-    } else if (!awake.isEmpty()) {
-      shrink(awake.removeFirst());
-    } else {
-      return false;
-    }
-    return true;
+  private long excessBytes() {
+    return bytes - budget.bytes();
   }
 
   private void shrink(Activation activation) {

@@ -87,7 +87,7 @@ final class Residence {
     } else if (tenancy == null) {
       awaitingTenancy.add(request);
       open();
-    } else if (!shared.memory().admits()) {
+    } else if (!shared.memory().admitsClaim()) {
       request.reply(Replies.NO_MEMORY.toBuilder());
     } else {
       lastClaimNanos = nanoTime();

@@ -1,6 +1,7 @@
 package io.tenure.host;
 
 import io.tenure.wire.Events;
+import io.tenure.wire.Outbox;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
@@ -17,6 +18,7 @@ record Response(
     Events events,
     List<Subscriptions.Id> subscribers)
     implements OutputGate.Output {
+  private static final int LARGE_BYTES = 16 << 10;
 
   @Override
   public int bytes() {
@@ -25,18 +27,19 @@ record Response(
 
   @Override
   public void send() {
+    Outbox outbox = activation.tenancy.shared.context().outbox();
     if (events != null) {
       for (Subscriptions.Id subscriber : subscribers) {
-        activation
-            .tenancy
-            .shared
-            .context()
-            .outbox()
-            .send(
-                subscriber.edge(), events.toBuilder().setSubscription(subscriber.number()).build());
+        outbox.send(
+            subscriber.edge(), events.toBuilder().setSubscription(subscriber.number()).build());
       }
     }
-    request.reply(reply);
+    // Storage paces whatever is committed. Nothing paces reads, which could overrun the link.
+    boolean isLargeRead = request.readOnly && !request.isKeyed() && bytes() > LARGE_BYTES;
+    request.reply(
+        isLargeRead && outbox.isBackedUp(request.edge)
+            ? Replies.error(Status.OVERLOADED, "the object's host has too many answers to send")
+            : reply);
     activation.outputSent();
   }
 

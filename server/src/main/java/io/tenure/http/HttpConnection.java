@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.tenure.edge.Client;
+import io.tenure.loop.Fatal;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import org.slf4j.Logger;
@@ -173,6 +174,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   /** A client that goes away or talks nonsense is not news. */
   static void close(ChannelHandlerContext context, Throwable cause) {
+    Fatal.ifOutOfHeap(cause);
     if (!(cause instanceof IOException
         || cause instanceof DecoderException
         || cause instanceof PrematureChannelClosureException)) {

@@ -1,9 +1,8 @@
 package io.tenure.http;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Gauge;
-import java.util.List;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -17,6 +16,7 @@ import io.tenure.net.Sockets;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -42,7 +42,8 @@ public final class HttpServer {
       InetSocketAddress address,
       EventLoopGroup loops,
       Map<EventLoop, Lane> lanes,
-      NodeControls node, MeterRegistry meters) {
+      NodeControls node,
+      MeterRegistry meters) {
     Map<Executor, Routes> routes = new HashMap<>();
     loops.forEach(
         loop -> routes.put(loop, new Routes(node, lanes.get((EventLoop) loop), new Flusher(loop))));

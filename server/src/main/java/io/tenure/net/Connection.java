@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.tenure.loop.Fatal;
 import io.tenure.wire.Hello;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.NodeInfo;
@@ -153,6 +154,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Fatal.ifOutOfHeap(cause);
     if (!(cause instanceof IOException) && context.channel().isActive()) {
       log.warn("Closing the link with {}: {}", context.channel().remoteAddress(), cause.toString());
     }

@@ -17,6 +17,7 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
  */
 final class Link {
   private static final long MAX_QUEUED_BYTES = 128 << 20;
+  private static final int TRIM_EVERY_BYTES = 1 << 20;
   private static final int WRITE_BYTES = 256 << 10;
   private static final long REDIAL_MILLIS = 200;
 
@@ -42,6 +43,10 @@ final class Link {
     this.loop = loop;
   }
 
+  long queuedBytes() {
+    return queuedBytes.get();
+  }
+
   /** Any thread may call this. */
   void send(Frame frame) {
     if (queuedBytes.get() > MAX_QUEUED_BYTES) {
@@ -50,9 +55,12 @@ final class Link {
       }
       return;
     }
-    queuedBytes.addAndGet(frame.size());
+    long afterBytes = queuedBytes.addAndGet(frame.size());
     (Traffic.isUrgent(frame.message()) ? urgent : ordinary)
         .add(new Queued(frame, System.nanoTime()));
+    if (afterBytes / TRIM_EVERY_BYTES != (afterBytes - frame.size()) / TRIM_EVERY_BYTES) {
+      loop.execute(transport::trimLinks);
+    }
     if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
       loop.execute(this::scheduledDrain);
     }
@@ -145,7 +153,7 @@ final class Link {
     }
   }
 
-  private void reset() {
+  void reset() {
     if (connection != null) {
       connection.channel().close();
     }

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.MpscChunkedArrayQueue;
 
 /**
@@ -19,14 +20,18 @@ public final class Mailbox implements Receiver {
   private static final int CAPACITY = 1 << 17;
   private static final int LETTERS_PER_TASK = 256;
 
+  /** Urgent letters are not counted: the large ones are answers that the receiver asked for. */
+  private static final long MAX_BYTES = Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+
   /** With no message, news of a lost link, which has to keep its place among the messages. */
-  private record Letter(Address from, Message message) {}
+  private record Letter(Address from, Message message, int countedBytes) {}
 
   private final Loop loop;
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
+  private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
   public Mailbox(Loop loop, Receiver receiver) {
@@ -36,10 +41,25 @@ public final class Mailbox implements Receiver {
 
   @Override
   public void receive(Address from, Message message) {
-    if (!(Traffic.isUrgent(message) ? urgent : letters).offer(new Letter(from, message))) {
+    if (!(Traffic.isUrgent(message)
+        ? urgent.offer(new Letter(from, message, 0))
+        : offer(from, message))) {
       droppedFrom.add(from.node());
     }
     schedule();
+  }
+
+  private boolean offer(Address from, Message message) {
+    int bytes = message == null ? 0 : message.getSerializedSize();
+    if (waitingBytes.get() > MAX_BYTES || !letters.offer(new Letter(from, message, bytes))) {
+      return false;
+    }
+    waitingBytes.addAndGet(bytes);
+    return true;
+  }
+
+  long waitingBytes() {
+    return waitingBytes.get();
   }
 
   @Override
@@ -71,6 +91,7 @@ public final class Mailbox implements Receiver {
   private void deliverSome(Queue<Letter> queue) {
     for (int i = 0; i < LETTERS_PER_TASK && !queue.isEmpty(); i++) {
       Letter letter = queue.remove();
+      waitingBytes.addAndGet(-letter.countedBytes());
       if (letter.message() == null) {
         receiver.linkLost(letter.from().node());
       } else {

@@ -1,5 +1,6 @@
 package io.tenure.net;
 
+import com.google.protobuf.Message;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -14,6 +15,7 @@ import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +29,9 @@ public final class Transport {
   private static final Logger log = LoggerFactory.getLogger(Transport.class);
   private static final int CONNECT_MILLIS = 1500;
   private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long BACKED_UP_BYTES = Math.min(32 << 20, HEAP_BYTES / 16);
+  private static final long MAX_QUEUED_BYTES = Math.max(128 << 20, HEAP_BYTES / 4);
 
   private final NodeInfo self;
   private final EventLoop loop;
@@ -58,16 +63,35 @@ public final class Transport {
   }
 
   public Outbox outbox(Address from) {
-    return (to, message) -> {
-      if (to.node().equals(self.getId())) {
-        Receiver receiver = receivers.get(to.mailbox());
-        if (receiver != null) {
-          receiver.receive(from, message);
+    return new Outbox() {
+      @Override
+      public void send(Address to, Message message) {
+        if (!to.node().equals(self.getId())) {
+          linkTo(to.node()).send(new Frame(to.mailbox(), from.mailbox(), message));
+        } else if (receivers.containsKey(to.mailbox())) {
+          receivers.get(to.mailbox()).receive(from, message);
         }
-      } else {
-        linkTo(to.node()).send(new Frame(to.mailbox(), from.mailbox(), message));
+      }
+
+      @Override
+      public boolean isBackedUp(Address to) {
+        Link link = links.get(to.node());
+        return link != null
+            ? link.queuedBytes() > BACKED_UP_BYTES
+            : receivers.get(to.mailbox()) instanceof Mailbox mailbox
+                && mailbox.waitingBytes() > BACKED_UP_BYTES;
       }
     };
+  }
+
+  /** Each link is bounded, but there may be hundreds. The one that is furthest behind goes. */
+  void trimLinks() {
+    if (links.values().stream().mapToLong(Link::queuedBytes).sum() > MAX_QUEUED_BYTES) {
+      links.values().stream()
+          .max(Comparator.comparingLong(Link::queuedBytes))
+          .orElseThrow()
+          .reset();
+    }
   }
 
   /** From now on, nodes of any other cluster are turned away. */

@@ -1,5 +1,6 @@
 package io.tenure.replication;
 
+import io.tenure.loop.Fatal;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -16,6 +17,7 @@ final class Fuse {
   }
 
   void blow(Throwable cause) {
+    Fatal.ifOutOfHeap(cause);
     if (!blown.getAndSet(true)) {
       onFailure.accept(cause);
     }

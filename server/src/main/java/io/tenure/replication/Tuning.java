@@ -43,11 +43,13 @@ final class Tuning extends NodeOptions {
 
   /**
    * Settings that JRaft reads once, as its classes load. It would size its pools by the number of
-   * cores, and warn of things as ordinary as a third vote. A {@code -D} flag overrides these.
+   * cores, let each thread keep 256 buffers of up to 4 MiB for reuse, and warn of things as
+   * ordinary as a third vote. A {@code -D} flag overrides these.
    */
   static void setProperties() {
     Map.of(
             "jraft.available_processors", "2",
+            "jraft.max_collector_size_per_thread", "0",
             "jraft.append.entries.threads.send", "1",
             "org.slf4j.simpleLogger.log.com.alipay.sofa.jraft", "error")
         .forEach(System.getProperties()::putIfAbsent);

@@ -10,4 +10,9 @@ import com.google.protobuf.Message;
 @FunctionalInterface
 public interface Outbox {
   void send(Address to, Message message);
+
+  /** Whether so much is waiting to go to that node that anything large had better not be sent. */
+  default boolean isBackedUp(Address to) {
+    return false;
+  }
 }

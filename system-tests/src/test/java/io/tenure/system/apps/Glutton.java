@@ -5,6 +5,7 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import java.util.LinkedList;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -26,7 +27,7 @@ public final class Glutton extends DurableObject {
 
   @ReadOnly
   public String fetch() {
-    return larder.get("food");
+    return Objects.requireNonNullElse(larder.get("food"), "");
   }
 
   @ReadOnly

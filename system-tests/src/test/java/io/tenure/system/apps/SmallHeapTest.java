@@ -45,12 +45,13 @@ class SmallHeapTest {
   SmallHeapTest() throws IOException {
     Path folder = Clusters.emptyFolder("small-heap");
     Path jar = TestJars.write(folder.resolve("glutton.jar"), Map.of(), Glutton.class);
-    cluster = Clusters.startIn(folder, "--app=" + jar, "--jvm-option=-Xmx256m", "--jvm-option=-Xlog:gc:/tmp/memgc/%p.log:utctime", "--jvm-option=-XX:+HeapDumpOnOutOfMemoryError","--jvm-option=-XX:HeapDumpPath=/tmp/memgc");
+    cluster = Clusters.startIn(folder, "--app=" + jar, "--jvm-option=-Xmx256m");
     edge = cluster.edge("a");
   }
 
   @BeforeEach
   void keepAnObjectBusy() {
+    cluster.restartTheDead();
     cluster.awaitLeadersAtHome();
     Name busy = Name.fresh("glutton");
     long epoch = edge.insist(post(busy, "eat", "{}")).epoch();
