@@ -46,6 +46,6 @@ final class RecentEvents {
   }
 
   private static long sizeOf(Event event) {
-    return event.json.size() + EVENT_OVERHEAD_BYTES;
+    return (long) event.json.size() + EVENT_OVERHEAD_BYTES;
   }
 }

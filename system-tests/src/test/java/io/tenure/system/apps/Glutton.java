@@ -6,11 +6,15 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import java.util.LinkedList;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Uses a lot of memory, in fair ways and foul. */
 public final class Glutton extends DurableObject {
+  private static final Queue<byte[]> SCRAPS = new ConcurrentLinkedQueue<>();
+
   private final Cell<Long> meals = cell("meals", 0L);
   private final DurableMap<String> larder = map("larder", String.class);
 
@@ -38,6 +42,12 @@ public final class Glutton extends DurableObject {
   public int fatten(int bytes) {
     belly = new byte[bytes];
     return belly.length;
+  }
+
+  public void leak() {
+    for (int i = 0; i < 20; i++) {
+      SCRAPS.add(new byte[100_000]);
+    }
   }
 
   public void fail() {

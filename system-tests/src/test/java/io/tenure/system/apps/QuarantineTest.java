@@ -11,9 +11,11 @@ import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Node;
+import io.tenure.testkit.Patience;
 import io.tenure.testkit.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -95,6 +97,25 @@ class QuarantineTest {
     cluster.kill(cluster.region("a").stream().filter(Node::isAlive).toList());
     assertQuarantined(edge.insist(call(glutton, "gorge")));
     assertThat(cluster.nodes()).filteredOn(Node::isAlive).hasSize(2);
+  }
+
+  @Test
+  void staticFieldLeaks_theNodeHaltsAndItsOtherObjectsAreNotBlamed() {
+    Name leaky = Name.fresh("glutton");
+    Name neighbour = Name.fresh("glutton");
+    Node host = cluster.node(edge.insist(eat(neighbour)).owner());
+
+    Patience.await("the host's end")
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () -> {
+              edge.insist(call(leaky, "leak"));
+              edge.insist(eat(neighbour));
+              return !host.isAlive();
+            });
+
+    assertThat(edge.insist(eat(neighbour)).isOk()).isTrue();
+    assertThat(harmBy(neighbour).isNull()).isTrue();
   }
 
   private static Call eat(Name glutton) {
