@@ -26,7 +26,7 @@ final class Door {
    * A refusal is cheap but not free, and a client that retries at once could spend the whole edge
    * on them. So such a client waits this long for each.
    */
-  private static final long PUSHY_WAIT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long PUSHY_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final int MAX_DELAYED = 500_000;
   private static final String LANE = "";
@@ -38,7 +38,7 @@ final class Door {
   private final Context context;
   private final Hints hints;
   private final Counter refusals;
-  private final Pressure pressure = new Pressure(Duration.ofSeconds(1));
+  private final Pressure pressure = new Pressure(Duration.ofMillis(400));
 
   /** By object, by host or for the lane. Only an object's name has a slash. */
   private final Map<String, Throttle> throttles = new HashMap<>();

@@ -31,7 +31,7 @@ final class Admission {
 
   private final Context context;
   private final Subscriptions subscriptions;
-  private final Pressure pressure = new Pressure(Duration.ofSeconds(1));
+  private final Pressure pressure = new Pressure(Duration.ofMillis(400));
   private final Counter refusals;
   private int calls;
   private long bytes;
