@@ -54,10 +54,20 @@ final class RecordCommand implements Callable<Integer> {
       description = "Edges that your faults leave alone, and with a majority: P5 applies to these.")
   List<String> promised = List.of();
 
+  @Option(
+      names = "--lost",
+      split = ",",
+      paramLabel = "REGION",
+      description = "Edges that your faults take for good: their sockets are owed no last events.")
+  List<String> lost = List.of();
+
   @Override
   public Integer call() throws IOException {
     if (!edges.keySet().containsAll(promised)) {
       throw new IllegalArgumentException("--promised names a region that has no --edge");
+    }
+    if (!edges.keySet().containsAll(lost) || lost.containsAll(edges.keySet())) {
+      throw new IllegalArgumentException("--lost must name some of the edges, and leave one");
     }
     PrintWriter console = spec.commandLine().getOut();
     var evidence = new Evidence(Files.createDirectories(out));
@@ -74,7 +84,7 @@ final class RecordCommand implements Callable<Integer> {
       Patience.letPass(Duration.ofSeconds(seconds));
       recorder.add(new Entry.Watch(fromMicros, recorder.nowMicros(), "recording", true, promised));
       recorder.note("reading everything one last time");
-      load.finish();
+      load.finish(lost);
     }
     console.println("Now run: ./tenure torture check " + out);
     return Main.HELD;

@@ -50,7 +50,7 @@ record Run(long seed, Layout layout, List<Fault> faults, int objectsPerType) {
             new Workload(recorder, Cluster.edgesAmong(cluster.nodes()), "s" + seed, random.split());
         load.start(objectsPerType);
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
-        load.finish();
+        load.finish(List.of());
       }
     }
     return new Result(conclude(evidence), injected);

@@ -20,6 +20,7 @@ final class Audit {
   private final Recorder recorder;
   private final List<Edge> edges;
 
+  /** The edges are those that are not known to be gone for good. */
   Audit(Caller caller, List<Edge> edges) {
     this.caller = caller;
     this.recorder = caller.recorder();
@@ -46,16 +47,18 @@ final class Audit {
     if (edge != null && lastSeq > 0) {
       // What a newcomer is told now must be what the others were told at the time.
       long after = Math.max(0, lastSeq - EVENTS_KEPT);
-      sessions.add(Session.open(recorder, edge, subject.name(), after));
+      sessions.add(caller.open(edge, subject.name(), after));
     }
     long deadlineMicros = recorder.nowMicros() + PATIENCE_MICROS;
     for (Session session : sessions) {
+      // The socket of an edge that is gone for good may never break, and is owed nothing more.
+      long awaitedSeq = edges.contains(session.edge()) ? lastSeq : 0;
       while (!session.isOver()
-          && session.lastSeq() < lastSeq
+          && session.lastSeq() < awaitedSeq
           && recorder.nowMicros() < deadlineMicros) {
         Patience.letPass(PAUSE);
       }
-      session.leave(lastSeq);
+      session.leave(awaitedSeq);
     }
   }
 

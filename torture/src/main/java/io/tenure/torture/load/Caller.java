@@ -16,11 +16,24 @@ import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 
-/** Makes one attempt at a request over HTTP, and records it. */
-public record Caller(Recorder recorder) {
+/** Makes one attempt at a request over HTTP, or opens a socket, and records it. */
+public final class Caller {
+  private final Recorder recorder;
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+
+  public Caller(Recorder recorder) {
+    this.recorder = recorder;
+  }
+
+  Recorder recorder() {
+    return recorder;
+  }
+
   public Entry.Call call(Edge edge, Request request, Purpose purpose, Duration timeout) {
     return call(edge, request, purpose, http -> new Client(edge.url()).send(http, timeout));
   }
@@ -31,7 +44,26 @@ public record Caller(Recorder recorder) {
     var call =
         new Entry.Call(sentMicros, recorder.nowMicros(), edge.id(), 0, purpose, request, answer);
     recorder.add(call);
+    if (Answer.DISCONNECTED.equals(answer.code())) {
+      pingSocketsOf(edge);
+    }
     return call;
+  }
+
+  Session open(Edge edge, Name object, long after) {
+    Session session = Session.open(recorder, edge, object, after);
+    sessions.removeIf(Session::isOver);
+    sessions.add(session);
+    return session;
+  }
+
+  /**
+   * A machine that loses power closes nothing, and a socket learns of that only by sending. Pings
+   * wait for a sign of death, since regular ones would hide an edge that drops quiet sockets, or
+   * that sits on events until it has something else to send.
+   */
+  private void pingSocketsOf(Edge edge) {
+    sessions.stream().filter(session -> session.edge().equals(edge)).forEach(Session::ping);
   }
 
   static String pathOf(Name object) {

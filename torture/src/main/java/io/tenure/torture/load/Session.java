@@ -11,6 +11,7 @@ import io.tenure.torture.history.Request;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,10 @@ final class Session implements WebSocket.Listener {
     return session;
   }
 
+  Edge edge() {
+    return edge;
+  }
+
   boolean isOver() {
     return over;
   }
@@ -94,6 +99,13 @@ final class Session implements WebSocket.Listener {
       broke(e.getCause().toString());
     }
     return recorded;
+  }
+
+  /** Any thread may ping. If the other end is gone, that shows as the socket breaking. */
+  void ping() {
+    if (!over) {
+      var _ = socket.sendPing(ByteBuffer.allocate(0));
+    }
   }
 
   /** Closes the socket, on record as having waited for the events up to this one. */

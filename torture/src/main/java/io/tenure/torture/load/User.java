@@ -36,7 +36,7 @@ record User(Caller caller, Crew crew, List<Edge> edges, Subject subject, Splitta
     // Far enough back, now and then, that the events are no longer kept.
     long behind = random.nextInt(random.nextInt(5) == 0 ? 2500 : 30);
     long after = random.nextBoolean() ? Session.FROM_NOW : Math.max(0, subject.lastSeq() - behind);
-    Session session = Session.open(caller.recorder(), anyEdge(), subject.name(), after);
+    Session session = caller.open(anyEdge(), subject.name(), after);
     for (int bursts = random.nextInt(2, 15); bursts > 0 && !session.isOver(); bursts--) {
       List<CompletableFuture<Call>> calls = new ArrayList<>();
       for (int count = random.nextInt(2, 7); count > 0 && !session.isOver(); count--) {

@@ -52,9 +52,10 @@ public final class Workload {
   }
 
   /** Stops the load, then reads every object and its events one last time. */
-  public void finish() {
+  public void finish(List<String> lostEdgeIds) {
     crew.close();
-    new Audit(caller, edges).run(subjects, subscribers);
+    List<Edge> survivors = edges.stream().filter(edge -> !lostEdgeIds.contains(edge.id())).toList();
+    new Audit(caller, survivors).run(subjects, subscribers);
   }
 
   /** Readers and writers keep to their edge, so that one which is cut off goes on being asked. */
@@ -116,7 +117,7 @@ public final class Workload {
 
   private void subscribe(Subject subject, Edge edge) {
     if (subject.name().hasEvents()) {
-      var subscriber = new Subscriber(caller.recorder(), edge, subject.name());
+      var subscriber = new Subscriber(caller, edge, subject.name());
       subscribers.add(subscriber);
       crew.start(() -> subscriber.follow(crew));
     }
