@@ -1,5 +1,6 @@
 package io.tenure.torture;
 
+import io.tenure.testkit.PlantedBug;
 import io.tenure.torture.fault.Fault;
 import java.io.IOException;
 import java.util.Locale;
@@ -20,7 +21,8 @@ public final class Main {
   static CommandLine commandLine() {
     return new CommandLine(new TortureCommand())
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Fault.class, Main::fault)
+        .registerConverter(Fault.class, name -> Fault.valueOf(constant(name)))
+        .registerConverter(PlantedBug.class, name -> PlantedBug.valueOf(constant(name)))
         .setExecutionExceptionHandler(
             (error, command, _) -> {
               if (error instanceof IOException || error instanceof IllegalArgumentException) {
@@ -32,7 +34,7 @@ public final class Main {
             });
   }
 
-  private static Fault fault(String name) {
-    return Fault.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
+  private static String constant(String name) {
+    return name.toUpperCase(Locale.ROOT).replace('-', '_');
   }
 }

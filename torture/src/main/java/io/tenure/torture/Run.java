@@ -2,10 +2,12 @@ package io.tenure.torture;
 
 import io.tenure.testkit.Folders;
 import io.tenure.testkit.Patience;
+import io.tenure.testkit.PlantedBug;
 import io.tenure.torture.check.Verdict;
 import io.tenure.torture.cluster.Cluster;
 import io.tenure.torture.cluster.Layout;
 import io.tenure.torture.cluster.Node;
+import io.tenure.torture.cluster.Server;
 import io.tenure.torture.fault.Fault;
 import io.tenure.torture.fault.Nemesis;
 import io.tenure.torture.fault.Stage;
@@ -16,12 +18,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** One seed: a fresh cluster, its load, its faults and its verdict. */
-record Run(long seed, Layout layout, List<Fault> faults, int objectsPerType) {
+/**
+ * One seed: a fresh cluster, its load, its faults and its verdict.
+ *
+ * @param bug planted in every node, or null
+ */
+record Run(long seed, Layout layout, List<Fault> faults, int objectsPerType, PlantedBug bug) {
   private static final Cluster.Tuning TUNING =
       new Cluster.Tuning(
           128 * 1024, Duration.ofSeconds(3), Duration.ofSeconds(40), Duration.ofSeconds(15));
@@ -30,12 +37,13 @@ record Run(long seed, Layout layout, List<Fault> faults, int objectsPerType) {
 
   /** The seed decides the faults, their victims and the load, but not how threads interleave. */
   String command() {
-    return "./tenure torture --seed %d --layout %s --objects %d --faults %s"
+    return "./tenure torture --seed %d --layout %s --objects %d --faults %s%s"
         .formatted(
             seed,
             layout,
             objectsPerType,
-            faults.stream().map(Fault::toString).collect(Collectors.joining(",")));
+            faults.stream().map(Fault::toString).collect(Collectors.joining(",")),
+            bug == null ? "" : " --plant " + bug.name().toLowerCase(Locale.ROOT).replace('_', '-'));
   }
 
   Result execute(Path folder, Consumer<String> progress) throws IOException {
@@ -43,7 +51,8 @@ record Run(long seed, Layout layout, List<Fault> faults, int objectsPerType) {
     Files.writeString(folder.resolve("command.txt"), command() + "\n");
     var random = new SplittableRandom(seed);
     List<Fault> injected;
-    try (var cluster = new Cluster(folder, layout, TUNING)) {
+    Server server = bug == null ? Server.AS_BUILT : Server.with(bug, folder);
+    try (var cluster = new Cluster(folder, layout, TUNING, server)) {
       start(cluster, folder);
       try (var recorder = new Recorder(evidence.history(), seed, TUNING.keyWindow(), progress)) {
         var load =

@@ -1,5 +1,6 @@
 package io.tenure.torture;
 
+import io.tenure.testkit.PlantedBug;
 import io.tenure.torture.check.Verdict;
 import io.tenure.torture.cluster.Layout;
 import io.tenure.torture.fault.Fault;
@@ -57,6 +58,14 @@ final class TortureCommand implements Callable<Integer> {
   @Option(names = "--objects", paramLabel = "N", description = "Busy objects of each type.")
   int objectsPerType = 3;
 
+  @Option(
+      names = "--plant",
+      paramLabel = "BUG",
+      description =
+          "To see the checks fail, run a copy of the server with this bug: no-epoch-check,"
+              + " reply-before-commit, read-after-lease, keys-not-saved, votes-at-once.")
+  PlantedBug bug;
+
   @Option(names = "--out", paramLabel = "DIR", description = "Each seed gets a folder here.")
   Path out = Path.of(".tenure/torture");
 
@@ -108,7 +117,7 @@ final class TortureCommand implements Callable<Integer> {
     List<Fault> schedule =
         faults != null ? faults : Schedule.draw(chosen, count, new SplittableRandom(seed).split());
     Schedule.validate(chosen, schedule);
-    return new Run(seed, chosen, schedule, objectsPerType);
+    return new Run(seed, chosen, schedule, objectsPerType, bug);
   }
 
   private static void summarize(PrintWriter console, Map<Fault, Integer> injected, Verdict total) {

@@ -1,7 +1,6 @@
 package io.tenure.torture;
 
 import static io.tenure.torture.fault.Fault.EMPTY_DISK;
-import static io.tenure.torture.fault.Fault.FALSE_VOUCH;
 import static io.tenure.torture.fault.Fault.ISOLATE_REGION;
 import static io.tenure.torture.fault.Fault.LOSE_REGION;
 import static io.tenure.torture.fault.Fault.POWER_LOSS;
@@ -9,10 +8,11 @@ import static io.tenure.torture.fault.Fault.ROLLBACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.torture.check.Verdict;
-import io.tenure.torture.check.Violation;
 import io.tenure.torture.cluster.Layout;
-import io.tenure.torture.fault.Fault;
-import io.tenure.torture.history.Promise;
+import io.tenure.torture.history.Answer;
+import io.tenure.torture.history.Entry.Call;
+import io.tenure.torture.history.Entry.Frame;
+import io.tenure.torture.history.History;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,23 +22,19 @@ import org.junit.jupiter.api.Test;
 class FixedSeedsTest {
   @Test
   void partitionsAndLostDisks_breakNoPromise() throws IOException {
-    Verdict verdict = run(1, ISOLATE_REGION, POWER_LOSS, ROLLBACK, EMPTY_DISK, LOSE_REGION);
+    var evidence = new Evidence(Path.of("target/torture/seed-1").toAbsolutePath());
+    var faults = List.of(ISOLATE_REGION, POWER_LOSS, ROLLBACK, EMPTY_DISK, LOSE_REGION);
+    var run = new Run(1, Layout.COMBINED, faults, 1, null);
+    System.out.println(run.command());
+
+    Verdict verdict = run.execute(evidence.folder(), System.out::println).verdict();
 
     assertThat(verdict.examples()).isEmpty();
     assertThat(verdict.table()).doesNotContain("not put to the test");
-  }
-
-  @Test
-  void rolledBackReplicaThatIsLetIn_isCaughtLosingWrites() throws IOException {
-    assertThat(run(2, FALSE_VOUCH).violations())
-        .extracting(Violation::promise)
-        .contains(Promise.SAVED, Promise.LINEARIZABLE, Promise.FENCED);
-  }
-
-  private static Verdict run(long seed, Fault... faults) throws IOException {
-    Path folder = Path.of("target/torture/seed-" + seed).toAbsolutePath();
-    var run = new Run(seed, Layout.COMBINED, List.of(faults), 1);
-    System.out.println(run.command());
-    return run.execute(folder, System.out::println).verdict();
+    History history = History.read(evidence.history());
+    assertThat(history.all(Frame.class)).extracting(Frame::kind).contains(Frame.Kind.RESET);
+    assertThat(history.all(Call.class))
+        .extracting(call -> call.answer().code())
+        .contains(Answer.KEY_REUSED);
   }
 }

@@ -23,6 +23,16 @@ final class AnswerCheck {
 
   private AnswerCheck() {}
 
+  static void checkReuse(Call reuse, Verdict verdict) {
+    Answer answer = reuse.answer();
+    verdict.require(
+        AT_MOST_ONCE,
+        !answer.succeeded()
+            && (Answer.KEY_REUSED.equals(answer.code()) || EXCUSES.contains(answer.code())),
+        "a key that was taken was not refused to another call",
+        reuse);
+  }
+
   static void check(Operation operation, long keyWindowMicros, Verdict verdict) {
     boolean emptyPost = operation.request().args().path("text").asString("-").isEmpty();
     for (Call call : operation.attempts()) {

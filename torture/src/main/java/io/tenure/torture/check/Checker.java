@@ -3,6 +3,7 @@ package io.tenure.torture.check;
 import static io.tenure.torture.history.Promise.LINEARIZABLE;
 import static io.tenure.torture.history.Promise.SAVED;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
 
 import io.tenure.torture.history.Entry.Call;
 import io.tenure.torture.history.Entry.Cutoff;
@@ -45,7 +46,11 @@ public final class Checker {
   }
 
   private void checkObject(Name name, List<Call> calls, List<Frame> frames) {
-    List<Operation> operations = Operation.of(calls);
+    // A reuse is no operation, so that any trace which it leaves is a write that nobody made.
+    Map<Boolean, List<Call>> byReuse =
+        calls.stream().collect(partitioningBy(call -> call.purpose() == Call.Purpose.KEY_REUSE));
+    byReuse.get(true).forEach(reuse -> AnswerCheck.checkReuse(reuse, verdict));
+    List<Operation> operations = Operation.of(byReuse.get(false));
     OwnerCheck.check(calls, verdict);
     for (Operation operation : operations) {
       AnswerCheck.check(operation, keyWindowMicros, verdict);

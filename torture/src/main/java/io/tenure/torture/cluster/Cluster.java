@@ -33,8 +33,12 @@ public final class Cluster implements AutoCloseable {
   private final List<Node> everyNode = new ArrayList<>();
   private final Set<Node> lost = ConcurrentHashMap.newKeySet();
 
-  /** Lays the nodes out under {@code nodes}, with their output under {@code logs}. */
   public Cluster(Path folder, Layout layout, Tuning tuning) throws IOException {
+    this(folder, layout, tuning, Server.AS_BUILT);
+  }
+
+  /** Lays the nodes out under {@code nodes}, with their output under {@code logs}. */
+  public Cluster(Path folder, Layout layout, Tuning tuning, Server server) throws IOException {
     Path homes = Folders.emptied(folder.resolve("nodes")).toRealPath();
     Path logs = Files.createDirectories(folder.resolve("logs"));
     Path shim = Shim.compile(homes);
@@ -47,7 +51,8 @@ public final class Cluster implements AutoCloseable {
             roles.size() > 1 ? region + "-all" : region + "-" + roles.getFirst() + "-" + ordinal;
         var identity = new Node.Identity(id, region, roles, ports.first() + 2 * everyNode.size());
         everyNode.add(
-            new Node(identity, homes.resolve(id), logs.resolve(id + ".log"), shim, network));
+            new Node(
+                identity, server, homes.resolve(id), logs.resolve(id + ".log"), shim, network));
       }
     }
     everyNode.forEach(node -> node.addFlags(sharedFlags(tuning)));

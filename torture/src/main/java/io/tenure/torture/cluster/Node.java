@@ -24,6 +24,7 @@ public final class Node {
   record Identity(String id, String region, List<Role> roles, int port) {}
 
   private final Identity identity;
+  private final Server server;
   private final Path folder;
   private final Path log;
   private final Shim shim;
@@ -31,9 +32,10 @@ public final class Node {
   private final List<String> flags = new ArrayList<>();
   private volatile Program program;
 
-  Node(Identity identity, Path folder, Path log, Path shimLibrary, Network network)
+  Node(Identity identity, Server server, Path folder, Path log, Path shimLibrary, Network network)
       throws IOException {
     this.identity = identity;
+    this.server = server;
     this.folder = Folders.emptied(folder);
     this.log = log;
     this.shim = new Shim(shimLibrary, folder.resolve("controls"));
@@ -92,7 +94,8 @@ public final class Node {
     Path scratch = Folders.emptied(folder.resolve("scratch"));
     var command = new ArrayList<>(shim.launcher(disk().folder()));
     // Up to 18 of these share a machine, and each would size itself as if it had all of it.
-    command.addAll(server("-Xmx1g", "-XX:ActiveProcessorCount=2", "-Djava.io.tmpdir=" + scratch));
+    command.addAll(
+        server.command("-Xmx1g", "-XX:ActiveProcessorCount=2", "-Djava.io.tmpdir=" + scratch));
     command.add("node");
     command.addAll(flags);
     program = Program.start(log, command);
@@ -108,7 +111,7 @@ public final class Node {
 
   /** Runs {@code vouch} for it, as an operator would, and returns whether that succeeded. */
   public boolean vouch() {
-    var command = new ArrayList<>(server());
+    var command = new ArrayList<>(server.command());
     command.addAll(List.of("vouch", "--node", url().toString()));
     try (Program vouch = Program.start(log, command)) {
       return vouch.awaitExit() == 0;
@@ -161,15 +164,6 @@ public final class Node {
     if (isAlive()) {
       Signals.send(name, process());
     }
-  }
-
-  private static List<String> server(String... jvmOptions) {
-    var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("@server/jvm.options");
-    command.addAll(List.of(jvmOptions));
-    command.addAll(List.of("-jar", "server/target/tenure-server.jar"));
-    return command;
   }
 
   @Override

@@ -20,7 +20,12 @@ record LossFaults(Stage stage, Cluster cluster) {
   private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
   void rollBack() throws IOException {
-    restartAndSeeThemWait(forgetWrites(shuffledRegions()));
+    List<List<Node>> regions = shuffledRegions();
+    if (!restartAndSeeThemWait(forgetWrites(regions))) {
+      // The logs have forked, and would never join again. The last reads show what that lost.
+      cluster.lose(regions.get(0));
+      throw new Stage.Stuck();
+    }
     stage.recorder().note("heal");
     cluster.network().heal();
   }
@@ -120,8 +125,11 @@ record LossFaults(Stage stage, Cluster cluster) {
     }
   }
 
-  /** One peer of each of their replicas is out of reach, so none may count toward a commit. */
-  private void restartAndSeeThemWait(List<Node> nodes) {
+  /**
+   * One peer of each of their replicas is out of reach, so none may count toward a commit. Returns
+   * whether none did.
+   */
+  private boolean restartAndSeeThemWait(List<Node> nodes) {
     long fromMicros = stage.recorder().nowMicros();
     nodes.forEach(Node::start);
     stage.await(START_PATIENCE, () -> nodes.stream().allMatch(n -> n.ask("/healthz").isPresent()));
@@ -134,6 +142,7 @@ record LossFaults(Stage stage, Cluster cluster) {
         stage.recorder().observe(NO_AMNESIA, waits, node + " is not ready while a peer is away");
       }
     }
+    return !served;
   }
 
   private boolean holdsNothing(Node store) {

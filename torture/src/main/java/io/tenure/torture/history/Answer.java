@@ -21,6 +21,7 @@ public record Answer(Outcome outcome, JsonNode value, String code, String owner,
 
   public static final String REJECTED = "rejected";
   public static final String KEY_EXPIRED = "key_expired";
+  public static final String KEY_REUSED = "key_reused";
 
   /** What the client may conclude about the attempt. */
   public enum Outcome {

@@ -60,11 +60,15 @@ public sealed interface Entry {
       Request request,
       Answer answer)
       implements Entry {
-    /** Why the call was made. Probes measure recovery; an audit is an object's last read. */
+    /**
+     * Why the call was made. Probes measure recovery; an audit is an object's last read; a reuse is
+     * another call under a key that has its answer already.
+     */
     public enum Purpose {
       LOAD,
       PROBE,
-      AUDIT
+      AUDIT,
+      KEY_REUSE
     }
 
     @Override

@@ -56,6 +56,16 @@ public final class Subject {
     };
   }
 
+  /** A write unlike any other, to be sent under a key that is taken. It must never apply. */
+  Request impostor() {
+    return switch (name.type()) {
+      case Name.COUNTER -> request("add", Json.object().put("by", 1_000_000));
+      case Name.REGISTER -> request("set", Json.object().put("value", "impostor"));
+      case Name.CHAT -> request("post", Json.object().put("text", "impostor"));
+      default -> request("put", Json.object().put("id", "impostor").put("shape", "impostor"));
+    };
+  }
+
   private Request draw(String unique, RandomGenerator random) {
     if (shapeIds.size() < SHAPES) {
       shapeIds.add("s" + writes);

@@ -82,14 +82,22 @@ record User(Caller caller, Crew crew, List<Edge> edges, Subject subject, Splitta
     if (random.nextInt(last.answer().settled() ? 10 : 2) == 0) {
       repeatAfter(random.nextInt(LATEST_REPEAT_MILLIS), first.request());
     }
+    if (last.answer().settled() && random.nextInt(20) == 0) {
+      Request impostor = subject.impostor().withKey(first.request().key());
+      sendAfter(random.nextInt(LATEST_REPEAT_MILLIS), impostor, Call.Purpose.KEY_REUSE);
+    }
   }
 
   private void repeatAfter(int millis, Request write) {
+    sendAfter(millis, write, Call.Purpose.LOAD);
+  }
+
+  private void sendAfter(int millis, Request write, Call.Purpose purpose) {
     Edge edge = anyEdge();
     crew.start(
         () -> {
           crew.rest(millis);
-          caller.call(edge, write, Call.Purpose.LOAD, WRITE_TIMEOUT);
+          caller.call(edge, write, purpose, WRITE_TIMEOUT);
         });
   }
 

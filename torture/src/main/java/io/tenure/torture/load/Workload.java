@@ -49,6 +49,11 @@ public final class Workload {
     }
     SplittableRandom newcomers = random.split();
     crew.start(() -> raceForNewNames(newcomers));
+    startOnlookers();
+    var latecomers = new Latecomers(caller, subject(Name.CHAT, "long"), edges, random.split());
+    crew.start(() -> latecomers.run(crew));
+    var settlers = new Settlers(caller, edges, random.split());
+    crew.start(() -> settlers.run(crew, i -> subject(Name.COUNTER, "settled-" + i)));
   }
 
   /** Stops the load, then reads every object and its events one last time. */
@@ -78,6 +83,16 @@ public final class Workload {
           user.read(user.anyEdge());
           user.write(user.anyEdge());
         });
+  }
+
+  /** Two for each home, since a cut may catch one of them with a write on its way. */
+  private void startOnlookers() {
+    for (int i = 0; i < 2 * edges.size(); i++) {
+      Subject subject = subject(TYPES.get(i % TYPES.size()), "watched-" + i);
+      Edge home = edges.get(i % edges.size());
+      Edge afar = edges.get((i + 1 + i / edges.size()) % edges.size());
+      new Onlookers(caller, subject, home, afar).start(crew, random.split());
+    }
   }
 
   /** Every region is the first to use the same name, by a write, a read or a subscription. */

@@ -37,6 +37,20 @@ class CounterHistoryTest {
   }
 
   @Test
+  void anotherCallUnderATakenKeyThatIsRefused_passes() {
+    add(1, 2).key("k").returns("1");
+    add(3, 4).key("k").as(Purpose.KEY_REUSE).gets(Answer.notApplied(Answer.KEY_REUSED));
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void anotherCallUnderATakenKeyThatGetsTheFirstResult_breaksAtMostOnce() {
+    add(1, 2).key("k").returns("1");
+    add(3, 4).key("k").as(Purpose.KEY_REUSE).returns("1");
+    assertThat(story.broken()).containsOnly(AT_MOST_ONCE);
+  }
+
+  @Test
   void staleRead_isNotLinearizable() {
     add(1, 2).returns("1");
     get(3, 4).returns("0");
