@@ -49,12 +49,18 @@ public final class Workload {
     }
     SplittableRandom newcomers = random.split();
     crew.start(() -> raceForNewNames(newcomers));
+    startOnlookers();
+    var latecomers = new Latecomers(caller, subject(Name.CHAT, "long"), edges, random.split());
+    crew.start(() -> latecomers.run(crew));
+    var settlers = new Settlers(caller, edges, random.split());
+    crew.start(() -> settlers.run(crew, i -> subject(Name.COUNTER, "settled-" + i)));
   }
 
   /** Stops the load, then reads every object and its events one last time. */
-  public void finish() {
+  public void finish(List<String> lostEdgeIds) {
     crew.close();
-    new Audit(caller, edges).run(subjects, subscribers);
+    List<Edge> survivors = edges.stream().filter(edge -> !lostEdgeIds.contains(edge.id())).toList();
+    new Audit(caller, survivors).run(subjects, subscribers);
   }
 
   /** Readers and writers keep to their edge, so that one which is cut off goes on being asked. */
@@ -77,6 +83,16 @@ public final class Workload {
           user.read(user.anyEdge());
           user.write(user.anyEdge());
         });
+  }
+
+  /** Two for each home, since a cut may catch one of them with a write on its way. */
+  private void startOnlookers() {
+    for (int i = 0; i < 2 * edges.size(); i++) {
+      Subject subject = subject(TYPES.get(i % TYPES.size()), "watched-" + i);
+      Edge home = edges.get(i % edges.size());
+      Edge afar = edges.get((i + 1 + i / edges.size()) % edges.size());
+      new Onlookers(caller, subject, home, afar).start(crew, random.split());
+    }
   }
 
   /** Every region is the first to use the same name, by a write, a read or a subscription. */
@@ -116,7 +132,7 @@ public final class Workload {
 
   private void subscribe(Subject subject, Edge edge) {
     if (subject.name().hasEvents()) {
-      var subscriber = new Subscriber(caller.recorder(), edge, subject.name());
+      var subscriber = new Subscriber(caller, edge, subject.name());
       subscribers.add(subscriber);
       crew.start(() -> subscriber.follow(crew));
     }
