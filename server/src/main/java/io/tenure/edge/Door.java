@@ -28,6 +28,13 @@ final class Door {
    */
   private static final long PUSHY_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
+  /**
+   * A flood can begin with one pass over the sockets that takes in seconds of work, before any tick
+   * has had the chance to see pressure.
+   */
+  private static final long LONGEST_PASS_NANOS = Duration.ofMillis(300).toNanos();
+
+  private static final int MANY_CALLS = 5000;
   private static final int MAX_DELAYED = 500_000;
   private static final String LANE = "";
 
@@ -61,10 +68,14 @@ final class Door {
 
   /** If not, the call is refused, now or shortly. */
   boolean admits(Client client, String object, int callsOpen, Consumer<Result> then) {
-    if (throttles.isEmpty()) {
+    if (throttles.isEmpty() && callsOpen < MANY_CALLS) {
       return true;
     }
     long nowNanos = context.nanoTime();
+    if (callsOpen >= MANY_CALLS && nowNanos - tickedNanos > LONGEST_PASS_NANOS) {
+      refuse(client, then, nowNanos);
+      return false;
+    }
     Hint hint = hints.of(object);
     boolean isBusy = callsOpen > ALWAYS_ADMITTED;
     Throttle[] passed = {

@@ -35,7 +35,7 @@ final class CallQueue {
    * a socket sent later is left to run.
    */
   List<Request> takeExcess() {
-    if (backlog == null || backlog.percentWith(waiting.size()) < 2 * REFUSE_AT) {
+    if (backlog == null || backlog.percentWith(waiting.size()) < REFUSE_AT + Pressure.FULL) {
       return List.of();
     }
     List<Request> excess = new ArrayList<>();
