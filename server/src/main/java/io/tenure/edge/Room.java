@@ -2,24 +2,18 @@ package io.tenure.edge;
 
 import io.tenure.cluster.Asker;
 import io.tenure.wire.Events;
-import io.tenure.wire.Order;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
-import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
- * A lane's sockets on one object, behind a single subscription to its owner.
- *
- * <p>Their calls are numbered within that subscription. On any trouble the room subscribes afresh,
- * which voids whatever is still on its way, and resends the unanswered calls in order under their
- * keys. The sockets notice nothing but the wait.
+ * A lane's sockets on one object, behind a single subscription to its owner. On any trouble it
+ * subscribes afresh, and the sockets notice nothing but the wait.
  */
 final class Room implements Hosts.Listener {
   private static final long RESUBSCRIBE_NANOS = Duration.ofMillis(250).toNanos();
@@ -27,19 +21,14 @@ final class Room implements Hosts.Listener {
   final String object;
   final Feed feed;
   final Attendance attendance;
+  final SocketCalls calls;
 
   private final Router router;
   private final RoomPace pace;
   private final Runnable onClose;
   private final Set<Seat> joining = new LinkedHashSet<>();
-  private final Set<SocketCall> unanswered = new LinkedHashSet<>();
-  private final SharedReads<SocketCall> reads;
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
-  private long shedSubscriptionId;
-  private long lastOrder;
-  private long callCount;
-  private List<String> readOnlyMethods = List.of();
 
   /** A join is on its way to the owner, or the room is pausing after one that failed. */
   private boolean asking;
@@ -53,11 +42,7 @@ final class Room implements Hosts.Listener {
     this.onClose = onClose;
     this.feed = new Feed(object, asker, router.recentEvents);
     this.attendance = new Attendance(router.context);
-    this.reads =
-        new SharedReads<>(
-            router.context,
-            router.sharedSocketReads,
-            (_, readers, ended) -> readers.getFirst().sendFor(readers, ended));
+    this.calls = new SocketCalls(this, router);
   }
 
   Seat join(Subscriber subscriber, String home, OptionalLong after) {
@@ -76,11 +61,11 @@ final class Room implements Hosts.Listener {
   }
 
   /** Takes the next step toward a room that is subscribed with everybody seated, or else gone. */
-  private void proceed() {
+  void proceed() {
     if (asking || closed) {
       return;
     }
-    if (joining.isEmpty() && feed.isEmpty() && unanswered.isEmpty()) {
+    if (joining.isEmpty() && feed.isEmpty() && calls.isEmpty()) {
       closed = true;
       attendance.report();
       unsubscribe();
@@ -121,10 +106,8 @@ final class Room implements Hosts.Listener {
     if (reply.getSubscribed()) {
       subscription = router.hosts.subscribed(reply.getId(), route, this);
       lastSubscriptionId = reply.getId();
-      lastOrder = 0;
-      readOnlyMethods = reply.getReadOnlyMethodsList();
       attendance.subscribed(subscription, reply.getWantsIds(), feed.seats());
-      List.copyOf(unanswered).forEach(SocketCall::resend);
+      calls.subscribed(subscription, reply.getReadOnlyMethodsList());
     }
     feed.reached(route.shard(), reply.getLastEvent());
     joiners.forEach(feed::add);
@@ -173,132 +156,17 @@ final class Room implements Hosts.Listener {
       router.hints.evict(object, subscription.route());
     }
     unsubscribe();
-    reads.clear();
-    unanswered.forEach(Pending::giveUpAttempt);
+    calls.giveUpAttempts();
     proceed();
   }
 
-  private void unsubscribe() {
+  void unsubscribe() {
     if (subscription != null) {
       subscription.forget();
       router.hosts.unsubscribe(subscription.route().host(), subscription.id());
       subscription = null;
       attendance.unsubscribed();
-    }
-  }
-
-  void call(Seat seat, Invocation invocation, Consumer<Result> then) {
-    if (!router.calls.letsIn(seat.client, object, then)) {
-      return;
-    }
-    var call = new SocketCall(seat, invocation, then);
-    if (router.calls.admit(call)) {
-      unanswered.add(call);
-      if (subscription != null) {
-        call.sendOrShare();
-      }
-    }
-  }
-
-  private final class SocketCall extends Pending implements Hosts.Listener {
-    private final Seat seat;
-    private final Consumer<Result> then;
-    private final long serial = ++callCount;
-
-    /** The calls that the present attempt answers. */
-    private List<SocketCall> sharers = List.of(this);
-
-    private Runnable onAnswer = () -> {};
-
-    SocketCall(Seat seat, Invocation invocation, Consumer<Result> then) {
-      super(invocation, router.calls);
-      this.seat = seat;
-      this.then = then;
-    }
-
-    /** An unkeyed read leaves no record, so running it again might show it a later write. */
-    void resend() {
-      giveUpAttempt();
-      sharers = List.of(this);
-      if (isPlainRead() && seat.lastWriteSent > serial) {
-        fail(Code.UNAVAILABLE, "the owner changed, and a later call may already have been applied");
-      } else {
-        send();
-      }
-    }
-
-    void sendOrShare() {
-      if (seat.gatheringRead != null) {
-        // This call must not overtake it.
-        reads.hurry(seat.gatheringRead);
-      }
-      if (isPlainRead()) {
-        seat.gatheringRead = invocation;
-        reads.add(invocation, this);
-      } else {
-        send();
-      }
-    }
-
-    void sendFor(List<SocketCall> readers, Runnable ended) {
-      readers.forEach(reader -> reader.seat.gatheringRead = null);
-      sharers = readers;
-      onAnswer = ended;
-      send();
-    }
-
-    private void send() {
-      if (!isPlainRead()) {
-        seat.lastWriteSent = Math.max(seat.lastWriteSent, serial);
-      }
-      Order.Builder order =
-          Order.newBuilder().setSubscription(subscription.id()).setNumber(++lastOrder);
-      Hint route = subscription.route();
-      sent = router.hosts.send(route, toCall(route.shard()).setOrder(order), this);
-    }
-
-    private boolean isPlainRead() {
-      return invocation.key().isEmpty() && readOnlyMethods.contains(invocation.method());
-    }
-
-    @Override
-    public void replied(Reply reply) {
-      Code code = Code.of(reply.getStatus());
-      String host = sent.route().host();
-      if (code == Code.OVERLOADED && subscription != null) {
-        // The host has ended the subscription, so that no later call overtakes this one. The calls
-        // that are out will each still be answered.
-        shedSubscriptionId = subscription.id();
-        unsubscribe();
-        reads.clear();
-      } else if (reply.getStatus() == Status.NOT_HERE && lastSubscriptionId == shedSubscriptionId) {
-        // It was on its way at the time. Sending it again would only add to the flood.
-        code = Code.OVERLOADED;
-        reply =
-            reply.toBuilder().setStatus(Status.OVERLOADED).setValue(Result.SHED.value()).build();
-      } else if (code == null) {
-        lost(false);
-        return;
-      }
-      sent = null;
-      for (SocketCall call : sharers) {
-        if (!call.isFinished()) {
-          call.finish(code, reply, host);
-        }
-      }
-    }
-
-    @Override
-    public void lost(boolean blameRoute) {
-      Room.this.lost(blameRoute);
-    }
-
-    @Override
-    void answered(Result result, Reply reply) {
-      unanswered.remove(this);
-      onAnswer.run();
-      then.accept(result);
-      proceed();
+      calls.unsubscribed();
     }
   }
 }

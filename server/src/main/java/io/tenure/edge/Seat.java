@@ -44,7 +44,8 @@ public final class Seat {
 
   /** Of the calls made here, those that apply do so in the order made. */
   public void call(String method, ByteString arguments, String key, Consumer<Result> then) {
-    room.call(this, new Invocation(room.object, method, arguments, false, key, "", false), then);
+    room.calls.call(
+        this, new Invocation(room.object, method, arguments, false, key, "", false), then);
   }
 
   /** The subscriber has become {@link Subscriber#isReady ready} again. */

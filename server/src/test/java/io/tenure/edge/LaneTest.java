@@ -79,6 +79,23 @@ class LaneTest {
     assertThat(results).singleElement().matches(Result::mayHaveApplied);
   }
 
+  @Test
+  void whenACrowdReads_theFirstGoesAtOnceAndTheRestShareTheNextCall() {
+    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    var read = new Invocation(OBJECT, "history", ByteString.EMPTY, true, "", "", false);
+    for (int i = 0; i < 10; i++) {
+      lane.call(new Client(), read, results::add);
+    }
+    assertThat(calls()).hasSize(1);
+
+    reply(calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK));
+    assertThat(results).hasSize(1);
+    reply(calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK));
+
+    assertThat(results).hasSize(10);
+    assertThat(calls()).hasSize(2);
+  }
+
   private void write() {
     hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
     lane.call(
