@@ -1,0 +1,85 @@
+# Big rooms
+
+## The problem
+
+One instance has to carry 50,000 sockets: their events, their joins, the reads that come with those, and their cursors.
+The owner's work must not grow with them, and no promise may be bent to get there.
+
+The figures are from `./tenure bench room`: three regions 30, 80 and 150 ms apart, 20 posts a second, and a read of the
+history with each join. Cluster and clients had 16 cores, which other work kept several times oversubscribed. So
+**counts and bytes here can be trusted, and times cannot**.
+
+## Reads that come with joins
+
+| | Price |
+|---|---|
+| Cache the answer at the edge until the next event | wrong: a write need not emit, and an event may still be on its way |
+| Give a newcomer the answer of an identical read that is already out | wrong: that read may have run before a write which the newcomer knows of |
+| Send reads every 5 ms, one for each kind | a lone client that reads in a loop gets 200 answers a second |
+| **Gather newcomers only while an identical read is out, for at most 5 ms, and send one more** | a crowd waits up to 5 ms |
+
+With 50,000 joins in 20 s, 43,328 of the 50,000 history reads rode on another's call. A socket's next call, even another
+read, sends its gathering read first, or it could be overtaken.
+
+We planted the second option, and 200 simulated seeds did not notice. Their clients hardly ever read just after writing while an
+identical read was out. Now some do exactly that, and the bug is caught.
+
+## An idle socket's memory
+
+We suspected leftover HTTP handlers. But the heap held only 3 KiB for a socket; the rest was direct memory. Each socket
+gathered its frames in a buffer of its own until it was flushed. After a failover all of them catch up at once, and the
+allocator keeps what such a burst needed. Now a socket holds references to the shared frames, and they are copied as it is
+flushed, into a buffer that is usually free again before the next socket's turn.
+
+| After the owner was killed | Live heap | Direct |
+|---|---|---|
+| Copied when written, 18,000 sockets | 3.1 KiB | 15.7 KiB |
+| **Copied when flushed**, 18,000 sockets | 2.9 KiB | 0.9 KiB |
+| The same, 50,000 sockets | 2.9 KiB | 0.7 KiB |
+
+That leaves out the kernel's share, and garbage: the resident set still grew by 65 to 107 KiB for each socket, with a heap that
+had no reason to stay small.
+
+## Where the time goes
+
+At a million deliveries a second, 68% of an edge's samples are in `send`, half of that in loopback's receiving side. Going round
+the room takes 4%. So only fewer writes can help, and a lane that falls behind makes fewer by itself: a socket that still waits
+for its flush sends the next event in the same write.
+
+A room is flushed in slices, and what others write meanwhile goes ahead of the rest. The next slice is *scheduled*, with no delay,
+since Netty runs plain tasks one after another without polling its sockets.
+
+When an edge dies, its 8,334 clients come to its neighbour within a second, and the machine's listen queues overflowed about 1,500
+times. That may be why they were all back in 3.1 s in one run and 10.1 s in another. Accepting 512 connections in a pass
+instead of Netty's 16 did not stop the overflows, so we left it.
+
+## Presence
+
+Everybody's cursor to everybody is 2.5 billion deliveries for each move of a 50,000-client room.
+
+| | Price |
+|---|---|
+| Events that are not stored | that square, and a late joiner knows of nobody |
+| Deltas to each socket | a slow socket cannot skip one, and each failover needs a repair |
+| **Whole views of a bounded sample** | more bytes in a small room, and a big one shows only its latest movers |
+
+A lane reports its count and its latest movers, always whole. So a new owner needs no history, and a slow socket can skip to the
+latest. The pause between views grows with viewers times bytes, which holds a room of any size to one budget. Its figures, 32 MB/s and 10 to
+100 peers, are choices, not measurements: presence in a huge room has run only in the simulation.
+
+The hook needs every id, so lanes send those only for a type that has one, and as deltas. Lanes are known by their address, not their
+subscription, so that subscribing again is no leave.
+
+An owner and its last socket can die together, and then nobody is left to report a leave. Hence each activation begins by telling the hook
+to forget everybody, even if no socket is there. It costs such types one more turn for each activation.
+
+## A quiet room
+
+Releasing the lease too would free a little more, but the next write would have to find the subscribers, so they would have to be stored, or
+every edge asked. The room keeps its lease and subscriptions, and drops its instance and state.
+
+## Found on the way
+
+Drawing an id for each socket shifted the simulation's random numbers, and one seed then broke P5 with no presence in it. An edge read the
+wall clock once, at its start. If that was a day behind, the keys that the edge made stayed a day old after the clock was corrected, until a
+shard refused one; and a call that had already been resent could not take a new key. Keys now follow whichever clock is later.
