@@ -70,6 +70,13 @@ paths:
                   epoch: {type: integer}
                   home: {type: [string, "null"]}
                   shard: {type: [integer, "null"]}
+                  harm:
+                    description: Null unless one of its turns has run out of time or memory.
+                    type: [object, "null"]
+                    properties:
+                      strikes: {type: integer}
+                      reason: {type: string}
+                      quarantineSeconds: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/shards:
     get:

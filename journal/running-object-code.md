@@ -80,7 +80,7 @@ What others wait on one core, with a counter's turn due every millisecond for 6 
 - Turns of up to about 10 ms stay on the loop. Many of them delay other turns, though never a timer by more than one turn.
 - Lanes go by method, not by object. A method with 64 abandoned turns fails at once on that host, until one of them ends.
 - Memory is guarded only roughly. A turn is stopped if it has allocated a quarter of the heap and the heap is half full, and its
-  own code may not make a larger array. One huge allocation inside the JDK, or a slow leak, still ends the node.
+  own code may not make a larger array. For the rest see [memory and quarantine](memory-and-quarantine.md).
 - Threads that object code starts are not stopped.
 
 A counter in memory takes 138 B here (the author's object, its cell and their context), without its name and the host's records.

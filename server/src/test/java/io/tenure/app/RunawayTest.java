@@ -55,6 +55,7 @@ class RunawayTest {
           System.out.println("working");
           for (int i = 0; i < 60; i++) Thread.sleep(10);
         }
+        public void workOn() throws Exception { System.out.println("working"); sleep(); }
         public String ordinary(int n) {
           var text = new StringBuilder(n > 0 ? "+" : "-");
           for (int i : new int[n]) {
@@ -209,6 +210,21 @@ class RunawayTest {
       assertThat(new ProcessBuilder("sh", "-c", freeze, "" + child.pid()).start().waitFor())
           .isZero();
       assertThat(child.inputReader().readLine()).startsWith("Returned");
+    } finally {
+      child.destroyForcibly();
+    }
+  }
+
+  @Test
+  @EnabledOnOs({OS.LINUX, OS.MAC})
+  void freezesAddUpToTheLimit_theTurnFailsWithoutAStrike() throws Exception {
+    Process child = startChild("workOn");
+    try {
+      assertThat(child.inputReader().readLine()).isEqualTo("working");
+      String freezes =
+          "for i in $(seq 20); do kill -STOP $0; sleep 0.15; kill -CONT $0; sleep 0.01; done";
+      new ProcessBuilder("sh", "-c", freezes, "" + child.pid()).start().waitFor();
+      assertThat(child.inputReader().readLine()).startsWith("Failed").contains("was stopped");
     } finally {
       child.destroyForcibly();
     }

@@ -16,6 +16,7 @@ import io.tenure.testkit.Reply;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,14 +135,50 @@ class SmallHeapTest {
     assertThat(edge.insist(glutton.get("weigh")).value().intValue()).isEqualTo(LARGE);
   }
 
+  @Test
+  void socketsNeverFinishTheirFrames_theyAreCutOffAndOthersCarryOn() throws IOException {
+    Name room = Name.fresh("glutton");
+    double shedBefore = metric("tenure_edge_connections_shed");
+    // A masked text frame of a million bytes, less its end.
+    var frame = ByteBuffer.allocate(LARGE).putShort((short) 0x81ff).putLong(1_000_000);
+    try (var polite = edge.open(room)) {
+      for (int i = 0; i < MORE_THAN_FIT; i++) {
+        Socket socket = upgrade(room);
+        try {
+          socket.getOutputStream().write(frame.array());
+        } catch (IOException _) {
+          // It was cut off sooner than it could send.
+        }
+      }
+
+      assertThat(metric("tenure_edge_connections_shed")).isGreaterThan(shedBefore);
+      polite.call(1, "eat", "{}");
+      assertThat(polite.nextAnswer().required("value").intValue()).isOne();
+    }
+  }
+
+  private Socket upgrade(Name room) throws IOException {
+    String request =
+        "GET %s HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n".formatted(room.path())
+            + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+    Socket socket = connect();
+    socket.getOutputStream().write(request.getBytes(US_ASCII));
+    assertThat(socket.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("101");
+    return socket;
+  }
+
+  private Socket connect() throws IOException {
+    var socket = new Socket();
+    rude.add(socket);
+    socket.setReceiveBufferSize(4096);
+    socket.connect(new InetSocketAddress(edge.url().getHost(), edge.url().getPort()));
+    return socket;
+  }
+
   private void sendRudely(String text) throws IOException {
     double shedBefore = metric("tenure_edge_connections_shed");
     for (int i = 0; i < MORE_THAN_FIT; i++) {
-      var socket = new Socket();
-      rude.add(socket);
-      socket.setReceiveBufferSize(4096);
-      socket.connect(new InetSocketAddress(edge.url().getHost(), edge.url().getPort()));
-      socket.getOutputStream().write(text.getBytes(US_ASCII));
+      connect().getOutputStream().write(text.getBytes(US_ASCII));
     }
     Patience.await("some to be shed")
         .until(() -> metric("tenure_edge_connections_shed") > shedBefore);

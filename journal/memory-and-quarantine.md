@@ -1,0 +1,81 @@
+# Memory and quarantine
+
+## The problem
+
+Clients decide how many objects a host has, how large they are, and how much an edge has half read. And an edge resends an
+unanswered call to the next host, so one call that ends its host would end them all, about three seconds apart.
+
+## A host's budget
+
+Asking the heap does not work: under ZGC it is nearly always full of garbage. So each activation is charged 1,000 bytes, its name
+and its cached state. Recent keys and loads in flight count too. Over 20,000 activations on a host of its own:
+
+| Bytes for each | Charged | In a class histogram |
+|---|---|---|
+| a counter | 1,247 | 1,181 |
+| a chat with one message | 1,410 | 1,395 |
+
+Over budget, the object that was called longest ago goes. If it has sockets, or was called in the last 2 s, it loses its state
+and keeps its lease, so a busy object keeps its epoch. A claim takes even such leases if that would be enough, which is what lets a
+failover into a full host succeed. Only when all that is left has calls waiting is a claim or a load refused.
+
+A load is refused rather than kept waiting, because the calls that could make room may themselves be half loaded. Plain fields
+are in no account, so a full collection that leaves the heap three quarters full drops the older half of the idle instances.
+
+## Everything else that a client can grow
+
+| | Bound | Beyond it |
+|---|---|---|
+| Half-read requests and frames, unread answers | 1/16 of the heap for each edge thread, at least 32 MiB | those older than 2 s go, then the one that grew: 429, 1013 or a close |
+| Connections, and so rooms and seats | descriptors, and one for each 12 KiB of heap | closed |
+| Events kept for sockets that are behind | 4 MiB a room, 1/32 of the heap a lane | read from storage |
+| Loads in flight | 1/8 of the budget for each tenancy, at most 64 | wait |
+| Large answers to reads | 1/16 of the heap waiting for one edge, at most 32 MiB | 429 |
+| All links' queues | 1/4 of the heap, at least 128 MiB | the longest is reset |
+| A mailbox | 1/8 of the heap, at least 64 MiB | dropped, as by a lost link |
+
+A trickling client is not timed out. It costs nothing until memory is short, and is then the first to go.
+
+## Quarantine
+
+A strike is part of the failed turn's commit, and is kept in the lease. A refusal is recorded under the call's key like any
+failure, so P4 and the order of a socket's calls need no new rule. A term ends by the shard's key clock, or when one host has counted
+all of it. The key clock moves in steps (30 s by default), so a term can be shorter by that much.
+
+For a turn that would take its host down:
+
+| | |
+|---|---|
+| Count the hosts that died under an object | blames the innocent, whose hosts die just as often |
+| Last words, for the restarted process to report | too late: the resend reaches the next host first |
+| Guard the JDK's allocating methods as the jar loads | a list that is never complete |
+| Blame whoever allocates most while the heap grows | allocating is not keeping; the busiest object would be blamed |
+| **Let the OutOfMemoryError fail the turn** | the JVM's flag for exiting has to go |
+
+It is a strike only if the heap has room again once the turn has unwound; otherwise the turn was a bystander. A turn that goes on
+allocating after it was told to stop is abandoned at once, without its second of grace, so that its strike leaves before the node dies.
+
+Without the flag, Netty and JRaft would swallow an OutOfMemoryError and carry on. Our loops, connections and replicas now halt on one,
+and while the heap is 7/8 full a thread keeps asking for 1/64 of it, so as to fail before smaller requests do. That is not
+watertight, so a node without the host role should keep the flag, and `dev` gives it to those.
+
+## What failed, and wrong guesses
+
+Both of these ended a node with a 256 MiB heap, under 350 objects of 900 kB.
+
+- **The largest holder was none of our queues.** JRaft pools the buffers that it sends entries in, up to 256 for each thread. The dump
+  had 116 MiB of them, against 55 MiB of objects' state. The pool is now off.
+- **Loads were admitted as they were queued**, when all 350 objects were still empty. The caches reached about 165 MiB on a budget of 64.
+  Now a load is admitted as it is sent.
+
+And the first run showed that an error on an edge's thread closed one connection, and halted nothing.
+
+## What is left
+
+- A leak in a static field ends each host in turn, as slowly as it leaks. Nobody is blamed.
+- A read of a name that has no home has no lease, and so no strikes.
+- Answers that an edge or host has asked a shard for are not all paced: pages of missed events, and large results under repeated keys.
+  A burst of them is bounded only by the link, which is reset.
+- A store's bounds (proposals, inboxes, cached leases) are for each replica, and do not shrink with the heap.
+- A connection can hold one read of up to 64 KiB uncounted, and an idle one keeps its descriptor for ever.
+- A full host refuses a new object even if another host of the shard has room.
