@@ -1,0 +1,236 @@
+package io.tenure.host;
+
+import io.tenure.app.Outcome;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Events;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.function.Supplier;
+
+/**
+ * Runs the calls of an activation that holds its lease, one at a time: the key, the turn, the
+ * commit, and the hand-over to the output gate.
+ */
+final class Runner {
+  private static final Outcome UNSTOPPABLE =
+      new Outcome.Harmed("its code would not stop", /* stillRuns= */ true);
+
+  private static final Outcome READS_TOO_MUCH =
+      new Outcome.Failed("the call reads more state than one turn may hold in memory");
+
+  final LiveObject live;
+
+  private final Activation activation;
+  private final Tenancy tenancy;
+  private final CallQueue waiting;
+  private final KeyCheck keys;
+  private Quarantine quarantine;
+  private Tempo tempo;
+  private boolean busy;
+
+  Runner(Activation activation, CallQueue waiting, ClaimResult grant) {
+    this.activation = activation;
+    this.tenancy = activation.tenancy;
+    this.waiting = waiting;
+    this.live = new LiveObject(grant);
+    this.keys = new KeyCheck(tenancy.recentKeys, grant.getLease());
+    this.quarantine = Quarantine.of(grant.getLease().getStrikes(), tenancy.nanoTime());
+  }
+
+  /** The first waiting call is running, or loading what it needs. */
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** Starts the next call, unless something has to happen first. */
+  void runWaiting() {
+    while (!busy && !waiting.isEmpty() && tenancy.mayRun(activation) && keepsTempo()) {
+      Request request = waiting.first();
+      FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
+      if (seen == null) {
+        if (!keys.hasFreshLookup(request)) {
+          // Those behind it have waited nearly as long, and should not ask one after another.
+          waiting.forEach(this::lookUpKeyIfNeeded);
+        }
+        break;
+      }
+      if (seen.hasRecord() || seen.getExpired()) {
+        respond(repeat(request, seen), null);
+      } else if (request.isJoin()) {
+        join(request);
+      } else {
+        quarantine
+            .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
+            .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
+      }
+    }
+  }
+
+  void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
+    tempo = tempo != null ? tempo : new Tempo(tenancy.shared.context().loop(), activation::advance);
+    tempo.ask(edge, eventsPerSecond);
+  }
+
+  private boolean keepsTempo() {
+    tempo = tempo == null || tempo.hasLapsed() ? null : tempo;
+    return tempo == null || tempo.allowsTurn();
+  }
+
+  private FoundKey checkKey(Request request) {
+    return keys.check(request, tenancy.keyClock().getHorizonMillis());
+  }
+
+  void lookUpKeyIfNeeded(Request request) {
+    if (!request.isKeyed() || keys.hasFreshLookup(request) || checkKey(request) != null) {
+      return;
+    }
+    long batch = tenancy.lastAppliedBatch();
+    request.found = null;
+    request.lookedUpAtBatch = batch;
+    tenancy.shared.keyLookups().increment();
+    tenancy.ask(
+        Question.newBuilder().setObject(activation.object).setFindKey(request.call.getKey()),
+        () -> !activation.isClosed() && request.lookedUpAtBatch == batch,
+        answer -> {
+          request.found = answer.getKey();
+          activation.advance();
+        });
+  }
+
+  private Reply.Builder repeat(Request request, FoundKey seen) {
+    KeyRecord first = seen.getRecord();
+    if (seen.getExpired()) {
+      return Replies.error(Status.KEY_EXPIRED, "the idempotency key is older than the key window")
+          .setKeyClockMillis(tenancy.keyClock().getNowMillis());
+    }
+    return first.getFingerprint() == Fingerprints.of(request.call)
+        ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
+        : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
+  }
+
+  private void join(Request request) {
+    Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK).setLastEvent(live.lastEvent());
+    if (request.call.hasSubscribe()) {
+      tenancy.shared.subscriptions().start(request, activation);
+      reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
+      reply.setWantsIds(request.type.hasPresenceHook());
+    }
+    respond(reply, null);
+  }
+
+  private void run(Request request) {
+    busy = true;
+    Turn turn = live.newTurn();
+    Supplier<Outcome> code = live.code(request, turn);
+    tenancy
+        .shared
+        .turns()
+        .run(
+            request.kind(),
+            // The process may have been frozen since the check above.
+            () -> tenancy.isValid() ? code.get() : turn.callOff(),
+            outcome -> ran(turn, outcome),
+            this::abandoned);
+  }
+
+  private void ran(Turn turn, Outcome outcome) {
+    if (activation.isClosed()) {
+      return;
+    }
+    if (turn.missing() != null && !live.isOverfull()) {
+      live.discardInstance();
+      load(turn);
+      return;
+    }
+    busy = false;
+    if (!turn.wasCalledOff()) {
+      commit(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
+    }
+    activation.advance();
+  }
+
+  private void load(Turn turn) {
+    tenancy.loads.ask(
+        Question.newBuilder().setObject(activation.object).setLoad(turn.missing()),
+        () -> !activation.isClosed(),
+        page -> {
+          live.loaded(page);
+          busy = false;
+          activation.advance();
+        },
+        () -> {
+          activation.refuseWaiting(Replies.NO_MEMORY);
+          live.emptyCache();
+          busy = false;
+          activation.advance();
+        });
+  }
+
+  /** The code still runs somewhere, and may still read the old cache. It can commit nothing. */
+  private void abandoned() {
+    if (!activation.isClosed()) {
+      live.discardInstance();
+      live.emptyCache();
+      busy = false;
+      commit(live.newTurn(), UNSTOPPABLE);
+      activation.advance();
+    }
+  }
+
+  /** Refusals and failures are recorded too, or a delayed copy of the call might yet succeed. */
+  private void commit(Turn turn, Outcome outcome) {
+    Request request = waiting.first();
+    Reply.Builder reply = Replies.of(outcome);
+    Commit.Builder commit = live.nextCommit();
+    if (outcome instanceof Outcome.Returned) {
+      commit.addAllWrites(turn.writes()).addAllEvents(turn.events());
+    } else {
+      live.discardInstance();
+    }
+    if (outcome instanceof Outcome.Harmed harm) {
+      tenancy.shared.strikes().increment();
+      quarantine = quarantine.after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
+      commit.setStrikes(quarantine.strikes());
+    }
+    if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
+      commit.setKey(
+          KeyRecord.newBuilder()
+              .setKey(request.call.getKey())
+              .setFingerprint(Fingerprints.of(request.call))
+              .setStatus(reply.getStatus())
+              .setValue(reply.getValue())
+              .setRecordedMillis(tenancy.shared.context().loop().wallMillis()));
+    }
+    Events events = null;
+    if (commit.getEventsCount() > 0 && !activation.subscribers().isEmpty()) {
+      events = Events.newBuilder().setFirst(live.lastEvent() + 1).addAllData(turn.events()).build();
+    }
+    if (commit.hasKey()
+        || commit.hasStrikes()
+        || commit.getWritesCount() > 0
+        || commit.getEventsCount() > 0) {
+      Commit built = commit.build();
+      live.committed(built, tenancy.commit(activation.object, built, keys));
+    }
+    live.trimCache(tenancy.shared.memory()::makeRoom);
+    respond(reply, events);
+  }
+
+  private void respond(Reply.Builder reply, Events events) {
+    Request request = waiting.served(tenancy.nanoTime());
+    if (tempo != null && events != null) {
+      tempo.emitted(events.getDataCount());
+    }
+    reply.setTenancy(tenancy.id()).setEpoch(live.epoch).setObjectPressure(waiting.pressure());
+    // A later batch that is applied proves, without any clock, that the lease was still ours.
+    // A write has such a batch already, and its events must not fall behind those of the next.
+    boolean confirm = request.call.getQuorum() && events == null;
+    long batch = confirm ? tenancy.nextBatch() : live.lastBatch();
+    tenancy.hold(batch, new Response(request, reply, activation, events, activation.subscribers()));
+    waiting.takeExcess().forEach(activation::shed);
+  }
+}
