@@ -7,7 +7,7 @@ The owner's work must not grow with them, and no promise may be bent to get ther
 
 The figures are from `./tenure bench room`: three regions 30, 80 and 150 ms apart, 20 posts a second, and a read of the
 history with each join. Cluster and clients had 16 cores, which other work kept several times oversubscribed. So
-**counts and bytes here can be trusted, and times cannot**.
+**counts and bytes here can be trusted, and times only roughly**.
 
 ## Reads that come with joins
 
@@ -45,6 +45,9 @@ had no reason to stay small.
 At a million deliveries a second, 68% of an edge's samples are in `send`, half of that in loopback's receiving side. Going round
 the room takes 4%. So only fewer writes can help, and a lane that falls behind makes fewer by itself: a socket that still waits
 for its flush sends the next event in the same write.
+
+The quietest run, with a load average of about 40 on the machine's 32 cores, had all 50,000 joined in 20.5 s, and deliveries within 175 ms of the floor
+at p99. With twice that load or more, p99 was 500 to 860 ms.
 
 A room is flushed in slices, and what others write meanwhile goes ahead of the rest. The next slice is *scheduled*, with no delay,
 since Netty runs plain tasks one after another without polling its sockets.

@@ -16,6 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** A simulated cluster with one room, and the visitors to it. */
 final class Party {
   private static final JsonMapper JSON = new JsonMapper();
+  private static final int MOST_PEERS = 100;
 
   final World world;
   final SimCluster cluster;
@@ -84,7 +85,8 @@ final class Party {
         viewers.stream().collect(toMap(Visitor::id, viewer -> viewer.data));
     for (Visitor viewer : viewers) {
       assertThat(viewer.views.getLast().count).isEqualTo(truth.size());
-      assertThat(viewer.views.getLast().peers).isEqualTo(truth);
+      assertThat(viewer.views.getLast().peers).hasSize(Math.min(truth.size(), MOST_PEERS));
+      assertThat(truth).containsAllEntriesOf(viewer.views.getLast().peers);
     }
   }
 
