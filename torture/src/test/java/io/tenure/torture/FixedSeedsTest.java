@@ -1,6 +1,9 @@
 package io.tenure.torture;
 
+import static io.tenure.torture.fault.Fault.BIG_ROOM;
 import static io.tenure.torture.fault.Fault.EMPTY_DISK;
+import static io.tenure.torture.fault.Fault.FLOOD;
+import static io.tenure.torture.fault.Fault.HOT_FLOOD;
 import static io.tenure.torture.fault.Fault.ISOLATE_REGION;
 import static io.tenure.torture.fault.Fault.LOSE_REGION;
 import static io.tenure.torture.fault.Fault.POWER_LOSS;
@@ -38,5 +41,17 @@ class FixedSeedsTest {
     assertThat(history.all(Call.class))
         .extracting(call -> call.answer().code())
         .contains(Answer.KEY_REUSED);
+  }
+
+  @Test
+  void floodsAndBigRoom_breakNoPromise() throws IOException {
+    Path folder = Path.of("target/torture/seed-3").toAbsolutePath();
+    var run = new Run(3, Layout.COMBINED, List.of(HOT_FLOOD, FLOOD, BIG_ROOM), 1, null);
+    System.out.println(run.command());
+
+    Verdict verdict = run.execute(folder, System.out::println).verdict();
+
+    assertThat(verdict.examples()).isEmpty();
+    assertThat(verdict.table()).containsPattern("Overload +held");
   }
 }
