@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 
 /** All the clients of a flood, as the run's own thread sees them. */
 final class Cast implements AutoCloseable {
-  private static final int QUIET_CONNECTIONS = 100;
+  private static final int QUIET_CONNECTIONS = 400;
   private static final long NOTICE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long POLL_MILLIS = 50;
   private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
