@@ -20,7 +20,7 @@ While there is pressure, an answer earns the edge between 0.1 and 1.3 new calls,
 aim. So nobody needs to know the capacity, the distance or the number of edges. The host still refuses what piled up before
 that took hold, newest first.
 
-A queue counts only once it has stood for 400 ms. A failover or a pause makes a long queue too, and the simulation
+A queue counts only once it has stood for 300 or 400 ms. A failover or a pause makes a long queue too, and the simulation
 demands that no light load is ever refused for one.
 
 **Fair shares.** A host has at most one turn of each object in its queue, so objects take turns. Within a throttle, a connection
@@ -63,8 +63,11 @@ a cheaper refusal, and a larger share of the CPU for the edge than one thread am
 - The next refusal that the simulation complained of was right: the object really served only 40 calls a second. Each append to a log
   left an unknown gap before it, so every read after a write loaded again, across regions. A page now says how far beyond its range
   there is nothing.
-- *A few dozen callers are no flood, so a slow object may always keep 64 waiting.* At 12 turns a second that is five seconds. The
-  allowance now only decides whether a flood has begun.
+- *A queue that has stood for 400 ms is a flood.* On two cores, just after the start, 500 clients making five calls each had a tenth of
+  them refused, and one socket that pipelined 5,000 posts had 3,975. Now a flood is taken to have begun only when the queue is still growing past
+  2,500 calls or two seconds, or stands at four seconds, and a socket is read no further than 1,024 calls ahead.
+- *Such an allowance can stay once it has begun.* At 12 turns a second, 64 calls are five seconds.
+- *The least commit time lately is the distance.* Not after the leader has moved.
 - *A tick will see a flood coming.* One pass over 3,000 busy sockets took in 200,000 calls before the next tick. A pass that has
   lasted 300 ms now refuses by itself.
 - *After a refusal, a room can resend its other calls.* They were refused one per round trip. Those behind it are now refused with it.

@@ -15,6 +15,7 @@ final class TurnBudget {
   private static final long FRESH_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long STOPPING_CPU_NANOS = Duration.ofMillis(5).toNanos();
 
   /**
    * Priority goes by the CPU that a kind's slow turns have used together, not by the clock. A turn
@@ -43,6 +44,7 @@ final class TurnBudget {
   private boolean fresh = true;
   private int niceness;
   private String stopReason;
+  private long cpuAtStopNanos;
   private long stoppingNanos;
   private long allocatedAtStopBytes;
 
@@ -73,12 +75,14 @@ final class TurnBudget {
     if (stopReason == null) {
       stopReason = closing ? "the host is closing" : overdraft();
       allocatedAtStopBytes = turn.thread().allocatedBytes();
+      cpuAtStopNanos = cpuNanos();
     } else {
-      stoppingNanos += elapsedNanos;
+      // One that gets no core cannot notice that it is told to stop. But it may be in native I/O.
+      boolean starved = !isWaiting() && cpuNanos() - cpuAtStopNanos < STOPPING_CPU_NANOS;
+      stoppingNanos += starved ? elapsedNanos / 4 : elapsedNanos;
     }
     if (stopReason != null) {
-      // Freeze after freeze can add up to the time limit, which says nothing about the object.
-      turn.stop(stopReason, !closing && frozenNanos < limit.toNanos() / 2);
+      turn.stop(stopReason, !closing && isToBlame());
     }
     if (stoppingNanos < GRACE_NANOS && !goesOnHoarding()) {
       return true;
@@ -87,12 +91,21 @@ final class TurnBudget {
     return false;
   }
 
+  /** Freezes, or want of a core, can add up to the time limit, and say nothing about the object. */
+  private boolean isToBlame() {
+    return frozenNanos < limit.toNanos() / 2
+        && (cpuNanos() >= HUNGRY_CPU_NANOS / 2 || isWaiting() || threatensHeap());
+  }
+
+  private boolean isWaiting() {
+    return turn.thread().getState() != Thread.State.RUNNABLE;
+  }
+
   private void yieldToOthers(long kindCpuNanos) {
     if (kindCpuNanos >= HUNGRY_CPU_NANOS) {
       lowerPriority(kindCpuNanos < GREEDY_CPU_NANOS ? HUNGRY_NICENESS : GREEDY_NICENESS);
     }
-    boolean waiting = turn.thread().getState() != Thread.State.RUNNABLE;
-    if (fresh && (niceness > 0 || waiting || ranNanos >= FRESH_NANOS)) {
+    if (fresh && (niceness > 0 || isWaiting() || ranNanos >= FRESH_NANOS)) {
       fresh = false;
       turn.ifRunning(() -> watched.foundSlow(turn));
     }

@@ -19,8 +19,11 @@ import java.util.function.Consumer;
 final class Door {
   private static final double LAG_AIM_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** So few calls cannot be what crowds a whole host or lane, so only an object may refuse them. */
-  private static final int ALWAYS_ADMITTED = 200;
+  /**
+   * Up to here only an object may refuse calls. A node that has just started is slow for a while
+   * with any load, and its clients would rather wait that out.
+   */
+  private static final int ALWAYS_ADMITTED = 2500;
 
   /**
    * A refusal is cheap but not free, and a client that retries at once could spend the whole edge
@@ -34,7 +37,7 @@ final class Door {
    */
   private static final long LONGEST_PASS_NANOS = Duration.ofMillis(300).toNanos();
 
-  private static final int MANY_CALLS = 5000;
+  private static final int MANY_CALLS = 10_000;
   private static final int MAX_DELAYED = 500_000;
   private static final String LANE = "";
 
@@ -76,13 +79,7 @@ final class Door {
       refuse(client, then, nowNanos);
       return false;
     }
-    Hint hint = hints.of(object);
-    boolean isBusy = callsOpen > ALWAYS_ADMITTED;
-    Throttle[] passed = {
-      throttles.get(object),
-      isBusy && hint != null && hint.namesHost() ? throttles.get(hint.host()) : null,
-      isBusy ? throttles.get(LANE) : null
-    };
+    Throttle[] passed = throttlesFor(object, callsOpen > ALWAYS_ADMITTED);
     for (Throttle throttle : passed) {
       if (throttle != null && !throttle.hasRoomFor(client, nowNanos)) {
         refuse(client, then, nowNanos);
@@ -105,6 +102,24 @@ final class Door {
     } else {
       then.accept(Result.SHED);
     }
+  }
+
+  /** So many calls were let in but cost nothing, since another's answer served for them. */
+  void refund(String object, int calls) {
+    for (Throttle throttle : throttles.isEmpty() ? new Throttle[0] : throttlesFor(object, true)) {
+      if (throttle != null) {
+        throttle.refund(calls);
+      }
+    }
+  }
+
+  private Throttle[] throttlesFor(String object, boolean isBusy) {
+    Hint hint = isBusy ? hints.of(object) : null;
+    return new Throttle[] {
+      throttles.get(object),
+      hint != null && hint.namesHost() ? throttles.get(hint.host()) : null,
+      isBusy ? throttles.get(LANE) : null
+    };
   }
 
   /** To be told of every answer that a host gives. */

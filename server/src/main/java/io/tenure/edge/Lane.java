@@ -58,6 +58,7 @@ public final class Lane implements Receiver {
   }
 
   private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {
+    calls.door.refund(read.object(), readers.size() - 1);
     send(
         read,
         result -> {

@@ -42,6 +42,10 @@ final class Throttle {
     tokens--;
   }
 
+  void refund(int calls) {
+    tokens = Math.min(burst, tokens + calls);
+  }
+
   void answered(int percent, boolean wasServed, long nowNanos) {
     if (percent > 0) {
       pressedNanos = nowNanos;

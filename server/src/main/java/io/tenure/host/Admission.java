@@ -25,7 +25,7 @@ final class Admission {
   private static final int REFUSE_AT = 5 * Pressure.FULL;
 
   /** So few calls are not the cause of any delay, and refusing them would be no cure. */
-  private static final int ALWAYS_ADMITTED = 2000;
+  private static final int ALWAYS_ADMITTED = 10_000;
 
   final Lag lag;
 

@@ -13,19 +13,26 @@ final class Backlog {
   private static final double AIM_SECONDS = 0.2;
   private static final int LEAST_AIMED_LENGTH = 2;
 
-  /** A few dozen callers are no flood, so a slow object may keep them waiting for longer. */
-  private static final int FEW_CALLS = 64;
+  private static final int BURST_CALLS = 2500;
+  private static final double GROWING_BURST_SECONDS = 2;
+  private static final double SPENT_BURST_SECONDS = 4;
 
-  private static final double TOLERATED_SECONDS_FOR_FEW = 2;
+  /** Code that has not run before is many times slower at first, so its pace is no guide yet. */
+  private static final long WARM_UP_NANOS = Duration.ofMillis(1500).toNanos();
+
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
 
-  private final Pressure pressure = new Pressure(Duration.ofMillis(400));
+  private final Pressure pressure = new Pressure(Duration.ofMillis(300));
+  private final long startNanos;
   private long windowStartNanos;
   private int served;
+  private int previousLength;
+  private boolean isGrowing;
   private double previousPerSecond = Double.POSITIVE_INFINITY;
   private double perSecond = Double.POSITIVE_INFINITY;
 
   Backlog(long nowNanos) {
+    startNanos = nowNanos;
     windowStartNanos = nowNanos;
   }
 
@@ -36,12 +43,25 @@ final class Backlog {
       // One long wait, for a leader or through a pause, says nothing about the object's pace.
       perSecond = Math.max(latest, previousPerSecond);
       previousPerSecond = latest;
+      isGrowing = stillWaiting > 1.05 * previousLength;
+      previousLength = stillWaiting;
       windowStartNanos = nowNanos;
       served = 0;
     }
-    double few = Math.clamp(perSecond * TOLERATED_SECONDS_FOR_FEW, SHORTEST_QUEUE, FEW_CALLS);
-    double length = percent() == 0 ? Math.max(few, aimedLength()) : aimedLength();
-    pressure.observe(stillWaiting / length, nowNanos);
+    pressure.observe(
+        stillWaiting / (percent() == 0 ? toleratedLength(nowNanos) : aimedLength()), nowNanos);
+  }
+
+  /** A burst is no flood, and a queue that has stopped growing may well drain by itself. */
+  private double toleratedLength(long nowNanos) {
+    if (nowNanos - startNanos < WARM_UP_NANOS) {
+      return Math.max(BURST_CALLS, aimedLength());
+    }
+    double burst =
+        isGrowing
+            ? Math.min(BURST_CALLS, perSecond * GROWING_BURST_SECONDS)
+            : perSecond * SPENT_BURST_SECONDS;
+    return Math.max(Math.max(SHORTEST_QUEUE, burst), aimedLength());
   }
 
   int percent() {

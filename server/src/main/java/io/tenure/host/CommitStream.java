@@ -31,8 +31,8 @@ final class CommitStream {
   private final int shard;
   private final Pacer pacer;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
-  private final ExtraDelay delay = new ExtraDelay();
   private final Batch.Builder open;
+  private ExtraDelay delay = new ExtraDelay();
   private int openBytes;
   private boolean openIsAwaited;
   private long inFlightBytes;
@@ -130,7 +130,13 @@ final class CommitStream {
     }
   }
 
-  void resend() {
+  /** The new leader may be further away, and that is no queue. */
+  void leaderChanged() {
+    delay = new ExtraDelay();
+    resend();
+  }
+
+  private void resend() {
     lossSuspected = false;
     lastResentNanos = context.nanoTime();
     inFlight.forEach(sent -> send(sent.batch()));

@@ -170,7 +170,7 @@ final class Residence {
 
   void leaderChanged() {
     if (tenancy != null) {
-      tenancy.stream.resend();
+      tenancy.stream.leaderChanged();
     }
   }
 

@@ -48,7 +48,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
           .closeOnProtocolViolation(false)
           .build();
 
-  private static final int MAX_UNANSWERED = 4096;
+  /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
+  private static final int MAX_UNANSWERED = 1024;
 
   private final Channel channel;
   private final Holding holding;

@@ -1,0 +1,36 @@
+package io.tenure.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** An object that serves one call a millisecond. */
+class BacklogTest {
+  private final Backlog backlog = new Backlog(0);
+
+  @Test
+  void aBurstWorthTwoAndAHalfSeconds_drainsWithoutPressure() {
+    for (int millis = 1; millis <= 2500; millis++) {
+      backlog.served(2500 - millis, millis * 1_000_000L);
+      assertThat(backlog.percent()).isZero();
+    }
+  }
+
+  @Test
+  void atFiveTimesItsCapacity_thereIsPressureWithinASecond() {
+    for (int millis = 1; millis <= 1000; millis++) {
+      backlog.served(4 * millis, millis * 1_000_000L);
+    }
+
+    assertThat(backlog.percent()).isGreaterThan(1000);
+  }
+
+  @Test
+  void aQueueThatStandsAtFiveSeconds_isAFloodThoughItDoesNotGrow() {
+    for (int millis = 1; millis <= 2000; millis++) {
+      backlog.served(5000, millis * 1_000_000L);
+    }
+
+    assertThat(backlog.percent()).isPositive();
+  }
+}
