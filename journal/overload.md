@@ -35,7 +35,7 @@ fewer events a second, and the queue then forms at the object, where it is dealt
 ## When it is the edge that is full
 
 A refusal is not free, so clients that retry at once can spend the edge on nothing else. Such a client now waits for each
-refusal. The whole cluster on four cores, offered five times its capacity; one run each, on rented machines whose speed
+refusal (in the end, 300 to 600 ms). The whole cluster on four cores, offered five times its capacity; one run each, on rented machines whose speed
 varies, so read only the large differences:
 
 | Wait for a refusal | A queue stands after | Lane's aim | Flood | Goodput | Refusals' p99 |
@@ -67,6 +67,8 @@ a cheaper refusal, and a larger share of the CPU for the edge than one thread am
   them refused, and one socket that pipelined 5,000 posts had 3,975. Now a flood is taken to have begun only when the queue is still growing past
   2,500 calls or two seconds, or stands at four seconds, and a socket is read no further than 1,024 calls ahead.
 - *Such an allowance can stay once it has begun.* At 12 turns a second, 64 calls are five seconds.
+- *Every pushy client can wait equally long.* Those refused together then came back together, for ever, and a light client got through only
+  a third of the time. With a random wait, and a longer memory of who was refused, it is four times in five.
 - *The least commit time lately is the distance.* Not after the leader has moved.
 - *A tick will see a flood coming.* One pass over 3,000 busy sockets took in 200,000 calls before the next tick. A pass that has
   lasted 300 ms now refuses by itself.

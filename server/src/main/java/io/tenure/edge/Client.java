@@ -4,10 +4,10 @@ import java.time.Duration;
 
 /** One connection, as a claimant to a fair share. It belongs to its lane's loop. */
 public final class Client {
-  private static final double HALF_LIFE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final double HALF_LIFE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** One refusal scores 1, so this takes another within about the time that Retry-After asks. */
-  private static final double PUSHY_SCORE = 1.2;
+  /** Each refusal scores 1. A client that is refused every few seconds stays below this. */
+  private static final double PUSHY_SCORE = 2.5;
 
   private double score;
   private long scoredNanos;
@@ -17,7 +17,7 @@ public final class Client {
     scoredNanos = nowNanos;
   }
 
-  /** It has been refused more than once lately, and keeps coming. */
+  /** It has been refused several times lately, and keeps coming. */
   boolean isPushy(long nowNanos) {
     return scoreAt(nowNanos) > PUSHY_SCORE;
   }

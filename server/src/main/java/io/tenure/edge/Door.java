@@ -7,7 +7,6 @@ import io.tenure.load.Pressure;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -27,9 +26,12 @@ final class Door {
 
   /**
    * A refusal is cheap but not free, and a client that retries at once could spend the whole edge
-   * on them. So such a client waits this long for each.
+   * on them. So such a client waits for each: for a random time, or all that were refused together
+   * would come back together for ever, and hold up the lane each time.
    */
-  private static final long PUSHY_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long LEAST_WAIT_NANOS = Duration.ofMillis(300).toNanos();
+
+  private static final long MOST_WAIT_NANOS = Duration.ofMillis(600).toNanos();
 
   /**
    * A flood can begin with one pass over the sockets that takes in seconds of work, before any tick
@@ -41,8 +43,6 @@ final class Door {
   private static final int MAX_DELAYED = 500_000;
   private static final String LANE = "";
 
-  private record Delayed(Consumer<Result> then, long dueNanos) {}
-
   final Lag lag;
 
   private final Context context;
@@ -53,7 +53,7 @@ final class Door {
   /** By object, by host or for the lane. Only an object's name has a slash. */
   private final Map<String, Throttle> throttles = new HashMap<>();
 
-  private final ArrayDeque<Delayed> delayed = new ArrayDeque<>();
+  private int delayed;
   private long tickedNanos;
 
   Door(Context context, Hints hints) {
@@ -97,8 +97,16 @@ final class Door {
   private void refuse(Client client, Consumer<Result> then, long nowNanos) {
     refusals.increment();
     client.refused(nowNanos);
-    if (client.isPushy(nowNanos) && delayed.size() < MAX_DELAYED) {
-      delayed.add(new Delayed(then, nowNanos + PUSHY_WAIT_NANOS));
+    if (client.isPushy(nowNanos) && delayed < MAX_DELAYED) {
+      delayed++;
+      context
+          .loop()
+          .after(
+              context.random().nextLong(LEAST_WAIT_NANOS, MOST_WAIT_NANOS),
+              () -> {
+                delayed--;
+                then.accept(Result.SHED);
+              });
     } else {
       then.accept(Result.SHED);
     }
@@ -154,8 +162,5 @@ final class Door {
     pressure.observe(Math.max(lateNanos, lag.sampleNanos()) / LAG_AIM_NANOS, nowNanos);
     note(LANE, pressure.percent(), false);
     throttles.values().removeIf(throttle -> !throttle.tick(nowNanos));
-    while (!delayed.isEmpty() && nowNanos - delayed.element().dueNanos() >= 0) {
-      delayed.remove().then().accept(Result.SHED);
-    }
   }
 }
