@@ -66,6 +66,8 @@ a cheaper refusal, and a larger share of the CPU for the edge than one thread am
 - *A queue that has stood for 400 ms is a flood.* On two cores, just after the start, 500 clients making five calls each had a tenth of
   them refused, and one socket that pipelined 5,000 posts had 3,975. Now a flood is taken to have begun only when the queue is still growing past
   2,500 calls or two seconds, or stands at four seconds, and a socket is read no further than 1,024 calls ahead.
+- *A queue of under four seconds that does not grow will drain.* Not if 180 clients each wait their turn: `torture` found that nothing was ever
+  refused. After three seconds, the stricter limit applies.
 - *Such an allowance can stay once it has begun.* At 12 turns a second, 64 calls are five seconds.
 - *Every pushy client can wait equally long.* Those refused together then came back together, for ever, and a light client got through only
   a third of the time. With a random wait, and a longer memory of who was refused, it is four times in five.

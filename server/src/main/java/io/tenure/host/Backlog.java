@@ -14,8 +14,11 @@ final class Backlog {
   private static final int LEAST_AIMED_LENGTH = 2;
 
   private static final int BURST_CALLS = 2500;
-  private static final double GROWING_BURST_SECONDS = 2;
+  private static final double FED_QUEUE_SECONDS = 2;
   private static final double SPENT_BURST_SECONDS = 4;
+
+  /** A queue that has had the time to drain, and has not, is being fed. */
+  private static final long LONGEST_BURST_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Code that has not run before is many times slower at first, so its pace is no guide yet. */
   private static final long WARM_UP_NANOS = Duration.ofMillis(1500).toNanos();
@@ -57,9 +60,10 @@ final class Backlog {
     if (nowNanos - startNanos < WARM_UP_NANOS) {
       return Math.max(BURST_CALLS, aimedLength());
     }
+    boolean isOld = nowNanos - startNanos > LONGEST_BURST_NANOS;
     double burst =
-        isGrowing
-            ? Math.min(BURST_CALLS, perSecond * GROWING_BURST_SECONDS)
+        isGrowing || isOld
+            ? Math.min(BURST_CALLS, perSecond * FED_QUEUE_SECONDS)
             : perSecond * SPENT_BURST_SECONDS;
     return Math.max(Math.max(SHORTEST_QUEUE, burst), aimedLength());
   }

@@ -26,6 +26,15 @@ class BacklogTest {
   }
 
   @Test
+  void aQueueThatIsKeptAtThreeSeconds_isInTheEndAFlood() {
+    for (int millis = 1; millis <= 3500; millis++) {
+      backlog.served(3000, millis * 1_000_000L);
+    }
+
+    assertThat(backlog.percent()).isPositive();
+  }
+
+  @Test
   void aQueueThatStandsAtFiveSeconds_isAFloodThoughItDoesNotGrow() {
     for (int millis = 1; millis <= 2000; millis++) {
       backlog.served(5000, millis * 1_000_000L);
