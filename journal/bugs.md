@@ -1,7 +1,8 @@
 # Bugs, and what found them
 
 Every bug that got as far as running code, outside those told in [the engine](engine.md),
-[old and empty disks](old-and-empty-disks.md) and [running object code](running-object-code.md).
+[old and empty disks](old-and-empty-disks.md), [running object code](running-object-code.md), [overload](overload.md),
+[big rooms](big-rooms.md) and [memory](memory-and-quarantine.md).
 None that we found lost an acknowledged write or applied one twice.
 
 ## Wrong answers
@@ -30,6 +31,8 @@ None that we found lost an acknowledged write or applied one twice.
 | review | Running out of descriptors could make a replica throw its files away | JRaft's start fails in the same way for damage and for a passing error |
 | review | A repaired shard never led from home again, on one machine | All distances measured 0, so home was not nearest to itself |
 | review | A store could be taken into a cluster that was founded anew | The cluster's id was compared only at the hello, when a founder has none |
+| simulation | An edge that started with its clock a day behind could not resend unkeyed writes, even after the clock was corrected | It read the wall clock once, and went on making day-old keys |
+| review | An object could have been quarantined for being starved of CPU | Priority went by its type's use of CPU, but blame by the clock |
 | unit test | The eighth host of a region got no shard | Shards were filled to a quota that earlier hosts had met |
 
 ## At the edge
@@ -49,7 +52,10 @@ None that we found lost an acknowledged write or applied one twice.
   that could never commit. The test now wakes the owner with a read first.
 - The planted "no epoch check" stopped being caught when the leader learnt to keep hopeless batches out of the log: the bug
   was no longer reachable. It is now planted in both places.
-- The storm first read 18.7 s, of which 13 were the JDK's HTTP client with 4,000 calls in flight.
+- Torture had the same hole: a cut-off owner holds back every read that saw an unsaved write, so busy objects hid a planted
+  lack of a lease check. It now also has objects that are read only at home and written only from afar.
+- The storm first read 18.7 s with the JDK's HTTP client and 4,000 calls in flight, and 5.2 s with plain sockets.
+- A generator with small windows showed 125% goodput under a flood, where one with wide windows, against one core fewer, showed 28%.
 - After a power cut, the recorder sat on sockets whose edge had died without a reset, and reported their events missing.
   It now pings them.
 

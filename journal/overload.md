@@ -56,6 +56,11 @@ pre-touched heap nor another collector cured it. Forty seconds after the start, 
 four cores, and each edge thread under a fifth of one. Without the optimising compiler, goodput fell to 43%. What is left to try is
 a cheaper refusal, and a larger share of the CPU for the edge than one thread among fifty gets.
 
+That table is from before we let bursts through (see below), which raised the calls that a lane always admits from 200 to 2,500.
+With that, and a generator that sends more, goodput is 69 to 99%, and another third or more of capacity is acknowledged too late to
+count: see [the benchmarks](../BENCHMARKS.md). A fixed number serves a cold node and a flooded one badly at once. It should
+probably shrink for as long as a flood lasts; that is untried.
+
 ## Wrong guesses
 
 - *An object's pace is what it served lately.* One wait for a leader made it look hopelessly slow, and a light load was refused. It now
