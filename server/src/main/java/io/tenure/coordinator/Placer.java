@@ -47,10 +47,8 @@ final class Placer {
         || (isFirst && stores.size() < policy.initialStores())) {
       return;
     }
-    for (int i = 0; isFirst && i < policy.partitions(); i++) {
-      String region = regions.get(i % regions.size());
-      List<NodeInfo> there = stores.stream().filter(s -> s.getRegion().equals(region)).toList();
-      add(Group.Kind.PARTITION, there.get(i / regions.size() % there.size()));
+    if (isFirst) {
+      addPartitions(stores, new Centre(layout, regions).regions());
     }
     List<Group> shards = layout.groups(Group.Kind.SHARD);
     for (NodeInfo store : stores) {
@@ -58,6 +56,14 @@ final class Placer {
       for (long i = led; i < policy.shardsPerStore(); i++) {
         add(Group.Kind.SHARD, store);
       }
+    }
+  }
+
+  private void addPartitions(List<NodeInfo> stores, List<String> regions) {
+    for (int i = 0; i < policy.partitions(); i++) {
+      String region = regions.get(i % regions.size());
+      List<NodeInfo> there = stores.stream().filter(s -> s.getRegion().equals(region)).toList();
+      add(Group.Kind.PARTITION, there.get(i / regions.size() % there.size()));
     }
   }
 

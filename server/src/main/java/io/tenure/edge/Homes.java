@@ -32,9 +32,8 @@ final class Homes {
     share(new Lookup(object, false), question, new Waiter(wanted, then));
   }
 
-  /** Gives the name a home in this region, unless it has one. */
-  void create(String object, String region, BooleanSupplier wanted, IntConsumer then) {
-    int shard = context.layout().shardForNew(object, region);
+  /** Gives the name a home in this shard, unless it has one. */
+  void create(String object, int shard, BooleanSupplier wanted, IntConsumer then) {
     share(
         new Lookup(object, true),
         Question.newBuilder().setCreateHome(shard),

@@ -1,6 +1,8 @@
 package io.tenure.edge;
 
+import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
@@ -129,9 +131,7 @@ final class Journey extends Pending implements Hosts.Listener {
   /** A host has tried the call on empty state. */
   private void tried(Code code, Reply reply) {
     if (code == null) {
-      String home =
-          invocation.home().isEmpty() ? router.context.self().getRegion() : invocation.home();
-      router.homes.create(object(), home, () -> !isFinished(), this::settle);
+      create();
     } else if (code == Code.OK || code == Code.REJECTED || code == Code.OBJECT_FAILED) {
       router.homes.confirm(
           object(),
@@ -146,6 +146,21 @@ final class Journey extends Pending implements Hosts.Listener {
     } else {
       finish(code, reply, "");
     }
+  }
+
+  /**
+   * The claim goes beside the home record. The call itself has to wait for the directory's word.
+   */
+  private void create() {
+    String region =
+        invocation.home().isEmpty() ? router.context.self().getRegion() : invocation.home();
+    int proposed = router.context.layout().shardForNew(object(), region);
+    router.homes.create(object(), proposed, () -> !isFinished(), this::settle);
+    ClaimAhead claim = ClaimAhead.newBuilder().setShard(proposed).setObject(object()).build();
+    router
+        .candidates
+        .choose(object(), proposed)
+        .ifPresent(host -> router.context.outbox().send(Address.host(host), claim));
   }
 
   private void turnedAway(Hint route, Reply reply) {

@@ -10,6 +10,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
@@ -72,6 +73,7 @@ public final class Host implements Receiver {
     switch (message) {
       case Call call -> take(from, call);
       case BatchResult result -> residenceOf(result.getShard()).receive(result);
+      case ClaimAhead claim -> residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested ->
           residenceOf(contested.getShard()).contested(contested.getObject());

@@ -95,6 +95,14 @@ final class Residence {
     }
   }
 
+  /** This only saves time, so it is skipped whenever something is amiss. */
+  void claimAhead(String object) {
+    if (isReady() && !tenancy.activations.containsKey(object) && shared.memory().makeRoom()) {
+      lastClaimNanos = nanoTime();
+      tenancy.claim(object, /* contests= */ false);
+    }
+  }
+
   private boolean isUnreachable() {
     return tenancy != null
         ? tenancy.stream.unansweredNanos() > UNREACHABLE_NANOS

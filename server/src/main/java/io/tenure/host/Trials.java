@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import com.google.protobuf.ByteString;
 import io.tenure.app.ObjectType;
 import io.tenure.app.Outcome;
 import io.tenure.app.Turns;
@@ -11,6 +12,7 @@ import io.tenure.wire.Status;
  */
 record Trials(Turns turns) {
   private static final Outcome UNSTOPPABLE = new Outcome.Failed("its code would not stop");
+  private static final Outcome NOTHING = new Outcome.Returned(ByteString.EMPTY);
 
   void run(Request request) {
     String method = request.call.getMethod();
@@ -26,24 +28,27 @@ record Trials(Turns turns) {
           outcome -> request.reply(Replies.of(outcome)),
           abandoned);
     } else {
-      turns.run(
-          request.kind(), () -> check(request), outcome -> checked(request, outcome), abandoned);
+      checkArguments(request, abandoned);
     }
   }
 
-  private static Outcome check(Request request) {
-    return request
-        .type
-        .check(request.call.getMethod(), request.arguments())
-        .map(Outcome.class::cast)
-        .orElse(new Outcome.Rejected("the arguments fit, but the name has no home"));
-  }
-
-  private static void checked(Request request, Outcome outcome) {
-    if (outcome instanceof Outcome.BadArguments) {
-      request.reply(Replies.of(outcome));
-    } else {
-      request.reply(Status.NEEDS_HOME);
-    }
+  /** Binding them may run the user's code, so it takes a turn, which returns nothing. */
+  private void checkArguments(Request request, Runnable abandoned) {
+    turns.run(
+        request.kind(),
+        () ->
+            request
+                .type
+                .check(request.call.getMethod(), request.arguments())
+                .map(Outcome.class::cast)
+                .orElse(NOTHING),
+        outcome -> {
+          if (outcome instanceof Outcome.BadArguments) {
+            request.reply(Replies.of(outcome));
+          } else {
+            request.reply(Status.NEEDS_HOME);
+          }
+        },
+        abandoned);
   }
 }

@@ -46,6 +46,22 @@ class PlannerTest {
   }
 
   @Test
+  void withOneRegionBetweenTheOthers_itLeadsTheWholeDirectory() {
+    run(5, "a-store-1", "a-store-2", "b-store-1", "c-store-1");
+
+    assertThat(partitions().stream().map(partition -> partition.getMembers(0)))
+        .containsOnly("a-store-1", "a-store-2");
+  }
+
+  @Test
+  void withTwoRegionsAboutAsCentral_theyShareTheDirectory() {
+    run(5, "a-store-1", "b-store-1", "c-store-1", "d-store-1", "e-store-1");
+
+    // The longest waits are 180, 160, 180, 165 and 270 ms.
+    assertThat(partitions().stream().map(Group::getHome)).containsOnly("b", "d");
+  }
+
+  @Test
   void whenHostsArrive_eachServesAShardAtHomeAndEachShardHasStandbys() {
     run(5, "a-store-1", "b-store-1", "c-store-1", "b-host-1", "c-host-1");
     List<String> hosts = Stream.iterate(1, i -> i + 1).limit(9).map(i -> "a-host-" + i).toList();
@@ -119,6 +135,10 @@ class PlannerTest {
           Report.Led.newBuilder().setGroup(group.getId()).addAllVoters(group.getMembersList()));
     }
     return report.build();
+  }
+
+  private List<Group> partitions() {
+    return new Layout(map).groups(Group.Kind.PARTITION);
   }
 
   private List<Group> shards() {

@@ -28,7 +28,8 @@ final class Clients {
     this.world = world;
     this.cluster = cluster;
     this.weather = weather;
-    this.objects = IntStream.range(0, weather.objects()).mapToObj(i -> "tape/" + i).toList();
+    this.objects = new ArrayList<>();
+    IntStream.range(0, weather.objects()).forEach(i -> objects.add("tape/" + i));
   }
 
   void start() {
@@ -51,6 +52,20 @@ final class Clients {
     if (calls > 1) {
       world.after(world.nanosBetween(0, 6), () -> flood(calls - 1));
     }
+  }
+
+  /** Again and again, both edges meet a new name at about the same moment. */
+  void raceForNewNames() {
+    if (stopped) {
+      return;
+    }
+    String object = "tape/" + objects.size();
+    objects.add(object);
+    for (int count = 0; count < 4; count++) {
+      SimNode edge = cluster.edges.get(count % cluster.edges.size());
+      world.after(world.nanosBetween(0, 150), () -> call(draw(object), edge));
+    }
+    world.after(world.nanosBetween(150, 1500), this::raceForNewNames);
   }
 
   void stop() {

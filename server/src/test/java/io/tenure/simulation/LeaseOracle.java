@@ -7,6 +7,7 @@ import io.tenure.loop.ManualLoop;
 import io.tenure.storage.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Question;
 import java.time.Duration;
 
@@ -35,12 +36,20 @@ final class LeaseOracle {
   }
 
   String holderOf(String object) {
+    return describe(object).getHolder();
+  }
+
+  boolean hasGranted(String object) {
+    return describe(object).getLease().getEpoch() > 0;
+  }
+
+  private ClaimResult describe(String object) {
     shard.receive(
         Address.member(NAME),
         Question.newBuilder()
             .setObject(object)
             .setDescribe(Question.Plain.getDefaultInstance())
             .build());
-    return lastAnswer.getDescription().getHolder();
+    return lastAnswer.getDescription();
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.app.Application;
@@ -10,17 +11,22 @@ import io.tenure.cluster.Layout;
 import io.tenure.directory.Partition;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
+import io.tenure.group.Records;
 import io.tenure.host.Host;
 import io.tenure.host.MemoryBudget;
 import io.tenure.storage.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -43,7 +49,8 @@ final class SimCluster {
 
   private final World world;
   private final Weather weather;
-  private final List<LeaseOracle> oracles = new ArrayList<>();
+  private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
+  private final Map<String, Integer> homes = new HashMap<>();
   private final Layout layout;
 
   SimCluster(World world, Weather weather) {
@@ -94,11 +101,12 @@ final class SimCluster {
             .setHome(members.getFirst().info.getRegion())
             .addAllMembers(members.stream().map(SimNode::id).toList());
     if (kind == Group.Kind.PARTITION) {
-      groups.add(new SimGroup(world, network, id, members, Partition::new, (_, _) -> {}));
+      groups.add(
+          new SimGroup(world, network, id, members, Partition::new, (entry, _) -> note(entry)));
       return group.build();
     }
     var oracle = new LeaseOracle();
-    oracles.add(oracle);
+    oracles.put(id, oracle);
     groups.add(
         new SimGroup(
             world,
@@ -144,9 +152,22 @@ final class SimCluster {
             MemoryBudget.of(() -> objectBytes)));
   }
 
+  private void note(ByteString directoryEntry) {
+    Records.parse(DirectoryEntry.parser(), directoryEntry)
+        .getHomesList()
+        .forEach(home -> homes.putIfAbsent(home.getObject(), home.getShard()));
+  }
+
+  /** Whether a shard that did not become the name's home has granted a lease on it. */
+  boolean wasClaimedInVain(String object) {
+    return oracles.values().stream().filter(oracle -> oracle.hasGranted(object)).count() > 1;
+  }
+
+  /** Only a lease in the name's home counts, and so none before it has one. */
   private void turnStarts(SimNode host, String object) {
-    if (weather.clocksAreSound()
-        && oracles.stream().noneMatch(oracle -> oracle.holderOf(object).equals(host.id()))) {
+    Integer home = homes.get(object);
+    if (home == null
+        || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {
       throw new AssertionError(
           "P0: %s ran a turn of %s without its lease".formatted(host.id(), object));
     }

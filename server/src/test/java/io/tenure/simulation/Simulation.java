@@ -12,6 +12,9 @@ public final class Simulation {
   /** From this seed on, hosts have room for only a few objects until the storm is over. */
   static final long FIRST_SEED_SHORT_OF_MEMORY = 1_000_000_000;
 
+  /** From this seed on they have plenty again, and edges race each other for new names. */
+  static final long FIRST_SEED_WITH_RACES = 2_000_000_000;
+
   private static final int STORM_MILLIS = 20_000;
   private static final int RECOVERY_MILLIS = 10_000;
 
@@ -24,9 +27,11 @@ public final class Simulation {
   private final Clients clients;
 
   private final boolean isShortOfMemory;
+  private final boolean hasRaces;
 
   private Simulation(long seed) {
-    isShortOfMemory = seed >= FIRST_SEED_SHORT_OF_MEMORY;
+    hasRaces = seed >= FIRST_SEED_WITH_RACES;
+    isShortOfMemory = seed >= FIRST_SEED_SHORT_OF_MEMORY && !hasRaces;
     world = new World(seed);
     weather = Weather.draw(world);
     cluster = new SimCluster(world, weather);
@@ -56,6 +61,9 @@ public final class Simulation {
       cluster.objectBytes = world.pick(List.of(2_000, 8_000, 50_000));
     }
     clients.start();
+    if (hasRaces) {
+      clients.raceForNewNames();
+    }
     nemesis.strikeEvery(weather.millisBetweenFaults());
     if (weather.hasFlood()) {
       world.after(world.nanosBetween(2000, 8000), () -> clients.flood(1200));
@@ -130,6 +138,9 @@ public final class Simulation {
             counts.put(code == null ? meter.getId().getName() : code, counter.count());
           }
         });
+    counts.put(
+        "claimed in vain",
+        (double) clients.objects.stream().filter(cluster::wasClaimedInVain).count());
     return counts;
   }
 }

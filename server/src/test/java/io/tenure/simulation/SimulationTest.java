@@ -43,6 +43,14 @@ class SimulationTest {
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 4));
   }
 
+  @Test
+  void withNamesCreatedInTwoRegionsAtOnce_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_RACES;
+    assertTakes(
+        List.of("claimed in vain"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 6));
+  }
+
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 
