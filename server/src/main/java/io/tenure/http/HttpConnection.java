@@ -2,6 +2,7 @@ package io.tenure.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,10 +12,10 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.tenure.edge.Client;
+import io.tenure.http.Response.Ending;
 import io.tenure.loop.Fatal;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -37,8 +38,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean serving;
   private boolean closing;
   private boolean inputEnded;
-  private boolean keepAlive;
-  private HttpVersion version;
+  private Ending ending;
+  private boolean wantsBody;
 
   HttpConnection(Routes routes, Holding holding) {
     super(false);
@@ -82,14 +83,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private void serve(FullHttpRequest request) {
     busy = true;
     holding.taken();
-    keepAlive = HttpUtil.isKeepAlive(request);
-    version = request.protocolVersion();
+    ending = endingFor(request);
+    wantsBody = !request.method().equals(HttpMethod.HEAD);
     try {
       if (request.decoderResult().cause() instanceof Refusal refusal) {
         throw refusal;
       }
       if (request.decoderResult().isFailure()) {
-        keepAlive = false;
+        ending = Ending.CLOSE;
         throw Refusal.badRequest("malformed HTTP: " + request.decoderResult().cause().getMessage());
       }
       routes.serve(request, this);
@@ -100,19 +101,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
   }
 
-  void respond(FullHttpResponse response) {
-    HttpUtil.setKeepAlive(
-        response.headers(), keepAlive ? version : HttpVersion.HTTP_1_1, keepAlive);
-    int bytes = response.content().readableBytes();
-    if (keepAlive) {
-      context.writeAndFlush(response, context.voidPromise());
+  private static Ending endingFor(FullHttpRequest request) {
+    if (!HttpUtil.isKeepAlive(request)) {
+      return Ending.CLOSE;
+    }
+    return request.protocolVersion().isKeepAliveDefault() ? Ending.PLAIN : Ending.KEEP_ALIVE;
+  }
+
+  void respond(Response response) {
+    ByteBuf encoded = response.encode(context.alloc(), ending, wantsBody);
+    int bytes = encoded.readableBytes();
+    if (ending != Ending.CLOSE) {
+      context.writeAndFlush(encoded, context.voidPromise());
       holding.wrote(bytes);
       busy = false;
       serveWaiting();
     } else {
       closing = true;
       dropWaiting();
-      context.writeAndFlush(response).addListener(_ -> closeGently());
+      context.writeAndFlush(encoded).addListener(_ -> closeGently());
       holding.wrote(bytes);
     }
   }
@@ -144,11 +151,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private void closeIfDone() {
     if (inputEnded && waiting.isEmpty() && (!busy || closing)) {
-      context
-          .pipeline()
-          .firstContext()
-          .writeAndFlush(Unpooled.EMPTY_BUFFER)
-          .addListener(ChannelFutureListener.CLOSE);
+      context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }
 

@@ -10,7 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.tenure.edge.Lane;
 import io.tenure.net.Sockets;
 import java.lang.management.ManagementFactory;
@@ -25,9 +25,6 @@ import java.util.concurrent.Semaphore;
 public final class HttpServer {
   private static final int MAX_LINE_BYTES = 64 << 10;
   private static final int MAX_HEADER_BYTES = 32 << 10;
-
-  /** More than one read can hold. What really bounds the queue is that we stop reading. */
-  private static final int MAX_PIPELINED = 1 << 16;
 
   /** Left for links and storage, which must not fail because clients have taken every one. */
   private static final int SPARE_DESCRIPTORS = 1000;
@@ -97,7 +94,7 @@ public final class HttpServer {
         .pipeline()
         .addLast(
             holding,
-            new HttpServerCodec(limits, MAX_PIPELINED),
+            new HttpRequestDecoder(limits),
             new BodyAggregator(),
             new HttpConnection(routes, holding));
   }

@@ -37,10 +37,20 @@ final class Inputs {
     // JSON can spell a lone surrogate, which no link can carry.
     if (method.isEmpty()
         || method.length() > MAX_NAME_BYTES
-        || method.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+        || (!isPlain(method) && !UTF_8.newEncoder().canEncode(method))) {
       throw new Refusal(Code.UNKNOWN_METHOD, "there is no such method");
     }
     return method;
+  }
+
+  /** ASCII with no escapes, as nearly everything is. */
+  private static boolean isPlain(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) == '%' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Empty if none was given. */
@@ -112,6 +122,9 @@ final class Inputs {
 
   /** Strict, since a lenient decoder would give different byte strings the same name. */
   static String decode(String raw) throws Refusal {
+    if (isPlain(raw)) {
+      return raw;
+    }
     byte[] bytes = new byte[raw.length()];
     int length = 0;
     int i = 0;

@@ -1,30 +1,33 @@
 package io.tenure.http;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.ALLOW;
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
-import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
-import static io.netty.handler.codec.http.HttpHeaderNames.RETRY_AFTER;
-import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.util.AsciiString;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import java.util.EnumMap;
+import java.util.Map;
 import tools.jackson.databind.json.JsonMapper;
 
 final class Responses {
   static final JsonMapper JSON = new JsonMapper();
 
-  private static final AsciiString OWNER = AsciiString.cached("Tenure-Owner");
-  private static final AsciiString EPOCH = AsciiString.cached("Tenure-Epoch");
+  private static final Map<Code, String> FIRST_LINES = new EnumMap<>(Code.class);
+
+  static {
+    for (Code code : Code.values()) {
+      String type = code == Code.OK ? "application/json" : "application/problem+json";
+      FIRST_LINES.put(
+          code,
+          Response.firstLines(code.httpStatus, type)
+              + (code.isRetryable() ? "retry-after: 1\r\n" : "")
+              + (code == Code.NOT_READ_ONLY ? "allow: POST\r\n" : ""));
+    }
+  }
 
   /** Encoded once, since under a flood it is most of what an edge says. */
-  private static final byte[] SHED = encode(Result.SHED);
+  private static final Response SHED =
+      Response.of(FIRST_LINES.get(Code.OVERLOADED), encode(Result.SHED));
 
   /** RFC 9457, with three more members. */
   record Problem(
@@ -38,25 +41,24 @@ final class Responses {
 
   private Responses() {}
 
-  static FullHttpResponse of(Result result) {
-    Code code = result.code();
-    FullHttpResponse response =
-        code == Code.OK
-            ? response(code.httpStatus, APPLICATION_JSON, result.value().toByteArray())
-            : response(code.httpStatus, "application/problem+json", problem(result));
-    if (code.isRetryable()) {
-      response.headers().set(RETRY_AFTER, "1");
-    } else if (code == Code.NOT_READ_ONLY) {
-      response.headers().set(ALLOW, "POST");
+  static Response of(Result result) {
+    if (isShed(result)) {
+      return SHED;
     }
+    String lines = FIRST_LINES.get(result.code());
     if (!result.owner().isEmpty()) {
-      response.headers().add(OWNER, result.owner()).add(EPOCH, Long.toString(result.epoch()));
+      lines += "Tenure-Owner: " + result.owner() + "\r\nTenure-Epoch: " + result.epoch() + "\r\n";
     }
-    return response;
+    return Response.of(
+        lines, result.code() == Code.OK ? result.value().toByteArray() : encode(result));
   }
 
   static byte[] problem(Result result) {
-    return result.equals(Result.SHED) ? SHED : encode(result);
+    return isShed(result) ? SHED.body() : encode(result);
+  }
+
+  private static boolean isShed(Result result) {
+    return result.code() == Code.OVERLOADED && result.equals(Result.SHED);
   }
 
   private static byte[] encode(Result result) {
@@ -72,19 +74,13 @@ final class Responses {
             result.mayHaveApplied() ? "unknown" : "no"));
   }
 
-  static FullHttpResponse json(Object value) {
-    return response(200, APPLICATION_JSON, JSON.writeValueAsBytes(value));
+  static Response json(Object value) {
+    return Response.of(FIRST_LINES.get(Code.OK), JSON.writeValueAsBytes(value));
   }
 
-  static FullHttpResponse text(int status, String text) {
-    return response(status, "text/plain; version=0.0.4; charset=utf-8", text.getBytes(UTF_8));
-  }
-
-  private static FullHttpResponse response(int status, CharSequence type, byte[] body) {
-    var response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
-    response.headers().add(CONTENT_TYPE, type).addInt(CONTENT_LENGTH, body.length);
-    return response;
+  static Response text(int status, String text) {
+    return Response.of(
+        Response.firstLines(status, "text/plain; version=0.0.4; charset=utf-8"),
+        text.getBytes(UTF_8));
   }
 }

@@ -5,6 +5,8 @@ import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -101,12 +103,16 @@ final class Routes {
         new Invocation(
             object,
             Inputs.method(Inputs.decode(segments[2])),
-            isPost ? ByteString.copyFrom(request.content().nioBuffer()) : Inputs.argumentsIn(query),
+            isPost ? bodyOf(request) : Inputs.argumentsIn(query),
             !isPost,
             isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)));
     lane.call(client.share, invocation, result -> client.respond(Responses.of(result)));
+  }
+
+  private static ByteString bodyOf(FullHttpRequest request) {
+    return UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(request.content()));
   }
 
   private static void answer(HttpConnection client, CompletableFuture<?> future) {

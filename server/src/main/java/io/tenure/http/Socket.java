@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -95,6 +96,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   public void joined(long number) {
     ChannelPipeline pipeline = channel.pipeline();
     if (channel.isActive()) {
+      // The handshake needs this for its response, and removes it afterwards.
+      pipeline.addBefore(connection.context().name(), null, new HttpResponseEncoder());
       new WebSocketServerHandshaker13(upgrade.uri(), null, DECODING).handshake(channel, upgrade);
     }
     if (channel.isActive()) {

@@ -7,7 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tenure.fuzz.Logged;
 import io.tenure.fuzz.Piece;
@@ -34,7 +34,8 @@ final class Visit {
     var flusher = new Flusher(wire.channel.eventLoop());
     HttpServer.install(wire.channel, new Routes(node, node.lane, flusher));
     ChannelPipeline pipeline = wire.channel.pipeline();
-    pipeline.addAfter(pipeline.context(HttpServerCodec.class).name(), null, new RequestCounter());
+    pipeline.addAfter(
+        pipeline.context(HttpRequestDecoder.class).name(), null, new RequestCounter());
   }
 
   /** Returns what came back, or null if the server closed the connection. */
