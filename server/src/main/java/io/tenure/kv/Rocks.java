@@ -3,6 +3,9 @@ package io.tenure.kv;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -21,6 +24,10 @@ public final class Rocks implements AutoCloseable {
   private static final long KIB = 1024;
   private static final long MIB = 1024 * KIB;
 
+  private final ExecutorService writers =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("table-writer-", 0).daemon().factory());
+  private final int bufferBytes;
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter bloomFilter;
@@ -34,6 +41,12 @@ public final class Rocks implements AutoCloseable {
    */
   public Rocks(Path scratch, long cacheBytes) {
     loadLibrary(scratch);
+    bufferBytes =
+        (int)
+            Math.clamp(
+                Math.min(cacheBytes / 128, Runtime.getRuntime().maxMemory() / 512),
+                64 * KIB,
+                4 * MIB);
     cache = new LRUCache(cacheBytes);
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
     bloomFilter = new BloomFilter(10);
@@ -57,6 +70,15 @@ public final class Rocks implements AutoCloseable {
     return open(forLogs, folder);
   }
 
+  /** For a table's {@link WriteBehind}, which has two buffers of this size on the heap. */
+  int bufferBytes() {
+    return bufferBytes;
+  }
+
+  Executor writers() {
+    return writers;
+  }
+
   RocksDB openTable(Path folder) {
     return open(forTables, folder);
   }
@@ -68,6 +90,7 @@ public final class Rocks implements AutoCloseable {
   /** Call this only after closing every database. */
   @Override
   public void close() {
+    writers.shutdown();
     forTables.close();
     forLogs.close();
     bloomFilter.close();
@@ -80,6 +103,8 @@ public final class Rocks implements AutoCloseable {
         .setCreateIfMissing(true)
         .setMaxWriteBufferNumber(4)
         .setMaxBackgroundJobs(4)
+        // Each database has one writer, which can then start from where its last row went.
+        .setAllowConcurrentMemtableWrite(false)
         // The defaults cost megabytes of memory and disk for each idle database.
         .setArenaBlockSize(128 * KIB)
         .setManifestPreallocationSize(64 * KIB)

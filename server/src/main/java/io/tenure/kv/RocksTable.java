@@ -2,20 +2,18 @@ package io.tenure.kv;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.ReadOptions;
+import java.util.function.Consumer;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
- * A table in RocksDB, with no write-ahead log of its own. After a crash it is as it was at some
- * earlier commit, and says which, so that the group's log can supply the rest.
+ * A table in RocksDB, with no write-ahead log of its own. When it is opened again it is as it was
+ * at some earlier commit, and says which, so that the group's log can supply the rest.
  *
  * <p>Every method may throw {@link DiskException}.
  */
@@ -23,21 +21,27 @@ public final class RocksTable implements Table, AutoCloseable {
   static final byte[] FORMAT_KEY = {0, 'f'};
   private static final byte[] APPLIED_KEY = {0, 'i'};
   private static final byte[] FIRST_UNRESERVED_KEY = {1};
+  private static final byte[] ALONE = {};
   private static final long FORMAT = 1;
 
-  private final RocksDB db;
-  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-  private final WriteBatch staged = new WriteBatch();
+  private final Database database;
+  private final WriteBehind rows;
+  private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
+
+  /** Held throughout a checkpoint, which holds the table's own lock only for a moment. */
+  private final Object checkpointing = new Object();
+
   private long appliedIndex;
   private boolean closed;
 
-  private RocksTable(RocksDB db) {
-    this.db = db;
+  private RocksTable(Rocks rocks, Path folder) {
+    this.database = new Database(rocks.openTable(folder));
+    this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBytes());
   }
 
   /** Opens the table in this folder, or a new one if there is none. */
   public static RocksTable open(Rocks rocks, Path folder) {
-    RocksTable table = new RocksTable(rocks.openTable(folder));
+    RocksTable table = new RocksTable(rocks, folder);
     try {
       table.load(folder);
       return table;
@@ -58,66 +62,56 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
-  public byte[] get(byte[] key) {
+  public synchronized byte[] get(byte[] key) {
     requireOpen();
-    try {
-      return db.get(key);
-    } catch (RocksDBException e) {
-      throw DiskException.of(e);
-    }
-  }
-
-  @Override
-  public void scan(byte[] from, byte[] to, boolean downwards, BiPredicate<byte[], byte[]> visitor) {
-    requireOpen();
-    if (isEmpty(from, to)) {
-      return;
-    }
-    try (Slice lower = new Slice(unreserved(from));
-        Slice upper = new Slice(to);
-        ReadOptions options = new ReadOptions();
-        RocksIterator cursor =
-            db.newIterator(options.setIterateLowerBound(lower).setIterateUpperBound(upper))) {
-      Runnable start = downwards ? cursor::seekToLast : cursor::seekToFirst;
-      Runnable step = downwards ? cursor::prev : cursor::next;
-      start.run();
-      while (cursor.isValid() && visitor.test(cursor.key(), cursor.value())) {
-        step.run();
-      }
-      cursor.status();
-    } catch (RocksDBException e) {
-      throw DiskException.of(e);
-    }
+    return rows.get(key);
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    requireUnreserved(key);
-    change(() -> staged.put(key, value));
-  }
-
-  @Override
-  public void delete(byte[] key) {
-    requireUnreserved(key);
-    change(() -> staged.delete(key));
+    putIn(key, ALONE, value);
   }
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
-    if (!isEmpty(from, to)) {
-      change(() -> staged.deleteRange(unreserved(from), to));
+    byte[] start = isReserved(from) ? FIRST_UNRESERVED_KEY : from;
+    if (Arrays.compareUnsigned(start, to) < 0) {
+      staged.add(buffer -> buffer.deleteRange(start, to));
     }
   }
 
   @Override
-  public void commit(long index) {
-    change(
-        () -> {
-          staged.put(APPLIED_KEY, bytes(index));
-          db.write(unlogged, staged);
-          staged.clear();
-        });
+  public synchronized void scan(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor) {
+    requireOpen();
+    requireUnreserved(series);
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      rows.scan(series, from, to, downwards, visitor);
+    }
+  }
+
+  @Override
+  public void putIn(byte[] series, byte[] key, byte[] value) {
+    requireUnreserved(series);
+    staged.add(buffer -> buffer.add(series, key, value));
+  }
+
+  @Override
+  public synchronized void commit(long index) {
+    requireOpen();
+    WriteBuffer buffer = rows.filling();
+    staged.forEach(change -> change.accept(buffer));
+    staged.clear();
+    buffer.add(APPLIED_KEY, ALONE, bytes(index));
     appliedIndex = index;
+    // Sealing throws if the last write failed, which should not go unnoticed for long.
+    if (buffer.isFull() || rows.written().isCompletedExceptionally()) {
+      rows.seal();
+    }
   }
 
   @Override
@@ -129,44 +123,44 @@ public final class RocksTable implements Table, AutoCloseable {
    * Makes a durable copy, mostly of hard links, in a folder that does not exist yet. It holds at
    * least every commit made before the call. Any thread may call this while another uses the table.
    */
-  public synchronized void checkpoint(Path folder) {
-    requireOpen();
-    try (Checkpoint checkpoint = Checkpoint.create(db)) {
-      checkpoint.createCheckpoint(folder.toString());
-    } catch (RocksDBException e) {
-      throw DiskException.of(e);
+  public void checkpoint(Path folder) {
+    synchronized (checkpointing) {
+      // Sealing would wait for this too, but with the lock held.
+      WriteBehind.await(written());
+      WriteBehind.await(seal());
+      database.checkpoint(folder);
     }
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    db.close();
-    staged.close();
-    unlogged.close();
+  public void close() {
+    synchronized (checkpointing) {
+      synchronized (this) {
+        closed = true;
+        rows.written().exceptionally(_ -> null).join();
+        database.close();
+      }
+    }
+  }
+
+  private synchronized CompletableFuture<Void> written() {
+    return rows.written();
+  }
+
+  private synchronized CompletableFuture<Void> seal() {
+    requireOpen();
+    rows.seal();
+    return rows.written();
   }
 
   private void load(Path folder) {
     long format = number(get(FORMAT_KEY));
     if (format == 0) {
-      change(() -> db.put(unlogged, FORMAT_KEY, bytes(FORMAT)));
+      rows.filling().add(FORMAT_KEY, ALONE, bytes(FORMAT));
     } else if (format != FORMAT) {
       throw DiskException.unknownFormat(folder.toString(), format, FORMAT);
     }
     appliedIndex = number(get(APPLIED_KEY));
-  }
-
-  private interface Change {
-    void make() throws RocksDBException;
-  }
-
-  private void change(Change change) {
-    requireOpen();
-    try {
-      change.make();
-    } catch (RocksDBException e) {
-      throw DiskException.of(e);
-    }
   }
 
   /** RocksDB would crash the process instead. */
@@ -177,17 +171,13 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   private static void requireUnreserved(byte[] key) {
-    if (key.length == 0 || key[0] == 0) {
+    if (isReserved(key)) {
       throw new IllegalArgumentException("keys that start with a zero byte are reserved");
     }
   }
 
-  private static boolean isEmpty(byte[] from, byte[] to) {
-    return Arrays.compareUnsigned(unreserved(from), to) >= 0;
-  }
-
-  private static byte[] unreserved(byte[] key) {
-    return key.length == 0 || key[0] == 0 ? FIRST_UNRESERVED_KEY : key;
+  private static boolean isReserved(byte[] key) {
+    return key.length == 0 || key[0] == 0;
   }
 
   private static byte[] bytes(long number) {

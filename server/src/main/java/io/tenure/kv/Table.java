@@ -5,24 +5,33 @@ import java.util.function.BiPredicate;
 /**
  * Keys and values, ordered by unsigned bytes. Keys that start with a zero byte are reserved.
  *
+ * <p>A row either stands alone and is found by its key, or is one of a <em>series</em> and is found
+ * by a scan. A series is a prefix that no row outside it has.
+ *
  * <p>Writes are staged, and no read sees them until {@link #commit}.
  */
 public interface Table {
   /** Returns null if there is no such key. */
   byte[] get(byte[] key);
 
-  /**
-   * Visits the keys from {@code from} up to but not including {@code to}, upwards or downwards,
-   * until the visitor returns false.
-   */
-  void scan(byte[] from, byte[] to, boolean downwards, BiPredicate<byte[], byte[]> visitor);
-
   void put(byte[] key, byte[] value);
 
-  void delete(byte[] key);
-
-  /** Deletes from {@code from} up to but not including {@code to}. */
+  /** Deletes from {@code from} up to but not including {@code to}, where there is no series. */
   void deleteRange(byte[] from, byte[] to);
+
+  /**
+   * Visits a series from {@code from} up to but not including {@code to}, upwards or downwards,
+   * until the visitor returns false. Those keys, and the visitor's, are without the prefix.
+   */
+  void scan(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor);
+
+  /** A null value deletes the row. */
+  void putIn(byte[] series, byte[] key, byte[] value);
 
   /** Makes the staged writes visible, all at once, as the effect of the log entry at this index. */
   void commit(long index);

@@ -8,6 +8,7 @@ import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
+import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -16,14 +17,10 @@ import java.util.function.BiPredicate;
 final class Contents {
   static final int EVENTS_KEPT = 4096;
 
-  private static final ByteString END_OF_KEYS = ByteString.copyFrom(new byte[] {(byte) 0xff});
   private static final int PAGE_BYTES = 1 << 20;
   private static final int PRELOAD_BYTES = 8 << 10;
   private static final Load PRELOAD =
-      Load.newBuilder()
-          .setTo(ByteString.copyFrom(new byte[] {(byte) 0x80}))
-          .setLimit(Integer.MAX_VALUE)
-          .build();
+      Load.newBuilder().setTo(StateKeys.LAZY).setLimit(Integer.MAX_VALUE).build();
 
   private final Table table;
 
@@ -32,19 +29,17 @@ final class Contents {
   }
 
   void write(String object, Commit commit, long lastEventBefore) {
+    byte[] state = Rows.state(object);
     for (Entry write : commit.getWritesList()) {
-      byte[] row = Rows.state(object, write.getKey());
-      if (write.hasValue()) {
-        table.put(row, write.getValue().toByteArray());
-      } else {
-        table.delete(row);
-      }
+      byte[] value = write.hasValue() ? write.getValue().toByteArray() : null;
+      table.putIn(state, write.getKey().toByteArray(), value);
     }
     long number = lastEventBefore;
     for (ByteString event : commit.getEventsList()) {
-      table.put(Rows.event(object, ++number), event.toByteArray());
+      byte[] events = Rows.events(object);
+      table.putIn(events, Rows.event(++number), event.toByteArray());
       if (number > EVENTS_KEPT) {
-        table.delete(Rows.event(object, number - EVENTS_KEPT));
+        table.putIn(events, Rows.event(number - EVENTS_KEPT), null);
       }
     }
   }
@@ -59,10 +54,9 @@ final class Contents {
   }
 
   private Page read(String object, Load load, int maxBytes, int minEntries) {
-    int prefixBytes = Rows.state(object, ByteString.EMPTY).length;
     // Going up, a page also says how far beyond its range there is nothing. Otherwise each append
     // to a log would leave an unknown gap before it, and the next read would have to load again.
-    ByteString end = load.getDownwards() ? load.getTo() : END_OF_KEYS;
+    ByteString end = load.getDownwards() ? load.getTo() : StateKeys.END;
     Page.Builder page = Page.newBuilder().setFrom(load.getFrom()).setTo(end);
     var visitor =
         new BiPredicate<byte[], byte[]>() {
@@ -70,7 +64,7 @@ final class Contents {
 
           @Override
           public boolean test(byte[] row, byte[] value) {
-            ByteString key = ByteString.copyFrom(row, prefixBytes, row.length - prefixBytes);
+            ByteString key = UnsafeByteOperations.unsafeWrap(row);
             bytes += key.size() + value.length;
             int count = page.getEntriesCount();
             boolean fits = count < minEntries || (count < load.getLimit() && bytes <= maxBytes);
@@ -90,7 +84,11 @@ final class Contents {
           }
         };
     table.scan(
-        Rows.state(object, load.getFrom()), Rows.state(object, end), load.getDownwards(), visitor);
+        Rows.state(object),
+        load.getFrom().toByteArray(),
+        end.toByteArray(),
+        load.getDownwards(),
+        visitor);
     return page.build();
   }
 
@@ -103,8 +101,9 @@ final class Contents {
     long[] bytes = {0};
     if (first <= upTo) {
       table.scan(
-          Rows.event(object, first),
-          Rows.event(object, upTo + 1),
+          Rows.events(object),
+          Rows.event(first),
+          Rows.event(upTo + 1),
           false,
           (_, event) -> {
             data.add(UnsafeByteOperations.unsafeWrap(event));

@@ -2,7 +2,6 @@ package io.tenure.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 
 /** The keys of a shard's table. The first byte says what kind of row it is. */
@@ -21,12 +20,18 @@ final class Rows {
     return start('l', object, 0).array();
   }
 
-  static byte[] state(String object, ByteString key) {
-    return start('s', object, key.size()).put(key.asReadOnlyByteBuffer()).array();
+  /** A series, by the object's own keys. */
+  static byte[] state(String object) {
+    return start('s', object, 0).array();
   }
 
-  static byte[] event(String object, long number) {
-    return start('e', object, Long.BYTES).putLong(number).array();
+  /** A series, by {@link #event}. */
+  static byte[] events(String object) {
+    return start('e', object, 0).array();
+  }
+
+  static byte[] event(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }
 
   /** The mark that an opaque key leaves for good. */

@@ -1,5 +1,6 @@
 package io.tenure.kv;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,10 +24,16 @@ public final class MemoryTable implements Table {
   }
 
   @Override
-  public void scan(byte[] from, byte[] to, boolean downwards, BiPredicate<byte[], byte[]> visitor) {
-    NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, false);
+  public void scan(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor) {
+    var range = rows.subMap(join(series, from), true, join(series, to), false);
     for (var row : (downwards ? range.descendingMap() : range).entrySet()) {
-      if (!visitor.test(row.getKey(), row.getValue())) {
+      byte[] key = Arrays.copyOfRange(row.getKey(), series.length, row.getKey().length);
+      if (!visitor.test(key, row.getValue())) {
         return;
       }
     }
@@ -38,8 +45,8 @@ public final class MemoryTable implements Table {
   }
 
   @Override
-  public void delete(byte[] key) {
-    staged.add(() -> rows.remove(key));
+  public void putIn(byte[] series, byte[] key, byte[] value) {
+    staged.add(() -> rows.compute(join(series, key), (_, _) -> value));
   }
 
   @Override
@@ -57,5 +64,9 @@ public final class MemoryTable implements Table {
   @Override
   public long appliedIndex() {
     return appliedIndex;
+  }
+
+  private static byte[] join(byte[] series, byte[] key) {
+    return ByteBuffer.allocate(series.length + key.length).put(series).put(key).array();
   }
 }

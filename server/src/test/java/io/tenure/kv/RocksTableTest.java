@@ -16,8 +16,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** The table starts with the keys a, b, c and d, committed at index 1. */
+/** The keys a, b, c and d stand alone, and are in a series too, all committed at index 1. */
 class RocksTableTest {
+  private static final byte[] SERIES = bytes("series");
+
   @TempDir Path folder;
   private Rocks rocks;
   private RocksTable table;
@@ -26,7 +28,10 @@ class RocksTableTest {
   void fill() {
     rocks = new Rocks(folder, 8 << 20);
     table = RocksTable.open(rocks, folder.resolve("table"));
-    List.of("a", "b", "c", "d").forEach(key -> table.put(bytes(key), bytes("old")));
+    for (String key : List.of("a", "b", "c", "d")) {
+      table.put(bytes(key), bytes("old"));
+      table.putIn(SERIES, bytes(key), bytes("old"));
+    }
     table.commit(1);
   }
 
@@ -39,13 +44,14 @@ class RocksTableTest {
   @Test
   void writesAreStaged_noReadSeesThemBeforeTheCommit() {
     table.put(bytes("a"), bytes("new"));
-    table.delete(bytes("b"));
+    table.putIn(SERIES, bytes("b"), null);
+    assertThat(keys("a", "c", false, 9)).containsExactly("a", "b");
     assertThat(table.get(bytes("a"))).isEqualTo(bytes("old"));
 
     table.commit(5);
 
     assertThat(table.get(bytes("a"))).isEqualTo(bytes("new"));
-    assertThat(table.get(bytes("b"))).isNull();
+    assertThat(keys("a", "c", false, 9)).containsExactly("a");
     assertThat(table.appliedIndex()).isEqualTo(5);
   }
 
@@ -59,14 +65,16 @@ class RocksTableTest {
 
   @Test
   void keysAreReserved_noCallReachesThem() {
-    assertThat(keys("", "b", false, 9)).containsExactly("a");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> table.scan(new byte[1], bytes(""), bytes("z"), false, (_, _) -> true));
     assertThatIllegalArgumentException().isThrownBy(() -> table.put(new byte[] {0, 1}, bytes("")));
 
     table.deleteRange(bytes(""), bytes("c"));
     table.deleteRange(bytes("z"), bytes("a"));
     table.commit(2);
 
-    assertThat(keys("", "z", false, 9)).containsExactly("c", "d");
+    assertThat(table.get(bytes("b"))).isNull();
+    assertThat(table.get(bytes("c"))).isNotNull();
     assertThat(table.get(RocksTable.FORMAT_KEY)).isNotNull();
   }
 
@@ -99,6 +107,7 @@ class RocksTableTest {
   private List<String> keys(String from, String to, boolean downwards, int most) {
     List<String> keys = new ArrayList<>();
     table.scan(
+        SERIES,
         bytes(from),
         bytes(to),
         downwards,

@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 
 /** A machine that keeps every entry as a numbered line, so that a gap or a repeat shows. */
 final class Notebook implements Machine {
+  private static final byte[] LINES = {'n'};
+
   final Parts parts;
   final List<String> lines = new CopyOnWriteArrayList<>();
   volatile String leader = "";
@@ -24,7 +26,11 @@ final class Notebook implements Machine {
     parts
         .table()
         .scan(
-            key(0), key(Integer.MAX_VALUE), false, (_, line) -> lines.add(new String(line, UTF_8)));
+            LINES,
+            key(0),
+            key(Integer.MAX_VALUE),
+            false,
+            (_, line) -> lines.add(new String(line, UTF_8)));
   }
 
   void propose(String line) {
@@ -34,7 +40,7 @@ final class Notebook implements Machine {
   @Override
   public void apply(long index, ByteString entry) {
     beforeApplying.accept(entry.toStringUtf8());
-    parts.table().put(key(lines.size()), entry.toByteArray());
+    parts.table().putIn(LINES, key(lines.size()), entry.toByteArray());
     parts.table().commit(index);
     lines.add(entry.toStringUtf8());
   }
@@ -51,6 +57,6 @@ final class Notebook implements Machine {
   }
 
   private static byte[] key(int line) {
-    return ByteBuffer.allocate(5).put((byte) 'n').putInt(line).array();
+    return ByteBuffer.allocate(Integer.BYTES).putInt(line).array();
   }
 }

@@ -1,0 +1,14 @@
+package io.tenure.wire;
+
+import com.google.protobuf.ByteString;
+
+/** What hosts and shards both know of the keys within an object's state. */
+public final class StateKeys {
+  /** Keys below this come with the activation, as far as they fit; the rest only when read. */
+  public static final ByteString LAZY = ByteString.copyFrom(new byte[] {(byte) 0x80});
+
+  /** Every key is below this. */
+  public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
+
+  private StateKeys() {}
+}
