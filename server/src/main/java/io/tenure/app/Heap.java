@@ -39,6 +39,7 @@ public final class Heap {
 
   private final AtomicBoolean crowded = new AtomicBoolean();
   private long collections;
+  private volatile long liveBytes;
 
   @SuppressWarnings("unused") // Written so that the compiler cannot leave the allocation out.
   private volatile byte[] probe;
@@ -54,6 +55,11 @@ public final class Heap {
   /** True once for each collection that left the heap three quarters full. Any thread may ask. */
   public boolean wasCrowded() {
     return crowded.getAndSet(false);
+  }
+
+  /** What the last collection of the whole heap left. Any thread may ask. */
+  public long liveBytes() {
+    return liveBytes;
   }
 
   /** After an OutOfMemoryError: if there is room again, then it was this turn that took it all. */
@@ -77,7 +83,9 @@ public final class Heap {
       long count = collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
       if (count != collections) {
         collections = count;
-        if (collectors.stream().anyMatch(each -> leftBytes(each.getLastGcInfo()) > CROWDED_BYTES)) {
+        liveBytes =
+            collectors.stream().mapToLong(each -> leftBytes(each.getLastGcInfo())).max().orElse(0);
+        if (liveBytes > CROWDED_BYTES) {
           crowded.set(true);
         }
       }

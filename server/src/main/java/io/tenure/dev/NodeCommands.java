@@ -76,8 +76,8 @@ record NodeCommands(
   }
 
   /**
-   * Left alone, each JVM would allow itself a quarter of the machine, and ZGC tends to fill what it
-   * is allowed. Together the heaps get a third; RocksDB, sockets and the user need the rest.
+   * Left alone, each JVM would allow itself a quarter of the machine. Together the heaps get a
+   * third; RocksDB, sockets and the user need the rest.
    */
   static long heapMib(long machineMib, int nodeCount) {
     return Math.clamp(machineMib / 3 / nodeCount, SMALLEST_HEAP_MIB, LARGEST_HEAP_MIB);
