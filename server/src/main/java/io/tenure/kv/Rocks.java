@@ -16,7 +16,6 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBufferManager;
 
 /** What all of a node's RocksDB databases share: the library, settings and one memory budget. */
@@ -32,12 +31,10 @@ public final class Rocks implements AutoCloseable {
   private final WriteBufferManager writeBuffers;
   private final BloomFilter bloomFilter;
   private final Options forTables;
-  private final Options forLogs;
 
   /**
    * @param scratch a folder in which the native library may lie for a moment
-   * @param cacheBytes for the block cache and the tables' write buffers together. Each log has a
-   *     write buffer of 4 MiB besides, so that a busy table never makes a log wait.
+   * @param cacheBytes for the block cache and the tables' write buffers together.
    */
   public Rocks(Path scratch, long cacheBytes) {
     loadLibrary(scratch);
@@ -56,18 +53,6 @@ public final class Rocks implements AutoCloseable {
             .setWriteBufferSize(Math.clamp(cacheBytes / 16, 2 * MIB, 64 * MIB))
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(blocks().setFilterPolicy(bloomFilter));
-    forLogs =
-        common()
-            .setWriteBufferSize(4 * MIB)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
-            // Keeps all that precedes a torn or damaged record. To Raft that is an old disk.
-            .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
-            .setTableFormatConfig(blocks().setBlockSize(32 * KIB));
-  }
-
-  /** Opens or creates a database that is written in key order and seldom read. */
-  public RocksDB openLog(Path folder) {
-    return open(forLogs, folder);
   }
 
   /** For a table's {@link WriteBehind}, which has two buffers of this size on the heap. */
@@ -92,7 +77,6 @@ public final class Rocks implements AutoCloseable {
   public void close() {
     writers.shutdown();
     forTables.close();
-    forLogs.close();
     bloomFilter.close();
     writeBuffers.close();
     cache.close();

@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 
 /**
  * The requests that a replica has sent and not yet heard back from. Any thread may send; everything
@@ -50,20 +52,36 @@ final class Calls {
 
   private final Seat seat;
   private final Fuse fuse;
+  private final Slack slack;
   private final AtomicLong nextId;
+  private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
 
   /**
    * @param firstId random, so that a reply to an earlier start matches no call of this one
    */
-  Calls(Seat seat, Fuse fuse, long firstId) {
+  Calls(Seat seat, Fuse fuse, Slack slack, long firstId) {
+    this.slack = slack;
     this.seat = seat;
     this.fuse = fuse;
     this.nextId = new AtomicLong(firstId);
   }
 
-  /** Sends on the caller's thread, which keeps one replicator's appends in order. */
+  /** Every call carries one, so that an entry that is damaged on its way is not saved. */
+  static int checksum(ByteString body) {
+    CRC32C crc = new CRC32C();
+    body.asReadOnlyByteBufferList().forEach(crc::update);
+    return (int) crc.getValue();
+  }
+
+  /** One replicator's appends keep their order. */
   void send(String peer, Message request, InvokeCallback done, long timeoutMillis) {
+    appends
+        .computeIfAbsent(peer, _ -> new Appends(peer, this::sendNow, slack, seat.loop()))
+        .send(request, done, timeoutMillis);
+  }
+
+  private void sendNow(String peer, Message request, InvokeCallback done, long timeoutMillis) {
     Pending call = describe(request);
     // A failing leader may still say who should follow it, which promises nothing.
     boolean silenced = fuse.isBlown() && call.kind != Kind.TIMEOUT_NOW;
@@ -72,11 +90,12 @@ final class Calls {
       seat.loop().execute(() -> done.complete(null, new RemotingException("not sent")));
       return;
     }
-    // Serialising copies the entries out of a buffer that JRaft will use again.
-    Call.Builder message = Call.newBuilder().setKind(call.kind).setBody(request.toByteString());
+    ByteString body = request.toByteString();
+    Call.Builder message =
+        Call.newBuilder().setKind(call.kind).setBody(body).setChecksum(checksum(body));
     call.peer = peer;
     call.done = done;
-    call.bytes = message.getBody().size();
+    call.bytes = body.size();
     call.timeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(
             call.kind == Kind.GET_FILE ? PIECE_TIMEOUT_MILLIS : timeoutMillis);

@@ -20,12 +20,14 @@ import org.slf4j.LoggerFactory;
 final class Engine implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
   private static final int STOP_SECONDS = 10;
+  private static final long MOST_SEGMENT_BYTES = 16 << 20;
 
   final Seat seat;
   final Fuse fuse;
   final Calls calls;
   final RaftNode raft;
   final CheckpointSchedule schedule;
+  private final Slack slack = new Slack();
   private VoteFile vote;
   private RaftLog log;
   private Applier applier;
@@ -33,8 +35,8 @@ final class Engine implements AutoCloseable {
   Engine(Seat seat, Fuse fuse, long firstCallId) {
     this.seat = seat;
     this.fuse = fuse;
-    this.calls = new Calls(seat, fuse, firstCallId);
-    this.raft = new RaftNode(seat.shared().node(), seat.group());
+    this.calls = new Calls(seat, fuse, slack, firstCallId);
+    this.raft = new RaftNode(seat.shared().node(), seat.group(), this::term);
     this.schedule =
         new CheckpointSchedule(seat.shared().settings().checkpointBytes(), seat.loop().nanoTime());
   }
@@ -47,7 +49,13 @@ final class Engine implements AutoCloseable {
     Folders.sync(checkpoints);
     CheckpointFiles.checkLengths(checkpoints);
     vote = new VoteFile(seat.folder().resolve("meta"), fuse);
-    log = new RaftLog(seat.shared().rocks(), seat.folder().resolve("log"), fuse);
+    log =
+        new RaftLog(
+            seat.folder().resolve("log"),
+            Math.clamp(seat.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES),
+            fuse,
+            seat.shared().background(),
+            () -> raft.leads() ? slack.syncIntervalNanos() : 0);
     applier = new Applier(seat, fuse, raft, schedule);
 
     Tuning tuning = new Tuning(calls);
@@ -122,7 +130,7 @@ final class Engine implements AutoCloseable {
 
     @Override
     public LogEntryCodecFactory createLogEntryCodecFactory() {
-      return RaftLog.CODEC;
+      return Records.CODEC;
     }
   }
 }

@@ -5,55 +5,63 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
-import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import io.tenure.kv.DiskException;
-import io.tenure.kv.Rocks;
-import java.nio.ByteBuffer;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A replica's Raft log in RocksDB. Every change is one atomic, synced batch.
+ * A replica's Raft log, as JRaft sees its {@link Segments}.
  *
  * <p>A failed write blows the fuse and is not reported to JRaft, whose log thread would then leave
  * others waiting for ever. With the fuse blown, nobody hears JRaft acknowledge that write.
  */
 final class RaftLog implements LogStorage, AutoCloseable {
-  static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
 
-  private static final byte[] FIRST_INDEX_KEY = {'b'};
-  private static final char CONFIGURATIONS = 'c';
-  private static final char ENTRIES = 'e';
+  /** A disk that is told to free much at once keeps syncs waiting, those of other groups too. */
+  private static final long BETWEEN_DELETIONS_NANOS = Duration.ofMillis(50).toNanos();
 
-  private final RocksDB db;
+  /** So much is worth a sync of its own, and may have more behind it. */
+  private static final int LARGE_WRITE_BYTES = 512 << 10;
+
+  private final Segments segments;
   private final Fuse fuse;
-  private final WriteOptions synced = new WriteOptions().setSync(true);
+  private final Executor background;
+  private final LongSupplier syncIntervalNanos;
   private final Stopwatch writing = new Stopwatch();
   private final List<ConfigurationEntry> configurationsAtOpen = new ArrayList<>();
 
-  /** JRaft's threads may still read after it has stopped, and a closed RocksDB would crash them. */
-  private final ReadWriteLock closing = new ReentrantReadWriteLock();
+  /** JRaft reads a whole entry to learn its term, and asks for this one's at every heartbeat. */
+  private volatile LogEntry last;
 
-  private volatile long firstIndex = 1;
-  private volatile long lastIndex;
+  private long appendedNanos = System.nanoTime();
 
-  RaftLog(Rocks rocks, Path folder, Fuse fuse) {
-    this.db = rocks.openLog(folder);
+  /**
+   * @param syncIntervalNanos how far apart appends may be kept, so that entries share a sync
+   */
+  RaftLog(
+      Path folder,
+      long segmentBytes,
+      Fuse fuse,
+      Executor background,
+      LongSupplier syncIntervalNanos) {
+    this.segments = new Segments(folder, segmentBytes);
     this.fuse = fuse;
+    this.background = background;
+    this.syncIntervalNanos = syncIntervalNanos;
     try {
-      load();
-    } catch (RocksDBException | DiskException e) {
+      segments.load(this::loaded);
+    } catch (IOException | DiskException e) {
       close();
       throw failure(e);
     }
@@ -71,29 +79,22 @@ final class RaftLog implements LogStorage, AutoCloseable {
 
   @Override
   public long getFirstLogIndex() {
-    return firstIndex;
+    return segments.firstIndex();
   }
 
   @Override
   public long getLastLogIndex() {
-    return lastIndex;
+    return segments.nextIndex() - 1;
   }
 
   @Override
   public LogEntry getEntry(long index) {
-    closing.readLock().lock();
+    LogEntry known = last;
     try {
-      if (!db.isOwningHandle()) {
-        return null;
-      }
-      // The bounds come second: JRaft fails if a truncation overtakes a read that it has begun.
-      byte[] stored = db.get(key(ENTRIES, index));
-      return stored == null && (index < firstIndex || index > lastIndex) ? null : decode(stored);
-    } catch (RocksDBException | DiskException e) {
+      return known != null && known.getId().getIndex() == index ? known : segments.read(index);
+    } catch (IOException | DiskException e) {
       fuse.blow(failure(e));
       return null;
-    } finally {
-      closing.readLock().unlock();
     }
   }
 
@@ -111,129 +112,109 @@ final class RaftLog implements LogStorage, AutoCloseable {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    write(
-        batch -> {
-          for (LogEntry entry : entries) {
-            byte[] encoded = CODEC.encoder().encode(entry);
-            batch.put(key(ENTRIES, entry.getId().getIndex()), encoded);
-            if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-              batch.put(key(CONFIGURATIONS, entry.getId().getIndex()), encoded);
-            }
-          }
-        });
     if (!entries.isEmpty()) {
-      lastIndex = entries.getLast().getId().getIndex();
+      awaitTurn(entries);
+      change(() -> segments.append(entries));
+      last = entries.getLast();
     }
     return entries.size();
   }
 
+  /** Only whole files go, and not at once, so older entries may be back after a restart. */
   @Override
   public boolean truncatePrefix(long firstKept) {
-    return keepOnly(Math.max(firstIndex, firstKept), Math.max(lastIndex, firstKept - 1));
+    change(
+        () -> {
+          if (firstKept > segments.nextIndex()) {
+            segments.restartAt(firstKept);
+            last = null;
+          } else {
+            background.execute(() -> deleteBefore(firstKept));
+          }
+        });
+    return true;
   }
 
   @Override
   public boolean truncateSuffix(long lastKept) {
-    return keepOnly(firstIndex, lastKept);
+    change(() -> segments.truncateFrom(lastKept + 1));
+    last = null;
+    return true;
   }
 
   @Override
   public boolean reset(long nextIndex) {
-    return keepOnly(nextIndex, nextIndex - 1);
+    change(() -> segments.restartAt(nextIndex));
+    last = null;
+    return true;
   }
 
   /** Whoever opened the log closes it. */
   @Override
   public void shutdown() {}
 
+  /** Waits for a write that is under way, so that the next start has the files to itself. */
   @Override
-  public void close() {
-    closing.writeLock().lock();
+  public synchronized void close() {
     try {
-      db.close();
-      synced.close();
-    } finally {
-      closing.writeLock().unlock();
+      segments.close();
+    } catch (IOException e) {
+      LOG.warn("Could not close a log: {}", e.toString());
     }
   }
 
-  private boolean keepOnly(long first, long last) {
-    long oldFirst = firstIndex;
-    long oldLast = lastIndex;
-    firstIndex = first;
-    lastIndex = last;
-    write(
-        batch -> {
-          batch.put(FIRST_INDEX_KEY, ByteBuffer.allocate(Long.BYTES).putLong(first).array());
-          for (char kind : new char[] {CONFIGURATIONS, ENTRIES}) {
-            if (oldFirst < first) {
-              batch.deleteRange(key(kind, oldFirst), key(kind, first));
-            }
-            if (last < oldLast) {
-              batch.deleteRange(key(kind, last + 1), key(kind, oldLast + 1));
-            }
-          }
-        });
-    return true;
+  private void awaitTurn(List<LogEntry> entries) {
+    long bytes = 0;
+    for (LogEntry entry : entries) {
+      bytes += entry.getData().remaining();
+    }
+    long waitNanos = appendedNanos + syncIntervalNanos.getAsLong() - System.nanoTime();
+    if (waitNanos > 0 && bytes < LARGE_WRITE_BYTES) {
+      LockSupport.parkNanos(waitNanos);
+    }
+    appendedNanos = System.nanoTime();
   }
 
   private interface Change {
-    void addTo(WriteBatch batch) throws RocksDBException;
+    void make() throws IOException;
   }
 
-  private void write(Change change) {
-    closing.readLock().lock();
+  private synchronized void change(Change change) {
     writing.start();
-    try (WriteBatch batch = new WriteBatch()) {
+    try {
       if (!fuse.isBlown()) {
-        change.addTo(batch);
-        db.write(synced, batch);
+        change.make();
       }
-    } catch (RocksDBException e) {
+    } catch (IOException e) {
       fuse.blow(failure(e));
     } finally {
       writing.stop();
-      closing.readLock().unlock();
     }
   }
 
-  private void load() throws RocksDBException {
-    byte[] first = db.get(FIRST_INDEX_KEY);
-    firstIndex = first == null ? 1 : ByteBuffer.wrap(first).getLong();
-    lastIndex = firstIndex - 1;
-    try (RocksIterator cursor = db.newIterator()) {
-      cursor.seek(key(CONFIGURATIONS, 0));
-      for (; cursor.isValid() && cursor.key()[0] == CONFIGURATIONS; cursor.next()) {
-        LogEntry entry = decode(cursor.value());
-        List<PeerId> old = entry.getOldPeers();
-        configurationsAtOpen.add(
-            new ConfigurationEntry(
-                entry.getId(),
-                new Configuration(entry.getPeers()),
-                old == null ? new Configuration() : new Configuration(old)));
-      }
-      cursor.status();
-      cursor.seekToLast();
-      if (cursor.isValid() && cursor.key()[0] == ENTRIES) {
-        lastIndex = decode(cursor.value()).getId().getIndex();
-      }
-      cursor.status();
+  private void deleteBefore(long firstKept) {
+    try {
+      do {
+        LockSupport.parkNanos(BETWEEN_DELETIONS_NANOS);
+      } while (segments.deleteOldestBefore(firstKept));
+    } catch (IOException e) {
+      fuse.blow(failure(e));
     }
   }
 
-  private static LogEntry decode(byte[] stored) {
-    LogEntry entry = stored == null ? null : CODEC.decoder().decode(stored);
-    if (entry == null || entry.isCorrupted()) {
-      throw DiskException.damaged("a log entry is missing, or does not match its checksum");
+  private void loaded(LogEntry entry) {
+    last = entry;
+    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+      List<PeerId> old = entry.getOldPeers();
+      configurationsAtOpen.add(
+          new ConfigurationEntry(
+              entry.getId(),
+              new Configuration(entry.getPeers()),
+              old == null ? new Configuration() : new Configuration(old)));
     }
-    return entry;
   }
 
   private static DiskException failure(Exception e) {
-    return e instanceof RocksDBException rocks ? DiskException.of(rocks) : (DiskException) e;
-  }
-
-  private static byte[] key(char kind, long index) {
-    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) kind).putLong(index).array();
+    return e instanceof IOException io ? DiskException.of(io) : (DiskException) e;
   }
 }

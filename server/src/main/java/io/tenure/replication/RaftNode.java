@@ -22,6 +22,7 @@ import io.tenure.replication.RestartGate.Standing;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
+import java.util.function.LongSupplier;
 
 /** One JRaft node, in our words. Its election timer never fires: it stands only when asked. */
 final class RaftNode {
@@ -30,6 +31,8 @@ final class RaftNode {
       Internals.method(NodeImpl.class, "increaseTermTo", long.class, Status.class);
   private static final Method RESET_LEADER =
       Internals.method(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
+  private static final Method APPEND =
+      Internals.method(NodeImpl.class, "executeApplyingTasks", List.class);
 
   /** JRaft does not say whether its files are wrong, or could not be read just now. */
   static final class WillNotStart extends RuntimeException {
@@ -41,13 +44,16 @@ final class RaftNode {
   private final NodeImpl node;
   private final PeerId self;
   private final Lock lock;
+  private final LongSupplier savedTerm;
   private LogManager log;
   private FSMCaller applying;
 
-  RaftNode(String self, int group) {
+  RaftNode(String self, int group, LongSupplier savedTerm) {
+    this.savedTerm = savedTerm;
     this.self = peer(self);
     this.node = new NodeImpl("group-" + group, this.self);
     this.lock = Internals.field(node, "writeLock");
+    Chores.takeOver(node.getGroupId());
   }
 
   /** The members serve only until the log names voters. The gate decides whether it may stand. */
@@ -151,8 +157,15 @@ final class RaftNode {
     node.changePeers(configuration(voters), done);
   }
 
+  /** Appends and sends the entry on this thread, which spares three others a wake-up. */
   void propose(Task task) {
-    node.apply(task);
+    if (!leads() || task.getExpectedTerm() != savedTerm.getAsLong()) {
+      // A follower may be waiting for the machine with JRaft's lock in hand.
+      task.getDone().run(new Status(RaftError.EPERM, "it does not lead that term"));
+      return;
+    }
+    Object proposal = Internals.proposal(task);
+    Chores.doAfter(() -> Internals.call(APPEND, node, List.of(proposal)));
   }
 
   void checkpoint(Closure done) {

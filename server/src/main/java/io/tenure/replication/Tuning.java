@@ -28,7 +28,8 @@ final class Tuning extends NodeOptions {
     RaftOptions raft = getRaftOptions();
     raft.setSync(true);
     raft.setSyncMeta(true);
-    raft.setEnableLogEntryChecksum(true);
+    // JRaft's is computed a byte at a time. Records and calls carry a CRC-32C instead.
+    raft.setEnableLogEntryChecksum(false);
     raft.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
     raft.setMaxElectionDelayMs(200);
     raft.setDisruptorBufferSize(2 * Proposals.MOST_ENTRIES);

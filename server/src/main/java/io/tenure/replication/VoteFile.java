@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * checksum, and a damaged term would spread to the whole group. The format is also that of the log.
  */
 final class VoteFile implements RaftMetaStorage {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   private final Path file;
   private final Fuse fuse;

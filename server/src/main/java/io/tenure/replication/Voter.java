@@ -64,6 +64,10 @@ final class Voter {
   }
 
   void called(Call call, Responder responder) {
+    if (call.getChecksum() != Calls.checksum(call.getBody())) {
+      responder.sendResponse(Responder.refusal("the request does not match its checksum"));
+      return;
+    }
     CodedInputStream body = call.getBody().newCodedInput();
     body.enableAliasing(true);
     try {

@@ -1,6 +1,6 @@
 /**
- * A node's replicas: JRaft on our transport, with RocksDB for the log and the table, and the gate
- * that keeps an old or empty disk from voting. No other package knows JRaft.
+ * A node's replicas: JRaft on our transport, with plain files for the log, RocksDB for the table,
+ * and the gate that keeps an old or empty disk from voting. No other package knows JRaft.
  *
  * <p>{@link io.tenure.replication.Replicas} is the way in, and any thread may call it. Each replica
  * has two loops. Its <em>raft loop</em> opens and closes it, takes its Raft messages and runs the

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +43,6 @@ class DamageTest extends GroupTestBase {
   @CsvSource({
     "table, .sst",
     "table, CURRENT",
-    "log, CURRENT",
     "meta, vote",
     "checkpoints, __raft_snapshot_meta",
     "checkpoints, seal"
@@ -60,6 +60,56 @@ class DamageTest extends GroupTestBase {
     await().until(() -> Files.exists(setAside("b")) && group.status("b").admitted());
     group.write("a", 1);
     group.awaitAllSavedOn("b");
+  }
+
+  @Test
+  void olderFileOfTheLogIsDamaged_theReplicaIsSetAsideAndRebuilt() throws IOException {
+    group.write("a", 20);
+    group.awaitAllSavedOn("b");
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+    await().until(() -> files("b", "log", ".log").size() > 1);
+    group.stop("b");
+    scribbleOn(files("b", "log", ".log").subList(0, 1));
+
+    group.start("b");
+
+    await().until(() -> Files.exists(setAside("b")) && group.status("b").admitted());
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+  }
+
+  @Test
+  void entryIsDamagedOnTheWay_itIsRefused_andSentAgain() {
+    AtomicInteger tampered = new AtomicInteger();
+    group.network.tamper(
+        message -> {
+          RaftMessage.Builder raft = ((RaftMessage) message).toBuilder();
+          byte[] body = raft.getCall().getBody().toByteArray();
+          int at = new String(body, ISO_8859_1).indexOf("0 x");
+          if (at < 0 || tampered.incrementAndGet() > 2) {
+            return message;
+          }
+          body[at]++;
+          raft.getCallBuilder().setBody(ByteString.copyFrom(body));
+          return raft.build();
+        });
+
+    group.write("a", 1);
+
+    group.awaitAllSavedOn("b", "c");
+    assertThat(tampered).hasValueGreaterThan(2);
+  }
+
+  @Test
+  void filesAreOfAnOlderFormat_theReplicaSaysSo_andLeavesThem() throws IOException {
+    group.stop("b");
+    Files.writeString(group.folder("b").resolve("meta/vote"), "bf49718e 1 1 a:1\n");
+
+    group.start("b");
+
+    group.awaitWaitingFor("b", "has format 1");
+    assertThat(setAside("b")).doesNotExist();
   }
 
   @Test
