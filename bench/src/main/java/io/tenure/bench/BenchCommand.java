@@ -65,8 +65,8 @@ final class BenchCommand implements Callable<Integer> {
       description = "When the warm-up begins: seconds since 1970, or like 2027-01-04T16:00:00Z.")
   String startAt;
 
-  @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: up to 6.")
-  int threads = Math.min(6, Runtime.getRuntime().availableProcessors());
+  @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: up to 8.")
+  int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   @Option(
       names = "--processes",

@@ -1,25 +1,23 @@
 package io.tenure.bench.check;
 
-import java.util.Arrays;
-
 /** What is known of one object: which writes were sent, and which seq each turned out to have. */
 public final class Ledger {
   /** Stands for a seq or an ordinal that no answer has shown yet. Both count from 1. */
   public static final int UNKNOWN = 0;
 
-  private static final int[] NO_INTS = {};
-  private static final long[] NO_LONGS = {};
+  // The columns. A row stands for a seq in the first, and for an ordinal in the others.
+  private static final int ORDINAL = 0;
+  private static final int SEQ = 1;
+  private static final int REGION = 2;
+  private static final int DUE_HIGH = 3;
+  private static final int DUE_LOW = 4;
 
   private final int object;
   private final int settled;
   private int sent;
   private int highestSeq;
 
-  // Each starts after the settled writes.
-  private int[] ordinalBySeq = NO_INTS;
-  private int[] seqByOrdinal = NO_INTS;
-  private int[] regionByOrdinal = NO_INTS;
-  private long[] dueNanosByOrdinal = NO_LONGS;
+  private final Rows rows = new Rows(DUE_LOW + 1);
 
   /** The first {@code settled} writes were made one at a time, so their seq is their ordinal. */
   public Ledger(int object, int settled) {
@@ -44,16 +42,10 @@ public final class Ledger {
 
   /** Notes a write that is about to be sent, and returns its ordinal. */
   public synchronized int send(long dueNanos, int region) {
-    int index = sent - settled;
-    if (index == seqByOrdinal.length) {
-      int capacity = Math.max(2, index * 2);
-      ordinalBySeq = Arrays.copyOf(ordinalBySeq, capacity);
-      seqByOrdinal = Arrays.copyOf(seqByOrdinal, capacity);
-      regionByOrdinal = Arrays.copyOf(regionByOrdinal, capacity);
-      dueNanosByOrdinal = Arrays.copyOf(dueNanosByOrdinal, capacity);
-    }
-    regionByOrdinal[index] = region;
-    dueNanosByOrdinal[index] = dueNanos;
+    int row = rows.add();
+    rows.set(row, REGION, region);
+    rows.set(row, DUE_HIGH, (int) (dueNanos >> 32));
+    rows.set(row, DUE_LOW, (int) dueNanos);
     return ++sent;
   }
 
@@ -93,8 +85,8 @@ public final class Ledger {
       throw new WrongAnswer(
           "seq %d belongs to both write %d and %d".formatted(seq, ordinalOf(seq), ordinal));
     }
-    ordinalBySeq[seq - settled - 1] = ordinal;
-    seqByOrdinal[ordinal - settled - 1] = seq;
+    rows.set(row(seq), ORDINAL, ordinal);
+    rows.set(row(ordinal), SEQ, seq);
   }
 
   /** A board, at {@code seq}, showed these writes as its shapes; {@link #UNKNOWN} for none. */
@@ -131,18 +123,24 @@ public final class Ledger {
     if (ordinal > sent) {
       throw new WrongAnswer("write %d was seen, but never sent".formatted(ordinal));
     }
-    return ordinal <= settled ? ordinal : seqByOrdinal[ordinal - settled - 1];
+    return ordinal <= settled ? ordinal : rows.get(row(ordinal), SEQ);
   }
 
   public synchronized int ordinalOf(int seq) {
-    return seq <= settled ? seq : ordinalBySeq[seq - settled - 1];
+    return seq <= settled ? seq : rows.get(row(seq), ORDINAL);
   }
 
   public synchronized long dueNanos(int ordinal) {
-    return dueNanosByOrdinal[ordinal - settled - 1];
+    int row = row(ordinal);
+    return (long) rows.get(row, DUE_HIGH) << 32 | Integer.toUnsignedLong(rows.get(row, DUE_LOW));
   }
 
   public synchronized int writerRegion(int ordinal) {
-    return regionByOrdinal[ordinal - settled - 1];
+    return rows.get(row(ordinal), REGION);
+  }
+
+  /** The rows start after the settled writes. */
+  private int row(int seqOrOrdinal) {
+    return seqOrOrdinal - settled - 1;
   }
 }

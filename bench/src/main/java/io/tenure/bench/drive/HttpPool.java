@@ -4,28 +4,25 @@ import io.tenure.bench.report.Count;
 import java.net.URI;
 import java.util.ArrayDeque;
 
-/** One lane's connections to one edge. Each carries one call at a time, so the pool grows. */
+/**
+ * One lane's connections to one edge, each with one call at a time.
+ *
+ * <p>Set-up opens all of them. Opened on demand, thousands would be opened in the cluster's first
+ * pause, and once half the ephemeral ports are taken, each connect keeps Linux searching for 0.4
+ * ms.
+ */
 final class HttpPool {
-  /** How many more connections the pools of a lane may open between them. */
-  static final class Allowance {
-    private int left;
-
-    Allowance(int connections) {
-      left = connections;
-    }
-  }
-
   private final Lane lane;
   private final URI edge;
-  private final Allowance allowance;
+  private final int size;
   private final ArrayDeque<HttpConnection> idle = new ArrayDeque<>();
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
   private int open;
 
-  HttpPool(Lane lane, URI edge, Allowance allowance) {
+  HttpPool(Lane lane, URI edge, int size) {
     this.lane = lane;
     this.edge = edge;
-    this.allowance = allowance;
+    this.size = size;
   }
 
   URI edge() {
@@ -33,10 +30,10 @@ final class HttpPool {
   }
 
   void send(Call call) {
-    if (!idle.isEmpty()) {
-      idle.pop().send(call);
-    } else if (allowance.left > 0 || open == 0) {
+    if (open < size && (idle.isEmpty() || call.owner instanceof Sweep)) {
       open(call);
+    } else if (!idle.isEmpty()) {
+      idle.pop().send(call);
     } else {
       lane.recorder().count(Count.QUEUED, call.dueNanos);
       waiting.add(call);
@@ -55,7 +52,6 @@ final class HttpPool {
   void closed(HttpConnection connection) {
     idle.remove(connection);
     open--;
-    allowance.left++;
     Call next = nextWaiting();
     if (next != null) {
       open(next);
@@ -64,7 +60,6 @@ final class HttpPool {
 
   private void open(Call first) {
     open++;
-    allowance.left--;
     new HttpConnection(lane, this).open(first);
   }
 

@@ -52,10 +52,10 @@ final class Lane {
     encoder = new Encoder(plan, wallClock, random);
     recorder = new Recorder(plan, this::nowNanos);
     frames = new Frames(this);
-    HttpPool.Allowance allowance = new HttpPool.Allowance(connections());
+    int poolSize = Math.ceilDiv(connections(), plan.edgesInUse());
     pools =
         plan.edges().stream()
-            .map(edges -> edges.stream().map(edge -> new HttpPool(this, edge, allowance)).toList())
+            .map(edges -> edges.stream().map(edge -> new HttpPool(this, edge, poolSize)).toList())
             .toList();
     for (int seat = share.index(); seat < plan.seating().seats().size(); seat += share.count()) {
       sockets.add(new Socket(this, plan.seating().seats().get(seat)));

@@ -56,6 +56,13 @@ public record Plan(
         random.nextLong());
   }
 
+  /** All, unless a few objects are called only from their homes. */
+  int edgesInUse() {
+    Workload.Shares shares = workload.shares();
+    int homes = shares.remote() + shares.fresh() > 0 ? edges.size() : workload.census().named();
+    return edges.stream().mapToInt(List::size).filter(count -> count > 0).limit(homes).sum();
+  }
+
   Schedule newSchedule() {
     return new Schedule(workload, population, seating, new SplittableRandom(scheduleSeed));
   }

@@ -38,7 +38,9 @@ final class Recorder implements Call.Owner {
   void sending(Call call) {
     Request request = call.request;
     Tally into = tallyAt(call.dueNanos);
-    into.lateness().record(clockNanos.getAsLong() - call.dueNanos);
+    long lateNanos = clockNanos.getAsLong() - call.dueNanos;
+    into.lateness().record(lateNanos);
+    tally.timeline().sent(call.dueNanos - startNanos, lateNanos);
     into.add(Count.REQUESTS, 1);
     into.add(Count.WRITES, request.write() ? 1 : 0);
     into.add(Count.OVER_SOCKETS, request.seat() == Request.OVER_HTTP ? 0 : 1);

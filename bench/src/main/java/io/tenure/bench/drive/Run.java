@@ -42,15 +42,17 @@ public final class Run implements AutoCloseable {
     sweep("creating dormant objects", true, census.active(), census.named());
     long giveUpNanos = lanes.nowNanos() + times.dormancyWait().toNanos();
     sweep("creating active objects", true, 0, census.active());
+    openSockets();
     if (plan.workload().shares().dormant() > 0) {
       awaitDormancy(giveUpNanos);
     }
-    openSockets();
   }
 
   /** Reads every active object, so that all are live however long set-up has taken. */
   public void wake() throws InterruptedException {
-    sweep("waking active objects", false, 0, census.active());
+    // However few they are, there must be reads enough to open every connection.
+    int reads = Math.max(census.active(), 2 * plan.workload().connections());
+    sweep("waking active objects", false, 0, reads);
     // Moves the sockets and ledgers to the old generation now, rather than while being measured.
     System.gc();
   }

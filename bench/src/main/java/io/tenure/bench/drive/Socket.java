@@ -5,13 +5,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.util.collection.IntObjectHashMap;
 import io.tenure.bench.check.Ledger;
 import io.tenure.bench.check.Subscription;
 import io.tenure.bench.report.Count;
 import io.tenure.bench.workload.Seating.Seat;
 import io.tenure.bench.workload.Type;
 import java.net.URI;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** One client's WebSocket. If it is lost, it connects again and resumes after its last event. */
@@ -24,7 +25,8 @@ final class Socket {
   final Subscription subscription;
 
   private final Lane lane;
-  private final IntObjectHashMap<Call> calls = new IntObjectHashMap<>();
+  // Not Netty's map of ints, where removing one of a run of ids takes as long as the run is.
+  private final Map<Integer, Call> calls = new LinkedHashMap<>();
   private Channel channel;
   private Runnable onFirstHello;
   private boolean greeted;

@@ -36,7 +36,7 @@ final class Sweep implements Call.Owner {
     this.end = end;
   }
 
-  /** All lanes take their objects from the one {@code cursor}. */
+  /** All lanes take their objects from the one {@code cursor}. Reads go round the active ones. */
   static CompletableFuture<Void> start(Lane lane, boolean creating, AtomicInteger cursor, int end) {
     Sweep sweep = new Sweep(lane, creating, cursor, end);
     sweep.fillWindow();
@@ -45,12 +45,13 @@ final class Sweep implements Call.Owner {
 
   private void fillWindow() {
     while (busy < window && !finished.isDone()) {
-      int object = cursor.getAndUpdate(next -> Math.min(next + 1, end));
-      if (object == end) {
+      int turn = cursor.getAndUpdate(next -> Math.min(next + 1, end));
+      if (turn == end) {
         break;
       }
       busy++;
-      send(creating ? new Ledger(object, 0) : lane.plan().ledgers().of(object));
+      int active = lane.plan().workload().census().active();
+      send(creating ? new Ledger(turn, 0) : lane.plan().ledgers().of(turn % active));
     }
     if (busy == 0) {
       finished.complete(null);
@@ -70,8 +71,7 @@ final class Sweep implements Call.Owner {
     int object = call.request.object();
     lane.plan().ledgers().noteEpoch(object, epoch);
     boolean strained = call.attempts > 1 || lane.nowNanos() - call.dueNanos > SLOW_NANOS;
-    // Some connections are left unopened, for the run to spend on whichever edge needs them.
-    double largest = Math.max(SMALLEST_WINDOW, lane.connections() * 0.8);
+    double largest = Math.max(SMALLEST_WINDOW, lane.connections());
     window = Math.clamp(window + (strained ? -0.5 : 0.25), SMALLEST_WINDOW, largest);
     if (creating && call.ordinal < population.initialWrites(object)) {
       send(call.ledger);

@@ -11,9 +11,19 @@ public final class Timeline {
   private static final class Second {
     final Waits waits = new Waits(2);
     long goodput;
+    double lateMillis;
+
+    void late(double millis) {
+      lateMillis = Math.max(lateMillis, millis);
+    }
   }
 
   private final List<Second> seconds = new ArrayList<>();
+
+  /** Each second keeps the generator's worst lateness, so that a spike can be laid at its door. */
+  public void sent(long dueNanos, long lateNanos) {
+    at(dueNanos).late(lateNanos / 1e6);
+  }
 
   /** The wait belongs to the second in which it began, the goodput to the one in which it ended. */
   public void answered(long dueNanos, long answeredNanos) {
@@ -40,6 +50,7 @@ public final class Timeline {
     for (int i = 0; i < other.seconds.size(); i++) {
       second(i).waits.add(other.seconds.get(i).waits);
       second(i).goodput += other.seconds.get(i).goodput;
+      second(i).late(other.seconds.get(i).lateMillis);
     }
   }
 
@@ -47,12 +58,14 @@ public final class Timeline {
     for (int i = 0; i < written.size(); i++) {
       second(i).waits.add(written.get(i));
       second(i).goodput += written.get(i).required("goodput").longValue();
+      second(i).late(written.get(i).path("lateMillis").asDouble(0));
     }
   }
 
   void write(ArrayNode json) {
     for (int i = 0; i < seconds.size(); i++) {
       ObjectNode second = json.addObject().put("second", i).put("goodput", second(i).goodput);
+      second.put("lateMillis", second(i).lateMillis);
       second(i).waits.write(second);
     }
   }
