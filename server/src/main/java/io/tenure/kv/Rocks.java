@@ -10,12 +10,14 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBufferManager;
 
 /** What all of a node's RocksDB databases share: the library, settings and one memory budget. */
@@ -30,6 +32,7 @@ public final class Rocks implements AutoCloseable {
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter bloomFilter;
+  private final SstFileManager deletions;
   private final Options forTables;
 
   /**
@@ -47,8 +50,10 @@ public final class Rocks implements AutoCloseable {
     cache = new LRUCache(cacheBytes);
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
     bloomFilter = new BloomFilter(10);
+    deletions = gentleDeletions();
     forTables =
         common()
+            .setSstFileManager(deletions)
             .setWriteBufferManager(writeBuffers)
             .setWriteBufferSize(Math.clamp(cacheBytes / 16, 2 * MIB, 64 * MIB))
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -77,9 +82,21 @@ public final class Rocks implements AutoCloseable {
   public void close() {
     writers.shutdown();
     forTables.close();
+    deletions.close();
     bloomFilter.close();
     writeBuffers.close();
     cache.close();
+  }
+
+  /** A disk that is told to free much at once keeps the logs' syncs waiting meanwhile. */
+  private static SstFileManager gentleDeletions() {
+    long bytesPerSecond = 256 * MIB;
+    double mostTrashPerLiveByte = 1;
+    try {
+      return new SstFileManager(Env.getDefault(), null, bytesPerSecond, mostTrashPerLiveByte, MIB);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
   }
 
   private static Options common() {

@@ -33,6 +33,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
   private volatile RocksTable table;
   private volatile String leader = "";
   private volatile long appliedIndex;
+  private volatile Shredder olderFiles = new Shredder();
   private boolean hasMachine;
   private long term;
 
@@ -87,7 +88,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
     }
     if (schedule.begin(seat.loop().nanoTime())) {
       // Not from this thread: JRaft's request would wait on a queue that only this thread drains.
-      seat.shared().background().execute(() -> raft.checkpoint(_ -> schedule.ended()));
+      seat.shared().background().execute(() -> raft.checkpoint(this::checkpointEnded));
     }
   }
 
@@ -108,7 +109,11 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
         });
     Runnable save =
         () -> {
-          attempt(() -> CheckpointFiles.write(saved, writer));
+          attempt(
+              () -> {
+                CheckpointFiles.write(saved, writer);
+                CheckpointFiles.holdOlder(writer, olderFiles);
+              });
           if (fuse.isBlown()) {
             done.run(new Status(RaftError.ECANCELED, "the replica is closing"));
           } else {
@@ -171,6 +176,17 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
   public synchronized void close() {
     seat.runner().stop();
     table.close();
+  }
+
+  /** JRaft has replaced the last checkpoint with a new one, or has failed to. */
+  private void checkpointEnded(Status status) {
+    try (Shredder shredder = olderFiles) {
+      olderFiles = new Shredder();
+      schedule.ended();
+      if (status.isOk()) {
+        shredder.shred();
+      }
+    }
   }
 
   private void install(SnapshotReader reader) throws IOException {

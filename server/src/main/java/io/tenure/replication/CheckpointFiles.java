@@ -38,6 +38,22 @@ final class CheckpointFiles {
     writer.addFile(SEAL);
   }
 
+  /** JRaft deletes the older checkpoints once this one is in place, and never loads them again. */
+  static void holdOlder(SnapshotWriter writer, Shredder shredder) {
+    Path folder = Path.of(writer.getPath());
+    try {
+      for (Path older : Folders.list(folder.getParent())) {
+        for (Path file : Folders.list(older)) {
+          if (Files.notExists(folder.resolve(file.getFileName()))) {
+            shredder.hold(file);
+          }
+        }
+      }
+    } catch (IOException _) {
+      // One that a peer had been fetching has just gone.
+    }
+  }
+
   /** Returns the index that the checkpoint stands for. Its table may be further on. */
   static long sealedIndex(SnapshotReader reader) throws IOException {
     SnapshotMeta meta = reader.load();

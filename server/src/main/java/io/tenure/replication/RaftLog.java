@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 final class RaftLog implements LogStorage, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
 
-  /** A disk that is told to free much at once keeps syncs waiting, those of other groups too. */
-  private static final long BETWEEN_DELETIONS_NANOS = Duration.ofMillis(50).toNanos();
+  /** JRaft fails if a truncation overtakes a read that it has begun. */
+  private static final long BEFORE_DELETING_NANOS = Duration.ofMillis(50).toNanos();
 
   /** So much is worth a sync of its own, and may have more behind it. */
   private static final int LARGE_WRITE_BYTES = 512 << 10;
@@ -193,10 +193,11 @@ final class RaftLog implements LogStorage, AutoCloseable {
   }
 
   private void deleteBefore(long firstKept) {
-    try {
+    try (Shredder shredder = new Shredder()) {
       do {
-        LockSupport.parkNanos(BETWEEN_DELETIONS_NANOS);
-      } while (segments.deleteOldestBefore(firstKept));
+        LockSupport.parkNanos(BEFORE_DELETING_NANOS);
+      } while (segments.deleteOldestBefore(firstKept, shredder));
+      shredder.shred();
     } catch (IOException e) {
       fuse.blow(failure(e));
     }

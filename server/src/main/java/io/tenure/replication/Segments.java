@@ -101,11 +101,13 @@ final class Segments implements Closeable {
   }
 
   /** Deletes the oldest file if all its entries come before this one, and says whether it did. */
-  synchronized boolean deleteOldestBefore(long index) throws IOException {
+  synchronized boolean deleteOldestBefore(long index, Shredder shredder) throws IOException {
     Long second = closed || segments.isEmpty() ? null : segments.higherKey(firstIndex());
     boolean unneeded = second != null && second <= index;
     if (unneeded) {
-      delete(segments.firstEntry().getValue());
+      Segment oldest = segments.firstEntry().getValue();
+      shredder.hold(oldest.path);
+      delete(oldest);
     }
     return unneeded;
   }
