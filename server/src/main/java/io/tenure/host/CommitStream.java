@@ -15,7 +15,7 @@ import java.util.ArrayDeque;
  * kept and sent again until the shard has answered it.
  */
 final class CommitStream {
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
+  private static final int BATCHES_IN_FLIGHT = 8;
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
   private static final int WINDOW_BYTES = 8 << 20;
@@ -45,7 +45,7 @@ final class CommitStream {
     this.context = context;
     this.leaders = leaders;
     this.shard = shard;
-    this.pacer = new Pacer(context.loop(), BATCH_INTERVAL, this::sealIfAwaited);
+    this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
     this.lastSealedNanos = context.nanoTime() - RENEW_NANOS;
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
@@ -96,6 +96,9 @@ final class CommitStream {
     inFlightBytes -= sent.batch().getSerializedSize();
     lastProgressNanos = context.nanoTime();
     delay.add(lastProgressNanos - sent.firstSentNanos(), lastProgressNanos);
+    if (openIsAwaited) {
+      pacer.request();
+    }
     return sent.firstSentNanos();
   }
 
@@ -143,7 +146,7 @@ final class CommitStream {
   }
 
   private void sealIfAwaited() {
-    if (openIsAwaited) {
+    if (openIsAwaited && inFlight.size() < BATCHES_IN_FLIGHT) {
       seal();
     }
   }
