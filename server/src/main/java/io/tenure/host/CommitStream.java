@@ -15,7 +15,15 @@ import java.util.ArrayDeque;
  * kept and sent again until the shard has answered it.
  */
 final class CommitStream {
-  private static final int BATCHES_IN_FLIGHT = 8;
+  /**
+   * A batch costs as much as some twenty commits, so only this many go out in the time that one
+   * takes. They are evenly spaced: a mere limit would let them bunch, and a commit wait a round
+   * trip.
+   */
+  private static final int BATCHES_PER_ROUND_TRIP = 8;
+
+  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(1);
+  private static final Duration LONGEST_INTERVAL = Duration.ofMillis(4);
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
   private static final int WINDOW_BYTES = 8 << 20;
@@ -33,6 +41,7 @@ final class CommitStream {
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
+  private Duration interval = SHORTEST_INTERVAL;
   private int openBytes;
   private boolean openIsAwaited;
   private long inFlightBytes;
@@ -45,7 +54,7 @@ final class CommitStream {
     this.context = context;
     this.leaders = leaders;
     this.shard = shard;
-    this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
+    this.pacer = new Pacer(context.loop(), SHORTEST_INTERVAL, this::sealIfAwaited);
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
     this.lastSealedNanos = context.nanoTime() - RENEW_NANOS;
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
@@ -95,10 +104,14 @@ final class CommitStream {
     Sent sent = inFlight.remove();
     inFlightBytes -= sent.batch().getSerializedSize();
     lastProgressNanos = context.nanoTime();
-    delay.add(lastProgressNanos - sent.firstSentNanos(), lastProgressNanos);
-    if (openIsAwaited) {
-      pacer.request();
-    }
+    long tookNanos = lastProgressNanos - sent.firstSentNanos();
+    delay.add(tookNanos, lastProgressNanos);
+    interval =
+        Duration.ofNanos(
+            Math.clamp(
+                tookNanos / BATCHES_PER_ROUND_TRIP,
+                SHORTEST_INTERVAL.toNanos(),
+                LONGEST_INTERVAL.toNanos()));
     return sent.firstSentNanos();
   }
 
@@ -146,7 +159,8 @@ final class CommitStream {
   }
 
   private void sealIfAwaited() {
-    if (openIsAwaited && inFlight.size() < BATCHES_IN_FLIGHT) {
+    if (openIsAwaited) {
+      pacer.restFor(interval);
       seal();
     }
   }

@@ -123,7 +123,7 @@ final class NodeOptions {
       names = "--shards-per-store",
       paramLabel = "N",
       description = "Coordinator: how many shards each store leads. Default: ${DEFAULT-VALUE}.")
-  int shardsPerStore = 2;
+  int shardsPerStore = 1;
 
   @Option(
       names = "--repair-after",
