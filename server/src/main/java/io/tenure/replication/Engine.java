@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -21,11 +22,13 @@ final class Engine implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
   private static final int STOP_SECONDS = 10;
   private static final long MOST_SEGMENT_BYTES = 16 << 20;
+  private static final Duration SLOW_SYNC = Duration.ofMillis(2);
 
   final Seat seat;
   final Fuse fuse;
   final Calls calls;
   final RaftNode raft;
+  final Syncs syncs;
   final CheckpointSchedule schedule;
   private final Slack slack = new Slack();
   private VoteFile vote;
@@ -37,6 +40,13 @@ final class Engine implements AutoCloseable {
     this.fuse = fuse;
     this.calls = new Calls(seat, fuse, slack, firstCallId);
     this.raft = new RaftNode(seat.shared().node(), seat.group(), this::term);
+    this.syncs =
+        new Syncs(
+            fuse,
+            seat.shared().background(),
+            () -> raft.leads() ? slack.syncIntervalNanos() : 0,
+            raft::isFollower,
+            SLOW_SYNC);
     this.schedule =
         new CheckpointSchedule(seat.shared().settings().checkpointBytes(), seat.loop().nanoTime());
   }
@@ -55,7 +65,7 @@ final class Engine implements AutoCloseable {
             Math.clamp(seat.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES),
             fuse,
             seat.shared().background(),
-            () -> raft.leads() ? slack.syncIntervalNanos() : 0);
+            syncs);
     applier = new Applier(seat, fuse, raft, schedule);
 
     Tuning tuning = new Tuning(calls);

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,34 +30,21 @@ final class RaftLog implements LogStorage, AutoCloseable {
   /** JRaft fails if a truncation overtakes a read that it has begun. */
   private static final long BEFORE_DELETING_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** So much is worth a sync of its own, and may have more behind it. */
-  private static final int LARGE_WRITE_BYTES = 512 << 10;
-
   private final Segments segments;
   private final Fuse fuse;
   private final Executor background;
-  private final LongSupplier syncIntervalNanos;
+  private final Syncs syncs;
   private final Stopwatch writing = new Stopwatch();
   private final List<ConfigurationEntry> configurationsAtOpen = new ArrayList<>();
 
   /** JRaft reads a whole entry to learn its term, and asks for this one's at every heartbeat. */
   private volatile LogEntry last;
 
-  private long appendedNanos = System.nanoTime();
-
-  /**
-   * @param syncIntervalNanos how far apart appends may be kept, so that entries share a sync
-   */
-  RaftLog(
-      Path folder,
-      long segmentBytes,
-      Fuse fuse,
-      Executor background,
-      LongSupplier syncIntervalNanos) {
+  RaftLog(Path folder, long segmentBytes, Fuse fuse, Executor background, Syncs syncs) {
     this.segments = new Segments(folder, segmentBytes);
     this.fuse = fuse;
     this.background = background;
-    this.syncIntervalNanos = syncIntervalNanos;
+    this.syncs = syncs;
     try {
       segments.load(this::loaded);
     } catch (IOException | DiskException e) {
@@ -68,7 +54,7 @@ final class RaftLog implements LogStorage, AutoCloseable {
   }
 
   boolean isStuck() {
-    return writing.isStuck();
+    return writing.isStuck() || syncs.isStuck();
   }
 
   @Override
@@ -113,8 +99,8 @@ final class RaftLog implements LogStorage, AutoCloseable {
   @Override
   public int appendEntries(List<LogEntry> entries) {
     if (!entries.isEmpty()) {
-      awaitTurn(entries);
-      change(() -> segments.append(entries));
+      syncs.awaitTurn(entries.stream().mapToLong(entry -> entry.getData().remaining()).sum());
+      change(() -> segments.append(entries, syncs));
       last = entries.getLast();
     }
     return entries.size();
@@ -126,8 +112,7 @@ final class RaftLog implements LogStorage, AutoCloseable {
     change(
         () -> {
           if (firstKept > segments.nextIndex()) {
-            segments.restartAt(firstKept);
-            last = null;
+            reset(firstKept);
           } else {
             background.execute(() -> deleteBefore(firstKept));
           }
@@ -137,15 +122,13 @@ final class RaftLog implements LogStorage, AutoCloseable {
 
   @Override
   public boolean truncateSuffix(long lastKept) {
-    change(() -> segments.truncateFrom(lastKept + 1));
-    last = null;
+    rearrange(() -> segments.truncateFrom(lastKept + 1));
     return true;
   }
 
   @Override
   public boolean reset(long nextIndex) {
-    change(() -> segments.restartAt(nextIndex));
-    last = null;
+    rearrange(() -> segments.restartAt(nextIndex));
     return true;
   }
 
@@ -156,6 +139,7 @@ final class RaftLog implements LogStorage, AutoCloseable {
   /** Waits for a write that is under way, so that the next start has the files to itself. */
   @Override
   public synchronized void close() {
+    syncs.awaitAll();
     try {
       segments.close();
     } catch (IOException e) {
@@ -163,16 +147,15 @@ final class RaftLog implements LogStorage, AutoCloseable {
     }
   }
 
-  private void awaitTurn(List<LogEntry> entries) {
-    long bytes = 0;
-    for (LogEntry entry : entries) {
-      bytes += entry.getData().remaining();
-    }
-    long waitNanos = appendedNanos + syncIntervalNanos.getAsLong() - System.nanoTime();
-    if (waitNanos > 0 && bytes < LARGE_WRITE_BYTES) {
-      LockSupport.parkNanos(waitNanos);
-    }
-    appendedNanos = System.nanoTime();
+  /** A sync that fails cuts its file back, so none may be under way when files change. */
+  private void rearrange(Change change) {
+    change(
+        () -> {
+          if (syncs.awaitAll()) {
+            change.make();
+          }
+        });
+    last = null;
   }
 
   private interface Change {

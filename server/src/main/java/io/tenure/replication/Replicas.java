@@ -56,7 +56,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             outboxes.apply(Address.raft(node)),
             new Rocks(settings.folder(), settings.cacheBytes()),
             Executors.newCachedThreadPool(
-                Thread.ofPlatform().name(node + "-checkpoints-", 0).daemon().factory()),
+                Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
             new SendWindow(),
             new CheckpointSender(node));
   }

@@ -90,21 +90,14 @@ final class Segment implements Closeable {
     return entry;
   }
 
-  /** The entries are on disk when this returns. */
-  void append(List<LogEntry> entries) throws IOException {
+  void append(List<LogEntry> entries, Syncs syncs) throws IOException {
     int[] lengths = new int[entries.size()];
     ByteBuffer records = Records.encode(entries, lengths);
     int start = sizeBytes();
-    try {
-      while (records.hasRemaining()) {
-        writer.write(records, start + records.position());
-      }
-      writer.force(false);
-    } catch (IOException e) {
-      // After a failed sync the next start could read from memory what never reached the disk.
-      writer.truncate(start);
-      throw e;
+    while (records.hasRemaining()) {
+      writer.write(records, start + records.position());
     }
+    syncs.sync(path, writer, start);
     for (int length : lengths) {
       added(length);
     }

@@ -74,15 +74,15 @@ final class Segments implements Closeable {
     return holder == null ? null : holder.getValue().read(index);
   }
 
-  void append(List<LogEntry> entries) throws IOException {
+  void append(List<LogEntry> entries, Syncs syncs) throws IOException {
     long index = entries.getFirst().getId().getIndex();
     if (index != nextIndex()) {
       throw new IOException("entry %d came in place of %d".formatted(index, nextIndex()));
     }
-    if (newest().sizeBytes() >= segmentBytes) {
+    if (newest().sizeBytes() >= segmentBytes && syncs.awaitAll()) {
       begin(index);
     }
-    newest().append(entries);
+    newest().append(entries, syncs);
   }
 
   synchronized void truncateFrom(long index) throws IOException {

@@ -10,7 +10,8 @@ import java.util.function.Function;
  * What all of a node's replicas share.
  *
  * @param outbox sends from the node's Raft address
- * @param background for work that may take minutes: making, checking and fetching checkpoints
+ * @param background for work that may take minutes: making, checking and fetching checkpoints, and
+ *     slow syncs
  */
 record Shared(
     String node,

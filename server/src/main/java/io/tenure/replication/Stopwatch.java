@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** Lets any thread see that another has been at one piece of work for too long. */
 final class Stopwatch {
-  private static final long STUCK_NANOS = Duration.ofSeconds(2).toNanos();
+  static final long STUCK_NANOS = Duration.ofSeconds(2).toNanos();
 
   private volatile long startedNanos;
   private volatile boolean running;

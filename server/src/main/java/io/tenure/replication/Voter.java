@@ -86,7 +86,14 @@ final class Voter {
   }
 
   private void append(AppendEntriesRequest request, Responder responder) {
-    Message response = raft.handleAppendEntriesRequest(request, new RpcRequestClosure(responder));
+    RpcRequestClosure onceSynced =
+        new RpcRequestClosure(responder) {
+          @Override
+          public void sendResponse(Message written) {
+            engine.syncs.afterAll(() -> super.sendResponse(written));
+          }
+        };
+    Message response = raft.handleAppendEntriesRequest(request, onceSynced);
     if (request.getTerm() == engine.term()) {
       stagger.contented(now());
     }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -190,7 +191,9 @@ class RaftLogTest {
   }
 
   private void open() {
-    log = new RaftLog(folder, SEGMENT_BYTES, new Fuse(failures::add), background::add, () -> 0);
+    Fuse fuse = new Fuse(failures::add);
+    Syncs syncs = new Syncs(fuse, Thread::startVirtualThread, () -> 0, () -> true, Duration.ZERO);
+    log = new RaftLog(folder, SEGMENT_BYTES, fuse, background::add, syncs);
     configurations = new ConfigurationManager();
     LogStorageOptions options = new LogStorageOptions();
     options.setConfigurationManager(configurations);
