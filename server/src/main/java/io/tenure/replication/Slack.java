@@ -39,7 +39,7 @@ final class Slack {
         spareNanos = Math.max(spareNanos, ownNanos - other.getValue());
       }
     }
-    return spareNanos == 0 ? 0 : Math.clamp(spareNanos / 2, 12_000_000, MOST_NANOS);
+    return Math.min(spareNanos / 2, MOST_NANOS);
   }
 
   /** How far apart the leader's own syncs may be. An entry can wait for two such intervals. */
