@@ -1,0 +1,147 @@
+package io.tenure.host;
+
+import com.google.protobuf.ByteString;
+import io.tenure.wire.Call;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
+
+/**
+ * The measurements in journal/host-speed.md: one host's share of a workload, with nothing else
+ * running. Not a test: run it with the tests' class path, "counters" or "mix", the number of
+ * objects, and calls a second.
+ */
+final class HostCosts {
+  private static final long BUNCH_NANOS = 500_000;
+  private static final Duration ROUND = Duration.ofSeconds(5);
+  private static final int ENTRIES = 20;
+  private static final String TEXT = "the quick brown fox ".repeat(1000);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final LoneHost host = new LoneHost();
+  private final boolean isMix;
+  private final int objects;
+
+  private HostCosts(boolean isMix, int objects) {
+    this.isMix = isMix;
+    this.objects = objects;
+  }
+
+  static void main(String[] arguments) {
+    var costs = new HostCosts(arguments[0].equals("mix"), Integer.parseInt(arguments[1]));
+    long emptyBytes = liveBytes();
+    costs.fill();
+    IntStream.range(0, 4).forEach(_ -> costs.round(Integer.parseInt(arguments[2])));
+    LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+    System.out.printf(
+        "%d B live and %d B charged for each object; %d loads%n",
+        (liveBytes() - emptyBytes) / costs.objects,
+        (long) costs.host.meters.get("tenure.host.memory.bytes").gauge().value() / costs.objects,
+        (long) costs.host.meters.counter("tenure.host.loads").count());
+  }
+
+  private void fill() {
+    for (int first = 0; first < objects; first += 100) {
+      List<Call> calls = new ArrayList<>();
+      for (int object = first; object < Math.min(first + 100, objects); object++) {
+        for (int i = 0; i < (typeOf(object).equals("counter") ? 1 : ENTRIES); i++) {
+          calls.add(write(object, i));
+        }
+      }
+      host.take(calls);
+      host.awaitFewerThan(5000);
+    }
+  }
+
+  private void round(int rate) {
+    int bunch = (int) (rate * BUNCH_NANOS / 1e9);
+    long[] waits = new long[(int) (ROUND.toNanos() / BUNCH_NANOS)];
+    long cpuBeforeNanos = host.cpuNanos();
+    long startNanos = System.nanoTime();
+    for (int i = 0; i < waits.length; i++) {
+      List<Call> calls = IntStream.range(0, bunch).mapToObj(_ -> next()).toList();
+      LockSupport.parkNanos(startNanos + i * BUNCH_NANOS - System.nanoTime());
+      int index = i;
+      long sentNanos = System.nanoTime();
+      host.loop.execute(() -> waits[index] = System.nanoTime() - sentNanos);
+      host.take(calls);
+    }
+    host.awaitFewerThan(1);
+    long cpuNanos = host.cpuNanos() - cpuBeforeNanos;
+    Arrays.sort(waits);
+    System.out.printf(
+        "%.1f us a call, %d%% of a core; wait for the loop: p99 %.1f ms, worst %.1f%n",
+        cpuNanos / 1e3 / bunch / waits.length,
+        100 * cpuNanos / (System.nanoTime() - startNanos),
+        waits[waits.length * 99 / 100] / 1e6,
+        waits[waits.length - 1] / 1e6);
+  }
+
+  /** Popularity is (rank + 33)^-0.9: a third of the objects of {@code peak}. */
+  private Call next() {
+    double root = random.nextDouble(Math.pow(33, 0.1), Math.pow(objects + 33, 0.1));
+    int object = (int) (((long) Math.pow(root, 10) - 33 + objects) * 7919 % objects);
+    if (!isMix || random.nextDouble() < 0.6) {
+      return write(object, random.nextInt(ENTRIES));
+    }
+    return switch (typeOf(object)) {
+      case "chat" -> call(object, "history", "{\"limit\":20}").build();
+      case "board" -> call(object, "snapshot", "").build();
+      default -> call(object, "get", "").build();
+    };
+  }
+
+  private Call write(int object, int shape) {
+    int length = (int) Math.clamp(100 * Math.exp(1.3 * random.nextGaussian()), 1, TEXT.length());
+    String text = '"' + TEXT.substring(0, length) + '"';
+    Call.Builder call =
+        switch (typeOf(object)) {
+          case "chat" -> call(object, "post", "{\"text\":" + text + "}");
+          case "board" ->
+              call(object, "put", "{\"id\":\"s" + shape + "\",\"shape\":{\"d\":" + text + "}}");
+          default -> call(object, "add", "{\"by\":1}");
+        };
+    var key = new UUID(System.currentTimeMillis() << 16 | 0x7000, random.nextLong() >>> 2 | 1L << 63);
+    return call.setKey(key.toString()).build();
+  }
+
+  private Call.Builder call(int object, String method, String arguments) {
+    return Call.newBuilder()
+        .setObject(typeOf(object) + "/mfx3k2a9-a" + object)
+        .setShard(LoneHost.SHARD)
+        .setMethod(method)
+        .setArguments(ByteString.copyFromUtf8(arguments));
+  }
+
+  private String typeOf(int object) {
+    return !isMix || object % 10 < 5 ? "counter" : object % 10 < 8 ? "chat" : "board";
+  }
+
+  /** From a class histogram, whose last line is the total. */
+  private static long liveBytes() {
+    try {
+      String histogram =
+          (String)
+              ManagementFactory.getPlatformMBeanServer()
+                  .invoke(
+                      new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                      "gcClassHistogram",
+                      new Object[] {new String[0]},
+                      new String[] {String[].class.getName()});
+      if (Boolean.getBoolean("histogram")) {
+        histogram.lines().limit(30).forEach(System.out::println);
+      }
+      return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ')).strip());
+    } catch (JMException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

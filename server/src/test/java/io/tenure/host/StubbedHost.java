@@ -1,0 +1,112 @@
+package io.tenure.host;
+
+import com.google.protobuf.Message;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tenure.app.Application;
+import io.tenure.app.Turns;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.loop.Loop;
+import io.tenure.quillroom.Board;
+import io.tenure.quillroom.Chat;
+import io.tenure.quillroom.Counter;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.Lease;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Page;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** A real host, whose shard takes every batch after 30 ms and stores nothing. */
+final class StubbedHost {
+  static final int SHARD = 2;
+
+  private static final String ID = "a-1";
+  private static final long TENANCY = 1;
+  private static final long COMMIT_NANOS = Duration.ofMillis(30).toNanos();
+  private static final Address EDGE = Address.edgeLane(ID, 0);
+  private static final NodeInfo SELF = NodeInfo.newBuilder().setId(ID).setRegion("a").build();
+  private static final Layout LAYOUT =
+      new Layout(
+          ClusterMap.newBuilder()
+              .setVersion(1)
+              .addNodes(SELF)
+              .addGroups(
+                  Group.newBuilder()
+                      .setId(SHARD)
+                      .setKind(Group.Kind.SHARD)
+                      .setHome("a")
+                      .addMembers(ID)
+                      .addHosts(ID))
+              .build());
+  private static final Application TYPES = Application.of(Counter.class, Chat.class, Board.class);
+
+  final MeterRegistry meters = new SimpleMeterRegistry();
+
+  /** What the next claims get. */
+  final Lease.Builder lease = Lease.newBuilder().setTenancy(TENANCY).setEpoch(1);
+
+  private final Loop loop;
+  private final Consumer<Reply> replies;
+  private final Host host;
+
+  StubbedHost(
+      Loop loop, Turns turns, Duration idleRelease, long budgetBytes, Consumer<Reply> replies) {
+    this.loop = loop;
+    this.replies = replies;
+    var random = new SplittableRandom(1);
+    var context =
+        new Context(SELF, Address.host(ID), loop, this::sent, random, () -> LAYOUT, meters);
+    this.host = new Host(context, TYPES::type, turns, idleRelease, MemoryBudget.of(() -> budgetBytes));
+  }
+
+  void take(Call call) {
+    host.receive(EDGE, call);
+  }
+
+  private void sent(Address to, Message message) {
+    switch (message) {
+      case Reply reply -> replies.accept(reply);
+      case Batch batch -> loop.after(COMMIT_NANOS, () -> host.receive(to, applied(batch)));
+      case Question question -> loop.execute(() -> host.receive(to, answer(question)));
+      default -> loop.execute(() -> host.receive(to, message));
+    }
+  }
+
+  private BatchResult applied(Batch batch) {
+    BatchResult.Builder result =
+        BatchResult.newBuilder()
+            .setShard(SHARD)
+            .setTenancy(TENANCY)
+            .setNumber(batch.getNumber())
+            .setVerdict(BatchResult.Verdict.APPLIED);
+    for (Operation operation : batch.getOperationsList()) {
+      if (operation.hasClaim()) {
+        result.addClaims(ClaimResult.newBuilder().setObject(operation.getObject()).setLease(lease));
+      }
+    }
+    return result.build();
+  }
+
+  private static Answer answer(Question question) {
+    Answer.Builder answer = Answer.newBuilder().setId(question.getId());
+    if (question.hasOpenTenancy()) {
+      return answer.setTenancy(TENANCY).build();
+    }
+    Page.Builder nothing =
+        Page.newBuilder().setFrom(question.getLoad().getFrom()).setTo(question.getLoad().getTo());
+    return answer.setPage(nothing).build();
+  }
+}
