@@ -6,8 +6,12 @@ import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import java.io.OutputStream;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
@@ -16,15 +20,22 @@ import tools.jackson.databind.ObjectWriter;
 final class Codec {
   static final Codec EVENTS = new Codec(Object.class, "an event", Limits.VALUE_BYTES);
 
+  private static final int MOST_SHARING_BYTES = 256 << 10;
+
   private final ObjectReader reader;
   private final ObjectWriter writer;
+  private final Shortcut shortcut;
   private final String what;
   private final int limitBytes;
 
   private Codec(Type type, String what, int limitBytes) {
     JavaType javaType = JsonMapping.VALUES.constructType(type);
-    this.reader = JsonMapping.VALUES.readerFor(javaType);
+    this.reader =
+        JsonMapping.VALUES
+            .readerFor(javaType)
+            .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     this.writer = JsonMapping.VALUES.writerFor(javaType);
+    this.shortcut = Shortcut.of(javaType.getRawClass());
     this.what = what;
     this.limitBytes = limitBytes;
   }
@@ -50,12 +61,48 @@ final class Codec {
     JsonMapping.ARGUMENTS.readValue(json.toByteArray(), Sample.class);
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals") // The field that holds this knows the type.
+  // The field that holds this knows the type.
+  @SuppressWarnings({"TypeParameterUnusedInFormals", "unchecked"})
   <T> T decode(ByteString json) {
-    return reader.readValue(json.toByteArray());
+    Object value = shortcut.decode(json);
+    return value != null ? (T) value : reader.readValue(json.toByteArray());
+  }
+
+  /** Setting up a parser costs more than reading a small value, so they all share one. */
+  <T> List<T> decodeValues(List<Map.Entry<ByteString, ByteString>> entries) {
+    List<T> values = new ArrayList<>(entries.size());
+    long bytes = entries.size();
+    for (var entry : entries) {
+      bytes += entry.getValue().size();
+    }
+    if (shortcut != Shortcut.NONE || bytes > MOST_SHARING_BYTES) {
+      entries.forEach(entry -> values.add(decode(entry.getValue())));
+      return values;
+    }
+    var all = new byte[(int) bytes];
+    int end = 0;
+    for (var entry : entries) {
+      entry.getValue().copyTo(all, end);
+      end += entry.getValue().size();
+      all[end++] = ' ';
+    }
+    try (JsonParser in = reader.createParser(all)) {
+      while (values.size() < entries.size()) {
+        in.nextToken();
+        values.add(reader.readValue(in));
+        // A deserializer of the user's may have left part of its value unread.
+        while (!in.streamReadContext().inRoot()) {
+          in.nextToken();
+        }
+      }
+    }
+    return values;
   }
 
   ByteString encode(Object value) {
+    if (shortcut == Shortcut.LONG && value instanceof Long number) {
+      return ByteString.copyFromUtf8(number.toString());
+    }
     var out = new Output();
     writer.writeValue(out, value);
     return out.toByteString();

@@ -180,12 +180,12 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
     }
 
     @Override
-    public boolean leave(Turn turn) {
+    public boolean leave(Turn turn, boolean stalled) {
       if (!inline.compareAndSet(turn, null)) {
         return false;
       }
       turn.thread().setName(name + "-side");
-      startThread(() -> lanes.adopt(turn));
+      startThread(() -> lanes.adopt(turn, stalled));
       return true;
     }
 

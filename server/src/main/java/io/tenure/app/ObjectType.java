@@ -17,8 +17,8 @@ public interface ObjectType {
   /** Says what is wrong with the arguments, if anything. This may run the user's code. */
   Optional<Outcome.BadArguments> check(String method, Arguments arguments);
 
-  /** Runs none of the user's code: the object is constructed within its first turn. */
-  Instance newInstance(String name);
+  /** Of "type/name". Runs none of the user's code: the object is constructed in its first turn. */
+  Instance newInstance(String object);
 
   /** One object in memory. */
   interface Instance {

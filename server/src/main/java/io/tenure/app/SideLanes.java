@@ -13,9 +13,10 @@ import java.util.function.Consumer;
 /**
  * Decides which turns run beside the loop, and how many at once. Only the loop touches it.
  *
- * <p>A kind of turn that has held up the loop gets a lane, and takes it for a spell. The first
- * spell is short, because the cause may have been class loading or a pause. Spells double while the
- * kind goes on stalling the loop, and the lane goes once it has been quiet.
+ * <p>A kind of turn that has held up the loop gets a lane. One stall is forgiven, because the cause
+ * may have been class loading or a pause, and a method that is called all the time pays dearly for
+ * going aside. If another follows soon, the kind takes its lane for a spell. Spells double while it
+ * goes on stalling the loop, and the lane goes once it has been quiet.
  */
 final class SideLanes {
   static final long FIRST_SPELL_NANOS = Duration.ofMillis(250).toNanos();
@@ -41,7 +42,8 @@ final class SideLanes {
     /** Abandoned turns included, for they still hold theirs. */
     int threads;
 
-    long spellNanos = FIRST_SPELL_NANOS / 2;
+    boolean hasStalled;
+    long spellNanos;
     long spellEndNanos;
   }
 
@@ -70,16 +72,25 @@ final class SideLanes {
     return true;
   }
 
-  /** The turn held up the loop, and was left its thread. */
-  void adopt(Turn turn) {
+  /**
+   * The turn held up the loop, and was left its thread. One that only lacked a core is no stall.
+   */
+  void adopt(Turn turn, boolean stalled) {
     Lane lane = lanes.get(turn.kind());
     if (lane == null) {
       lane = new Lane();
+      lane.spellEndNanos = loop.nanoTime();
       lanes.put(turn.kind(), lane);
       loop.after(2 * FIRST_SPELL_NANOS, () -> forgetOnceQuiet(turn.kind()));
     }
-    lane.spellNanos = Math.min(2 * lane.spellNanos, LONGEST_SPELL_NANOS);
-    lane.spellEndNanos = loop.nanoTime() + lane.spellNanos;
+    if (stalled) {
+      lane.spellNanos =
+          lane.hasStalled
+              ? Math.clamp(2 * lane.spellNanos, FIRST_SPELL_NANOS, LONGEST_SPELL_NANOS)
+              : 0;
+      lane.spellEndNanos = loop.nanoTime() + lane.spellNanos;
+      lane.hasStalled = true;
+    }
     lane.threads++;
     threads++;
   }
@@ -134,7 +145,7 @@ final class SideLanes {
     if (lane.threads == 0 && loop.nanoTime() - lane.spellEndNanos >= lane.spellNanos) {
       lanes.remove(kind);
     } else {
-      loop.after(lane.spellNanos, () -> forgetOnceQuiet(kind));
+      loop.after(Math.max(lane.spellNanos, FIRST_SPELL_NANOS), () -> forgetOnceQuiet(kind));
     }
   }
 }

@@ -3,7 +3,6 @@ package io.tenure.app;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableLog;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -65,14 +64,11 @@ record StoredLog<E>(
     Extent extent = extent();
     long start = Math.max(from, firstKept(extent));
     long end = Math.min(to, extent.end());
-    var entries = new ArrayList<E>();
-    if (start < end) {
-      int count = Math.toIntExact(end - start);
-      for (var stored : object.state().range(key(start), key(end), count, /* downwards= */ false)) {
-        entries.add(codec.decode(stored.getValue()));
-      }
-    }
-    return entries;
+    int count = start < end ? Math.toIntExact(end - start) : 0;
+    return codec.decodeValues(
+        count == 0
+            ? List.of()
+            : object.state().range(key(start), key(end), count, /* downwards= */ false));
   }
 
   private long firstKept(Extent extent) {

@@ -3,6 +3,7 @@ package io.tenure.app;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Range;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +63,9 @@ record StoredRange<V>(StoredMap<V> map, ByteString lower, ByteString upper) impl
 
   private SequencedMap<String, V> decode(List<Map.Entry<ByteString, ByteString>> stored) {
     LinkedHashMap<String, V> entries = LinkedHashMap.newLinkedHashMap(stored.size());
+    Iterator<V> values = map.codec().<V>decodeValues(stored).iterator();
     for (var entry : stored) {
-      entries.put(
-          FieldKeys.mapKey(map.prefix(), entry.getKey()), map.codec().decode(entry.getValue()));
+      entries.put(FieldKeys.mapKey(map.prefix(), entry.getKey()), values.next());
     }
     return entries;
   }

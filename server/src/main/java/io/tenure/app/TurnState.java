@@ -12,12 +12,6 @@ import java.util.Map;
  * and runs the turn again from the start.
  */
 public interface TurnState {
-  /** Keys below this come with the activation, as far as they fit; the rest only when read. */
-  ByteString LAZY_KEYS = ByteString.copyFrom(new byte[] {(byte) 0x80});
-
-  /** Every key is below this. */
-  ByteString END_OF_KEYS = ByteString.copyFrom(new byte[] {(byte) 0xff});
-
   /** Returns null if there is no such key. */
   ByteString get(ByteString key);
 

@@ -2,6 +2,7 @@ package io.tenure.app;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 
 /** A thread that runs the user's code: the loop's, or one to the side of it. */
 final class TurnThread extends Thread {
@@ -78,6 +79,12 @@ final class TurnThread extends Thread {
 
   boolean hasLostLoop() {
     return lostLoop;
+  }
+
+  /** A thread that is blocked in I/O counts as runnable, but is in native code. */
+  boolean isInNativeCode() {
+    ThreadInfo info = THREADS.getThreadInfo(threadId());
+    return info != null && info.isInNative();
   }
 
   long cpuNanos() {

@@ -12,7 +12,7 @@ import java.util.Set;
 /** One of the user's objects in memory. There are millions, so it has few fields. */
 final class UserObject implements ObjectType.Instance, ObjectContext {
   private final UserType type;
-  private final String name;
+  private final String object;
 
   /** Null until a turn has constructed it. */
   private Object target;
@@ -23,9 +23,9 @@ final class UserObject implements ObjectType.Instance, ObjectContext {
   /** The names of the fields so far; null except during construction. */
   private Set<String> declared;
 
-  UserObject(UserType type, String name) {
+  UserObject(UserType type, String object) {
     this.type = type;
-    this.name = name;
+    this.object = object;
   }
 
   @Override
@@ -57,7 +57,7 @@ final class UserObject implements ObjectType.Instance, ObjectContext {
     }
     // Its plain fields may remember writes that are now rolled back.
     target = null;
-    return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name);
+    return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name());
   }
 
   private void construct() throws Throwable {
@@ -83,7 +83,7 @@ final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public String name() {
-    return name;
+    return object.substring(object.indexOf('/') + 1);
   }
 
   @Override

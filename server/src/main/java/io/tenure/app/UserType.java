@@ -66,8 +66,8 @@ final class UserType implements ObjectType {
   }
 
   @Override
-  public Instance newInstance(String name) {
-    return new UserObject(this, name);
+  public Instance newInstance(String object) {
+    return new UserObject(this, object);
   }
 
   UserMethod method(String name) {

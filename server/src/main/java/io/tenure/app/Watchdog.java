@@ -18,8 +18,12 @@ final class Watchdog {
     /** Null between turns. */
     Turn turnOnLoop();
 
-    /** Moves the loop to a new thread. Returns false if the turn came back after all. */
-    boolean leave(Turn turn);
+    /**
+     * Moves the loop to a new thread. Returns false if the turn came back after all.
+     *
+     * @param stalled false if the turn has probably done no worse than wait for a core
+     */
+    boolean leave(Turn turn, boolean stalled);
 
     /**
      * The turn, which runs aside, is slow, and need not hold back others of its kind any longer.
@@ -123,14 +127,17 @@ final class Watchdog {
       suspect = turn;
       suspectTicks = 0;
       suspectCpuNanos = turn == null ? 0 : turn.thread().cpuNanos();
-    } else if (turn != null && holdsUpLoop(turn.thread()) && watched.leave(turn)) {
-      arrived.add(turn);
+    } else if (turn != null) {
+      boolean stalled = computesOrWaits(turn.thread());
+      if ((stalled || ++suspectTicks >= PATIENT_TICKS)
+          && watched.leave(turn, stalled || turn.thread().isInNativeCode())) {
+        arrived.add(turn);
+      }
     }
   }
 
-  private boolean holdsUpLoop(TurnThread loopThread) {
-    return ++suspectTicks >= PATIENT_TICKS
-        || loopThread.getState() != Thread.State.RUNNABLE
+  private boolean computesOrWaits(TurnThread loopThread) {
+    return loopThread.getState() != Thread.State.RUNNABLE
         || loopThread.cpuNanos() - suspectCpuNanos >= COMPUTING_NANOS;
   }
 

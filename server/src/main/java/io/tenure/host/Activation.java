@@ -1,5 +1,7 @@
 package io.tenure.host;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -7,18 +9,25 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** One object on this host, from its claim to its release: its calls, subscribers and memory. */
-final class Activation {
+final class Activation extends Line.Member<Activation> {
   /** Measured: a counter with all of the host's records of it, less its name and its state. */
-  static final int OVERHEAD_BYTES = 1000;
+  static final int OVERHEAD_BYTES = 440;
 
   final Tenancy tenancy;
   final String object;
   final long claimedNanos;
 
-  private final CallQueue waiting = new CallQueue();
+  /** These two belong to {@link Activations}. */
+  final int hash;
+
+  Activation nextInSlot;
+
   private List<Subscriptions.Id> subscribers = List.of();
 
   /** Null until the claim has been granted. */
+  private LiveObject live;
+
+  /** Null while there is nothing to run. */
   private Runner runner;
 
   /** Null until presence is of use to somebody. */
@@ -27,28 +36,44 @@ final class Activation {
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
-  private long chargedBytes;
+  private int longestPauseMillis;
+  private int chargedBytes;
 
   Activation(Tenancy tenancy, String object) {
     this.tenancy = tenancy;
     this.object = object;
+    this.hash = tenancy.activations.hashOf(object);
     this.claimedNanos = tenancy.nanoTime();
     this.lastUsedNanos = claimedNanos;
     account();
   }
 
   boolean hasRoomFor(Request request) {
-    return waiting.hasRoomFor(request);
+    return runner == null || runner.waiting.hasRoomFor(request);
   }
 
   boolean isGranted() {
-    return runner != null;
+    return live != null;
+  }
+
+  private boolean hasCalls() {
+    return runner != null && !runner.waiting.isEmpty();
+  }
+
+  private boolean isBusy() {
+    return runner != null && runner.isBusy();
+  }
+
+  private Runner runner() {
+    if (runner == null) {
+      runner = new Runner(this, live);
+      tenancy.runners.take(runner);
+    }
+    return runner;
   }
 
   boolean isInUse() {
-    return !waiting.isEmpty()
-        || !subscribers.isEmpty()
-        || (audience != null && audience.isAwaited());
+    return hasCalls() || !subscribers.isEmpty() || (audience != null && audience.isAwaited());
   }
 
   boolean isClosed() {
@@ -61,7 +86,7 @@ final class Activation {
   }
 
   long epoch() {
-    return runner.live.epoch;
+    return live.epoch;
   }
 
   long lastUsedNanos() {
@@ -72,8 +97,20 @@ final class Activation {
     lastUsedNanos = tenancy.nanoTime();
   }
 
+  boolean hasIdledTooLong(long nowNanos) {
+    return tenancy.shared.idleRelease().isDue(nowNanos - lastUsedNanos, longestPauseMillis);
+  }
+
+  private void cameBackAfter(long pauseMillis) {
+    if (tenancy.shared.idleRelease().isWorthWaiting(pauseMillis)) {
+      longestPauseMillis = Math.max(longestPauseMillis, (int) pauseMillis);
+    }
+  }
+
   void offer(Request request) {
+    long beforeNanos = lastUsedNanos;
     markUsed();
+    cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
     if (request.type.hasPresenceHook()) {
       audience =
           audience != null
@@ -85,8 +122,8 @@ final class Activation {
   }
 
   void enqueue(Request request) {
-    tenancy.shared.memory().spare(this);
-    waiting.add(request);
+    tenancy.shared.memory().woken(this);
+    runner().waiting.add(request);
     if (isGranted()) {
       runner.lookUpKeyIfNeeded(request);
       advance();
@@ -94,8 +131,11 @@ final class Activation {
   }
 
   void granted(ClaimResult grant) {
-    runner = new Runner(this, waiting, grant);
-    waiting.forEach(runner::lookUpKeyIfNeeded);
+    live = new LiveObject(grant, tenancy.nanoTime());
+    // The newest key says about when the object was last written, on whichever host.
+    long wallMillis = tenancy.shared.context().loop().wallMillis();
+    cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
+    runner().granted(live);
     advance();
   }
 
@@ -107,7 +147,7 @@ final class Activation {
 
   /** Unless calls are waiting, frees the instance and its state. The lease and sockets stay. */
   void hibernate() {
-    if (isGranted() && waiting.isEmpty() && runner.live.hibernate()) {
+    if (isGranted() && !hasCalls() && live.hibernate(tenancy.lastAppliedBatch())) {
       tenancy.shared.hibernations().increment();
       account();
     }
@@ -118,19 +158,19 @@ final class Activation {
     closed = true;
     refuseWaiting(refusal);
     subscribers.forEach(tenancy.shared.subscriptions()::end);
-    tenancy.shared.memory().spare(this);
+    leaveLine();
+    dropRunnerIfSpent();
     account();
   }
 
   void refuseWaiting(Reply refusal) {
-    waiting.takeOut(_ -> true).forEach(request -> request.reply(refusal.toBuilder()));
+    if (hasCalls()) {
+      runner.waiting.takeOut(_ -> true).forEach(request -> request.reply(refusal.toBuilder()));
+    }
   }
 
   private void account() {
-    long bytes =
-        closed
-            ? 0
-            : OVERHEAD_BYTES + 2L * object.length() + (isGranted() ? runner.live.bytes() : 0);
+    int bytes = closed ? 0 : OVERHEAD_BYTES + object.length() + (isGranted() ? live.bytes() : 0);
     tenancy.shared.memory().charge(bytes - chargedBytes);
     chargedBytes = bytes;
   }
@@ -138,14 +178,19 @@ final class Activation {
   /** Lets the host take its memory back, unless it has work to do. */
   private void rest() {
     account();
-    if (isGranted() && waiting.isEmpty() && !closed) {
+    joinIdleIfFree();
+  }
+
+  private void joinIdleIfFree() {
+    if (isGranted() && !hasCalls() && !closed) {
       tenancy.shared.memory().idle(this);
     }
   }
 
   /** Turns away the calls of edges that picked this host, and could as well pick another. */
   void turnAway(Reply refusal) {
-    Request running = isGranted() && runner.isBusy() ? waiting.first() : null;
+    CallQueue waiting = runner().waiting;
+    Request running = isBusy() ? waiting.first() : null;
     List<Request> refused =
         waiting.takeOut(
             request -> !request.equals(running) && (!isGranted() || request.call.getChosen()));
@@ -158,7 +203,7 @@ final class Activation {
   }
 
   void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
-    runner.paceAsked(edge, eventsPerSecond);
+    runner().paceAsked(edge, eventsPerSecond);
   }
 
   void subscribed(Subscriptions.Id id) {
@@ -173,26 +218,33 @@ final class Activation {
     rest();
   }
 
+  /** Its writes may have been applied, and then more of its state can be let go. */
   void outputSent() {
-    if (runner.live.appliedUpTo(tenancy.lastAppliedBatch())) {
-      rest();
-    }
+    joinIdleIfFree();
   }
 
   /** Starts the next call, unless something has to happen first; that will call this again. */
   void advance() {
-    if (retiring && !runner.isBusy() && !closed) {
+    if (retiring && !isBusy() && !closed) {
       tenancy.release(this);
     }
-    if (isGranted()) {
+    if (isGranted() && runner != null) {
       runner.runWaiting();
     }
+    dropRunnerIfSpent();
     rest();
+  }
+
+  private void dropRunnerIfSpent() {
+    if (runner != null && (closed || runner.isSpent())) {
+      runner.leaveLine();
+      runner = null;
+    }
   }
 
   void shed(Request request) {
     request.reply(
         Replies.error(Status.OVERLOADED, "the object has too many calls waiting")
-            .setObjectPressure(waiting.pressure()));
+            .setObjectPressure(runner == null ? 0 : runner.waiting.pressure()));
   }
 }

@@ -38,7 +38,6 @@ public final class Host implements Receiver {
 
   private final Context context;
   private final Function<String, Optional<ObjectType>> types;
-  private final Duration idleRelease;
   private final Shared shared;
   private final Admission admission;
   private final Trials trials;
@@ -51,12 +50,11 @@ public final class Host implements Receiver {
       Context context,
       Function<String, Optional<ObjectType>> types,
       Turns turns,
-      Duration idleRelease,
+      IdleRelease idleRelease,
       MemoryBudget memory) {
     this.context = context;
     this.types = types;
-    this.idleRelease = idleRelease;
-    this.shared = new Shared(context, turns, memory);
+    this.shared = new Shared(context, turns, idleRelease, memory);
     this.admission = new Admission(context, shared.subscriptions());
     this.trials = new Trials(turns);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
@@ -157,7 +155,7 @@ public final class Host implements Receiver {
   }
 
   private Residence residenceOf(int shard) {
-    return residences.computeIfAbsent(shard, _ -> new Residence(shared, shard, idleRelease));
+    return residences.computeIfAbsent(shard, _ -> new Residence(shared, shard));
   }
 
   private void tick() {

@@ -8,30 +8,29 @@ import io.tenure.wire.Lease;
 /**
  * Decides whether one object has seen a key before, if possible without asking storage.
  *
- * <p>A key is either among the {@link RecentKeys}, or only in storage, or new. Of those only in
- * storage, this knows the latest time that any carries. So a key with a later time, which is nearly
- * every key, is certainly new.
+ * <p>A key is either among the {@link RecentKeys}, or only in storage, or new. Of each kind, this
+ * knows the latest time that any carries. So a key with a later time, which is nearly every key, is
+ * certainly new.
  */
 final class KeyCheck {
-  private final RecentKeys recent;
   private long newestStoredMillis;
+  private long newestRecentMillis = Keys.NO_TIME;
   private boolean hasStoredOpaqueKeys;
   private long lastForgottenBatch;
 
-  KeyCheck(RecentKeys recent, Lease lease) {
-    this.recent = recent;
+  KeyCheck(Lease lease) {
     this.newestStoredMillis = lease.getNewestKeyMillis();
     this.hasStoredOpaqueKeys = lease.getHasOpaqueKeys();
   }
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
-  FoundKey check(Request request, long horizonMillis) {
-    String key = request.call.getKey();
-    KeyRecord record = recent.find(this, key);
+  FoundKey check(Request request, RecentKeys recent, long horizonMillis) {
+    long millis = request.keyMillis;
+    KeyRecord record =
+        millis > newestRecentMillis ? null : recent.find(this, request.call.getKey());
     if (record != null) {
       return FoundKey.newBuilder().setRecord(record).build();
     }
-    long millis = Keys.timeOf(key);
     if (millis != Keys.NO_TIME && millis < horizonMillis) {
       return FoundKey.newBuilder().setExpired(true).build();
     }
@@ -46,8 +45,11 @@ final class KeyCheck {
     return request.lookedUpAtBatch >= lastForgottenBatch;
   }
 
-  void forgotten(String key, long batch) {
-    long millis = Keys.timeOf(key);
+  void recorded(long millis) {
+    newestRecentMillis = Math.max(newestRecentMillis, millis);
+  }
+
+  void forgotten(long millis, long batch) {
     hasStoredOpaqueKeys |= millis == Keys.NO_TIME;
     newestStoredMillis = Math.max(newestStoredMillis, millis);
     lastForgottenBatch = batch;

@@ -5,9 +5,7 @@ import io.tenure.app.Outcome;
 import io.tenure.app.TurnState;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
-import io.tenure.wire.Entry;
 import io.tenure.wire.Page;
-import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -15,30 +13,34 @@ import java.util.function.Supplier;
  * An object in memory under one epoch: the user's instance, its state, and its count of commits.
  */
 final class LiveObject {
-  private static final long LEAST_CACHE_LIMIT_BYTES = 64 << 10;
-  private static final long MOST_CACHE_LIMIT_BYTES = 32 << 20;
+  private static final int LEAST_CACHE_LIMIT_BYTES = 16 << 10;
+  private static final int MOST_CACHE_LIMIT_BYTES = 32 << 20;
 
-  private record Unapplied(Commit commit, long batch) {}
+  /** A cache of this size is not worth taking from an object that is being called. */
+  private static final int SMALL_CACHE_BYTES = 64 << 10;
 
   final long epoch;
+  final KeyCheck keys;
+  Quarantine quarantine;
 
-  private final ArrayDeque<Unapplied> unapplied = new ArrayDeque<>(0);
   private StateCache cache;
-  private long cacheLimitBytes = LEAST_CACHE_LIMIT_BYTES;
+  private int cacheLimitBytes = LEAST_CACHE_LIMIT_BYTES;
   private ObjectType.Instance instance;
   private long sequence;
   private long lastEvent;
   private long lastBatch;
 
-  LiveObject(ClaimResult grant) {
+  LiveObject(ClaimResult grant, long nowNanos) {
     epoch = grant.getLease().getEpoch();
+    keys = new KeyCheck(grant.getLease());
+    quarantine = Quarantine.of(grant.getLease().getStrikes(), nowNanos);
     sequence = grant.getLease().getSequence();
     lastEvent = grant.getLease().getLastEvent();
     cache = sequence == 0 ? StateCache.knownToBeEmpty() : new StateCache();
     cache.fill(grant.getState());
   }
 
-  long bytes() {
+  int bytes() {
     return cache.bytes();
   }
 
@@ -52,13 +54,14 @@ final class LiveObject {
   }
 
   Turn newTurn() {
+    cache.startTurn();
     return new Turn(cache, lastEvent);
   }
 
   /** The user's code for this call, to be run on whichever thread. */
   Supplier<Outcome> code(Request request, TurnState turn) {
     if (instance == null) {
-      instance = request.type.newInstance(request.name());
+      instance = request.type.newInstance(request.call.getObject());
     }
     ObjectType.Instance target = instance;
     return () -> target.run(request.call.getMethod(), request.arguments(), turn);
@@ -70,11 +73,11 @@ final class LiveObject {
   }
 
   /** Returns false if there was nothing to free. */
-  boolean hibernate() {
+  boolean hibernate(long lastAppliedBatch) {
     boolean wasAwake = instance != null || cache.bytes() > 0;
     if (wasAwake) {
       discardInstance();
-      emptyCache();
+      emptyCache(lastAppliedBatch);
     }
     return wasAwake;
   }
@@ -87,21 +90,13 @@ final class LiveObject {
     sequence = commit.getSequence();
     lastEvent += commit.getEventsCount();
     lastBatch = batch;
-    unapplied.add(new Unapplied(commit, batch));
-    commit.getWritesList().forEach(cache::write);
-  }
-
-  /** Returns whether that was the last of its commits, so that all of its state can be let go. */
-  boolean appliedUpTo(long batch) {
-    boolean hadSome = !unapplied.isEmpty();
-    while (!unapplied.isEmpty() && unapplied.element().batch() <= batch) {
-      unapplied.remove();
+    for (int i = 0; i < commit.getWritesCount(); i++) {
+      cache.write(commit.getWrites(i), batch);
     }
-    return hadSome && unapplied.isEmpty();
   }
 
   void loaded(Page page) {
-    long bytesBefore = cache.bytes();
+    int bytesBefore = cache.bytes();
     cache.fill(page);
     // A call that reads much is likely to come again, so what it loaded raises the limit.
     cacheLimitBytes +=
@@ -114,21 +109,23 @@ final class LiveObject {
   }
 
   /** Only between calls: a call that is waiting for a load relies on what is there. */
-  void trimCache(BooleanSupplier hostHasRoom) {
-    if (cache.bytes() > cacheLimitBytes
-        || (cache.bytes() > LEAST_CACHE_LIMIT_BYTES && !hostHasRoom.getAsBoolean())) {
-      emptyCache();
+  void trimCache(long lastAppliedBatch, BooleanSupplier hostHasRoom) {
+    if (cache.bytes() > MOST_CACHE_LIMIT_BYTES
+        || (cache.bytes() > SMALL_CACHE_BYTES && !hostHasRoom.getAsBoolean())) {
+      emptyCache(lastAppliedBatch);
+    } else if (cache.bytes() > cacheLimitBytes) {
+      use(cache.trimmed(lastAppliedBatch));
     }
   }
 
-  /** Keeps only what storage could not give back. */
-  void emptyCache() {
-    cache = new StateCache();
-    for (Unapplied recent : unapplied) {
-      for (Entry write : recent.commit().getWritesList()) {
-        cache.write(write);
-      }
-    }
-    cacheLimitBytes = Math.min(LEAST_CACHE_LIMIT_BYTES + 4 * cache.bytes(), MOST_CACHE_LIMIT_BYTES);
+  /** Keeps only what storage could not give back, and leaves the old cache as it is. */
+  void emptyCache(long lastAppliedBatch) {
+    use(cache.emptied(lastAppliedBatch));
+  }
+
+  private void use(StateCache smaller) {
+    cache = smaller;
+    cacheLimitBytes =
+        Math.clamp(cache.bytes() * 3L / 2, LEAST_CACHE_LIMIT_BYTES, MOST_CACHE_LIMIT_BYTES);
   }
 }

@@ -4,26 +4,25 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 
 /**
  * Keeps what a host's activations hold within its budget, at the cost of those that were called
- * longest ago. One that has sockets, or was called just now, loses its state but keeps its lease.
+ * long ago. One that has sockets, or was called just now, loses its state but keeps its lease.
  */
 final class Memory {
   private static final long WARM_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int SAMPLE = 8;
 
   private final Context context;
   private final MemoryBudget budget;
   private final Counter evictions;
   private final Counter refusals;
 
-  /** Those with no call waiting, in the order that they were last called. */
-  private final SequencedSet<Activation> awake = new LinkedHashSet<>();
+  /** Those that may have state to give. One that is found with calls waiting leaves meanwhile. */
+  private final Line<Activation> awake = new Line<>();
 
   /** Those that have nothing left to give but their lease, and no sockets to keep it for. */
-  private final SequencedSet<Activation> asleep = new LinkedHashSet<>();
+  private final Line<Activation> asleep = new Line<>();
 
   private long bytes;
   private long recentKeyBytes;
@@ -46,15 +45,11 @@ final class Memory {
   }
 
   void idle(Activation activation) {
-    asleep.remove(activation);
-    awake.addLast(activation);
+    awake.take(activation);
   }
 
-  /** It has work to do, or is gone. */
-  void spare(Activation activation) {
-    if (!awake.remove(activation)) {
-      asleep.remove(activation);
-    }
+  void woken(Activation activation) {
+    asleep.remove(activation);
   }
 
   /** As a last resort this takes even warm leases, if that would be enough. */
@@ -76,10 +71,10 @@ final class Memory {
   /** Returns false if that was not possible, because all that is left is in use. */
   boolean makeRoom() {
     while (excessBytes() > 0) {
-      if (!asleep.isEmpty() && !isWarm(asleep.getFirst())) {
+      if (!asleep.isEmpty() && !isWarm(asleep.first())) {
         release(asleep.removeFirst());
       } else if (!awake.isEmpty()) {
-        shrink(awake.removeFirst());
+        shrink(takeStale());
       } else {
         return false;
       }
@@ -94,7 +89,7 @@ final class Memory {
     if (budget.heapWasCrowded().getAsBoolean()) {
       // What objects keep in plain fields is in no account, but goes with their instances.
       for (int left = Math.ceilDiv(awake.size(), 2); left > 0; left--) {
-        shrink(awake.removeFirst());
+        shrink(takeStale());
       }
     }
   }
@@ -103,12 +98,24 @@ final class Memory {
     return bytes - budget.bytes();
   }
 
+  /** The stalest of a few. Keeping them all in order would cost every call two waits for memory. */
+  private Activation takeStale() {
+    Activation stalest = awake.removeFirst();
+    for (int left = Math.min(SAMPLE - 1, awake.size()); left > 0; left--) {
+      Activation next = awake.removeFirst();
+      boolean isStaler = next.lastUsedNanos() - stalest.lastUsedNanos() < 0;
+      awake.take(isStaler ? stalest : next);
+      stalest = isStaler ? next : stalest;
+    }
+    return stalest;
+  }
+
   private void shrink(Activation activation) {
     if (activation.isInUse()) {
       activation.hibernate();
     } else if (isWarm(activation)) {
       activation.hibernate();
-      asleep.add(activation);
+      asleep.take(activation);
     } else {
       release(activation);
     }

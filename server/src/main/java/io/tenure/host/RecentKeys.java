@@ -15,7 +15,7 @@ final class RecentKeys {
 
   private record Id(KeyCheck owner, String key) {}
 
-  private record Recent(KeyRecord record, long batch, long sinceNanos) {}
+  private record Recent(KeyRecord record, long keyMillis, long batch, long sinceNanos) {}
 
   private final LinkedHashMap<Id, Recent> recent = new LinkedHashMap<>();
   private long bytes;
@@ -30,8 +30,9 @@ final class RecentKeys {
     return found == null ? null : found.record();
   }
 
-  void add(KeyCheck owner, KeyRecord record, long batch, long nowNanos) {
-    recent.put(new Id(owner, record.getKey()), new Recent(record, batch, nowNanos));
+  void add(KeyCheck owner, KeyRecord record, long keyMillis, long batch, long nowNanos) {
+    owner.recorded(keyMillis);
+    recent.put(new Id(owner, record.getKey()), new Recent(record, keyMillis, batch, nowNanos));
     bytes += record.getValue().size() + OVERHEAD_BYTES;
   }
 
@@ -42,7 +43,7 @@ final class RecentKeys {
           || (nowNanos - oldest.sinceNanos() < KEEP_NANOS && bytes < MAX_BYTES)) {
         return;
       }
-      recent.pollFirstEntry().getKey().owner().forgotten(oldest.record().getKey(), oldest.batch());
+      recent.pollFirstEntry().getKey().owner().forgotten(oldest.keyMillis(), oldest.batch());
       bytes -= oldest.record().getValue().size() + OVERHEAD_BYTES;
     }
   }

@@ -5,6 +5,7 @@ import io.tenure.app.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.FoundKey;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
@@ -22,6 +23,9 @@ final class Request {
   final ObjectType type;
   final boolean readOnly;
 
+  /** The time that the key carries, or {@link Keys#NO_TIME}. */
+  final long keyMillis;
+
   /** What storage said about the key; null until it has been asked and has answered. */
   FoundKey found;
 
@@ -36,6 +40,7 @@ final class Request {
     this.typeName = typeName;
     this.type = type;
     this.readOnly = call.getMethod().isEmpty() || type.readOnlyMethods().contains(call.getMethod());
+    this.keyMillis = isKeyed() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
     this.replier = replier;
   }
 
@@ -47,10 +52,6 @@ final class Request {
   /** It runs no code, and a room that could not make it would miss its events. */
   boolean isJoin() {
     return call.getMethod().isEmpty();
-  }
-
-  String name() {
-    return call.getObject().substring(typeName.length() + 1);
   }
 
   String kind() {

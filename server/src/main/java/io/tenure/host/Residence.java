@@ -27,25 +27,23 @@ final class Residence {
   private static final long UNREACHABLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final int RELEASES_PER_TICK = 500;
+  static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Reply UNREACHABLE =
       Reply.newBuilder().setStatus(Status.SHARD_UNREACHABLE).build();
 
   private final Shared shared;
   private final int shard;
-  private final long idleNanos;
   private final List<Request> awaitingTenancy = new ArrayList<>();
   private Tenancy tenancy;
+  private Sweep sweep;
   private boolean opening;
   private long openingSinceNanos;
   private long lastClaimNanos;
   private long warnedNanos;
 
-  Residence(Shared shared, int shard, Duration idleRelease) {
+  Residence(Shared shared, int shard) {
     this.shared = shared;
     this.shard = shard;
-    this.idleNanos = idleRelease.toNanos();
     this.warnedNanos = nanoTime();
   }
 
@@ -97,7 +95,7 @@ final class Residence {
 
   /** This only saves time, so it is skipped whenever something is amiss. */
   void claimAhead(String object) {
-    if (isReady() && !tenancy.activations.containsKey(object) && shared.memory().makeRoom()) {
+    if (isReady() && tenancy.activations.get(object) == null && shared.memory().makeRoom()) {
       lastClaimNanos = nanoTime();
       tenancy.claim(object, /* contests= */ false);
     }
@@ -126,6 +124,7 @@ final class Residence {
   private void opened(long id) {
     opening = false;
     tenancy = new Tenancy(shared, shard, id);
+    sweep = new Sweep(tenancy);
     tenancy.nextBatch();
     lastClaimNanos = nanoTime();
     List<Request> requests = List.copyOf(awaitingTenancy);
@@ -157,6 +156,7 @@ final class Residence {
     shared.tenanciesLost().increment();
     Tenancy ended = tenancy;
     tenancy = null;
+    sweep = null;
     ended.end();
   }
 
@@ -199,7 +199,7 @@ final class Residence {
       // It holds no lease, so it can simply be left to run out.
       tenancy = null;
     } else if (tenancy.isValid()) {
-      releaseUnwanted();
+      sweep.tick(/* handBack= */ !isAtHome() && tenancy.isServedAtHome());
     } else {
       warnSubscribers();
     }
@@ -209,10 +209,7 @@ final class Residence {
     awaitingTenancy.forEach(request -> request.reply(Status.SHARD_UNREACHABLE));
     awaitingTenancy.clear();
     if (tenancy != null) {
-      tenancy.activations.values().stream()
-          .filter(Activation::isInUse)
-          .toList()
-          .forEach(activation -> activation.turnAway(UNREACHABLE));
+      tenancy.runners.toList().forEach(runner -> runner.activation.turnAway(UNREACHABLE));
     }
   }
 
@@ -222,28 +219,6 @@ final class Residence {
       Suspended warning = Suspended.newBuilder().setShard(shard).build();
       for (Address edge : shared.subscriptions().edgesOf(tenancy)) {
         shared.context().outbox().send(edge, warning);
-      }
-    }
-  }
-
-  private void releaseUnwanted() {
-    boolean handBack = !isAtHome() && tenancy.isServedAtHome();
-    int most = Math.min(RELEASES_PER_TICK, activationCount());
-    for (int i = 0; i < most; i++) {
-      Activation oldest = tenancy.activations.firstEntry().getValue();
-      if (!handBack && nanoTime() - oldest.lastUsedNanos() < idleNanos) {
-        return;
-      }
-      // An edge that cannot reach the host at home brings its objects straight back.
-      boolean hasStayed = nanoTime() - oldest.claimedNanos > STAY_NANOS;
-      if (oldest.isGranted() && (handBack ? hasStayed : !oldest.isInUse())) {
-        oldest.retire();
-      } else if (!handBack) {
-        oldest.hibernate();
-      }
-      if (tenancy.activations.get(oldest.object) != null) {
-        // The lookup has moved it to the back of the queue.
-        oldest.markUsed();
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.tenure.host;
 
 import io.tenure.app.Outcome;
-import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
@@ -13,32 +12,40 @@ import java.util.function.Supplier;
 
 /**
  * Runs the calls of an activation that holds its lease, one at a time: the key, the turn, the
- * commit, and the hand-over to the output gate.
+ * commit, and the hand-over to the output gate. Most objects are at rest, and then have none.
  */
-final class Runner {
+final class Runner extends Line.Member<Runner> {
   private static final Outcome UNSTOPPABLE =
       new Outcome.Harmed("its code would not stop", /* stillRuns= */ true);
 
   private static final Outcome READS_TOO_MUCH =
       new Outcome.Failed("the call reads more state than one turn may hold in memory");
 
-  final LiveObject live;
+  final CallQueue waiting = new CallQueue();
+  final Activation activation;
 
-  private final Activation activation;
   private final Tenancy tenancy;
-  private final CallQueue waiting;
-  private final KeyCheck keys;
-  private Quarantine quarantine;
+
+  /** Null until the claim has been granted. */
+  private LiveObject live;
+
   private Tempo tempo;
   private boolean busy;
 
-  Runner(Activation activation, CallQueue waiting, ClaimResult grant) {
+  Runner(Activation activation, LiveObject live) {
     this.activation = activation;
     this.tenancy = activation.tenancy;
-    this.waiting = waiting;
-    this.live = new LiveObject(grant);
-    this.keys = new KeyCheck(tenancy.recentKeys, grant.getLease());
-    this.quarantine = Quarantine.of(grant.getLease().getStrikes(), tenancy.nanoTime());
+    this.live = live;
+  }
+
+  void granted(LiveObject granted) {
+    live = granted;
+    waiting.forEach(this::lookUpKeyIfNeeded);
+  }
+
+  /** Whether a new one would do as well. */
+  boolean isSpent() {
+    return waiting.isEmpty() && waiting.pressure() == 0 && tempo == null;
   }
 
   /** The first waiting call is running, or loading what it needs. */
@@ -52,7 +59,7 @@ final class Runner {
       Request request = waiting.first();
       FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
       if (seen == null) {
-        if (!keys.hasFreshLookup(request)) {
+        if (!live.keys.hasFreshLookup(request)) {
           // Those behind it have waited nearly as long, and should not ask one after another.
           waiting.forEach(this::lookUpKeyIfNeeded);
         }
@@ -63,7 +70,7 @@ final class Runner {
       } else if (request.isJoin()) {
         join(request);
       } else {
-        quarantine
+        live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
@@ -81,11 +88,11 @@ final class Runner {
   }
 
   private FoundKey checkKey(Request request) {
-    return keys.check(request, tenancy.keyClock().getHorizonMillis());
+    return live.keys.check(request, tenancy.recentKeys, tenancy.keyClock().getHorizonMillis());
   }
 
   void lookUpKeyIfNeeded(Request request) {
-    if (!request.isKeyed() || keys.hasFreshLookup(request) || checkKey(request) != null) {
+    if (!request.isKeyed() || live.keys.hasFreshLookup(request) || checkKey(request) != null) {
       return;
     }
     long batch = tenancy.lastAppliedBatch();
@@ -164,7 +171,7 @@ final class Runner {
         },
         () -> {
           activation.refuseWaiting(Replies.NO_MEMORY);
-          live.emptyCache();
+          live.emptyCache(tenancy.lastAppliedBatch());
           busy = false;
           activation.advance();
         });
@@ -174,7 +181,7 @@ final class Runner {
   private void abandoned() {
     if (!activation.isClosed()) {
       live.discardInstance();
-      live.emptyCache();
+      live.emptyCache(tenancy.lastAppliedBatch());
       busy = false;
       commit(live.newTurn(), UNSTOPPABLE);
       activation.advance();
@@ -193,8 +200,9 @@ final class Runner {
     }
     if (outcome instanceof Outcome.Harmed harm) {
       tenancy.shared.strikes().increment();
-      quarantine = quarantine.after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
-      commit.setStrikes(quarantine.strikes());
+      live.quarantine =
+          live.quarantine.after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
+      commit.setStrikes(live.quarantine.strikes());
     }
     if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
       commit.setKey(
@@ -214,9 +222,14 @@ final class Runner {
         || commit.getWritesCount() > 0
         || commit.getEventsCount() > 0) {
       Commit built = commit.build();
-      live.committed(built, tenancy.commit(activation.object, built, keys));
+      long batch = tenancy.commit(activation.object, built);
+      live.committed(built, batch);
+      if (built.hasKey()) {
+        tenancy.recentKeys.add(
+            live.keys, built.getKey(), request.keyMillis, batch, tenancy.nanoTime());
+      }
     }
-    live.trimCache(tenancy.shared.memory()::makeRoom);
+    live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
     respond(reply, events);
   }
 

@@ -9,6 +9,7 @@ import io.tenure.cluster.Context;
 record Shared(
     Context context,
     Turns turns,
+    IdleRelease idleRelease,
     Asker asker,
     Subscriptions subscriptions,
     Memory memory,
@@ -20,10 +21,11 @@ record Shared(
     Counter keyLookups,
     Counter tenanciesLost) {
 
-  Shared(Context context, Turns turns, MemoryBudget budget) {
+  Shared(Context context, Turns turns, IdleRelease idleRelease, MemoryBudget budget) {
     this(
         context,
         turns,
+        idleRelease,
         new Asker(context),
         new Subscriptions(context),
         new Memory(context, budget),

@@ -1,105 +1,198 @@
 package io.tenure.host;
 
+import static java.util.Arrays.compareUnsigned;
+
 import com.google.protobuf.ByteString;
-import io.tenure.app.TurnState;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Page;
-import java.util.Comparator;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
- * The part of an object's state that is in memory. Within a known range it is the truth, absent
- * keys included, and newer than storage. Outside them it holds nothing.
+ * The part of an object's state that is in memory. Within a {@link Stretch} it is the truth, absent
+ * keys included, and newer than storage. Of the keys between stretches it knows nothing.
  */
 final class StateCache {
-  static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+  private static final byte[] LOWEST_KEY = {};
+  private static final byte[] END_OF_KEYS = StateKeys.END.toByteArray();
 
-  private static final ByteString ZERO = ByteString.copyFrom(new byte[1]);
-  private static final int OVERHEAD_BYTES = 96;
+  /** What a stretch costs for being in the tree, with the keys at its two ends. */
+  private static final int LATER_STRETCH_BYTES = 120;
 
-  private final TreeMap<ByteString, ByteString> entries = new TreeMap<>(ORDER);
+  private static final int RECENT_TURNS = 16;
 
-  /** From the start of each known range to just past its end. No two of them touch. */
-  private final TreeMap<ByteString, ByteString> known = new TreeMap<>(ORDER);
+  /** The stretch that starts at the lowest key, or null. Most objects have no other. */
+  private Stretch first;
 
-  private long bytes;
+  /** The others by their starts, or null. */
+  private TreeMap<byte[], Stretch> later;
+
+  private int bytes;
+  private int turn;
 
   /** For an object that has never been written. */
   static StateCache knownToBeEmpty() {
     var cache = new StateCache();
-    cache.known.put(ByteString.EMPTY, TurnState.END_OF_KEYS);
+    cache.add(new Stretch(LOWEST_KEY, END_OF_KEYS));
     return cache;
   }
 
-  /** The very next key. */
-  static ByteString after(ByteString key) {
-    return key.concat(ZERO);
-  }
-
   /** Roughly how much memory this takes. */
-  long bytes() {
-    return bytes + (long) known.size() * OVERHEAD_BYTES;
+  int bytes() {
+    return bytes;
   }
 
-  ByteString get(ByteString key) {
-    return entries.get(key);
+  void startTurn() {
+    turn++;
   }
 
-  NavigableMap<ByteString, ByteString> between(ByteString from, ByteString to) {
-    return entries.subMap(from, true, to, false);
+  /** The stretch that has the key if the object does. Null if that is not known. */
+  Stretch stretchAt(byte[] key) {
+    Stretch stretch = orFirst(later == null ? null : later.floorEntry(key));
+    return stretch != null && compareUnsigned(key, stretch.to) < 0 ? used(stretch) : null;
   }
 
-  boolean knows(ByteString key) {
-    return ORDER.compare(knownUpFrom(key), key) > 0;
+  private Stretch stretchJustBelow(byte[] key) {
+    Stretch stretch = orFirst(later == null ? null : later.lowerEntry(key));
+    return stretch != null && compareUnsigned(key, stretch.to) <= 0 ? used(stretch) : null;
   }
 
-  /** The first key at or above this one that is not known. */
-  ByteString knownUpFrom(ByteString from) {
-    Map.Entry<ByteString, ByteString> range = known.floorEntry(from);
-    return range != null && ORDER.compare(range.getValue(), from) > 0 ? range.getValue() : from;
+  private Stretch orFirst(Map.Entry<byte[], Stretch> found) {
+    return found == null ? first : found.getValue();
   }
 
-  /** The lowest key from which everything below {@code to} is known. */
-  ByteString knownDownFrom(ByteString to) {
-    Map.Entry<ByteString, ByteString> range = known.lowerEntry(to);
-    return range != null && ORDER.compare(range.getValue(), to) >= 0 ? range.getKey() : to;
+  private Stretch used(Stretch stretch) {
+    stretch.lastUsedTurn = turn;
+    return stretch;
   }
 
-  void write(Entry write) {
-    ByteString key = write.getKey();
-    store(key, write.hasValue() ? write.getValue() : null);
-    if (!knows(key)) {
-      learn(key, after(key));
+  /**
+   * Collects the entries of [from, to), lowest first, until there are so many. Returns the key at
+   * which its knowledge ended before that, or null.
+   */
+  byte[] readUp(byte[] from, byte[] to, long limit, List<Map.Entry<ByteString, ByteString>> found) {
+    for (byte[] key = from; compareUnsigned(key, to) < 0 && found.size() < limit; ) {
+      Stretch stretch = stretchAt(key);
+      if (stretch == null) {
+        return key;
+      }
+      int end = stretch.countBelow(to);
+      for (int i = stretch.countBelow(key); i < end && found.size() < limit; i++) {
+        found.add(stretch.entry(i));
+      }
+      key = stretch.to;
     }
+    return null;
+  }
+
+  /** The same, highest first. */
+  byte[] readDown(
+      byte[] from, byte[] to, long limit, List<Map.Entry<ByteString, ByteString>> found) {
+    for (byte[] key = to; compareUnsigned(key, from) > 0 && found.size() < limit; ) {
+      Stretch stretch = stretchJustBelow(key);
+      if (stretch == null) {
+        return key;
+      }
+      int start = stretch.countBelow(from);
+      for (int i = stretch.countBelow(key) - 1; i >= start && found.size() < limit; i--) {
+        found.add(stretch.entry(i));
+      }
+      key = stretch.from;
+    }
+    return null;
+  }
+
+  void write(Entry write, long batch) {
+    byte[] key = write.getKey().toByteArray();
+    Stretch stretch = stretchAt(key);
+    if (stretch == null) {
+      stretch = add(used(new Stretch(key, Arrays.copyOf(key, key.length + 1))));
+    }
+    stretch.lastBatch = batch;
+    store(stretch, key, write.hasValue() ? write.getValue() : null);
   }
 
   /** Takes from storage whatever is not known better here. */
   void fill(Page page) {
-    for (Entry entry : page.getEntriesList()) {
-      if (!knows(entry.getKey())) {
-        store(entry.getKey(), entry.getValue());
-      }
+    List<Entry> news =
+        page.getEntriesList().stream()
+            .filter(entry -> stretchAt(entry.getKey().toByteArray()) == null)
+            .toList();
+    byte[] end = border(page.getTo());
+    for (byte[] start = border(page.getFrom()); compareUnsigned(start, end) < 0; ) {
+      Stretch known = stretchAt(start);
+      start = (known != null ? known : add(used(gapFrom(start, end)))).to;
     }
-    if (ORDER.compare(page.getFrom(), page.getTo()) < 0) {
-      learn(page.getFrom(), page.getTo());
+    for (Entry entry : news) {
+      byte[] key = entry.getKey().toByteArray();
+      store(stretchAt(key), key, entry.getValue());
     }
   }
 
-  private void store(ByteString key, ByteString value) {
-    ByteString old = value == null ? entries.remove(key) : entries.put(key, value);
-    bytes += sizeOf(key, value) - sizeOf(key, old);
+  /** A new cache with the writes that storage may lack, and with what recent turns have used. */
+  StateCache trimmed(long lastAppliedBatch) {
+    return copy(
+        each -> each.lastBatch > lastAppliedBatch || turn - each.lastUsedTurn < RECENT_TURNS);
   }
 
-  private static long sizeOf(ByteString key, ByteString value) {
-    return value == null ? 0 : (long) key.size() + value.size() + OVERHEAD_BYTES;
+  /** A new cache with those writes, and no more than lies right beside them. */
+  StateCache emptied(long lastAppliedBatch) {
+    return copy(each -> each.lastBatch > lastAppliedBatch);
   }
 
-  private void learn(ByteString from, ByteString to) {
-    ByteString start = knownDownFrom(from);
-    ByteString end = knownUpFrom(to);
-    known.subMap(start, true, end, false).clear();
-    known.put(start, end);
+  private StateCache copy(Predicate<Stretch> keep) {
+    List<Stretch> all = new ArrayList<>(later == null ? List.of() : later.values());
+    if (first != null) {
+      all.add(first);
+    }
+    var copy = new StateCache();
+    copy.turn = turn;
+    all.stream().filter(keep).map(Stretch::copy).forEach(copy::add);
+    return copy;
+  }
+
+  private Stretch gapFrom(byte[] start, byte[] end) {
+    byte[] nextKnown = later == null ? null : later.higherKey(start);
+    return new Stretch(
+        start, nextKnown != null && compareUnsigned(nextKnown, end) < 0 ? nextKnown : end);
+  }
+
+  private void store(Stretch stretch, byte[] key, ByteString value) {
+    bytes -= stretch.bytes();
+    if (value == null) {
+      stretch.remove(key);
+    } else {
+      stretch.put(key, value);
+    }
+    Stretch upper = stretch.isTooLarge() ? stretch.split() : null;
+    bytes += stretch.bytes();
+    if (upper != null) {
+      add(upper);
+    }
+  }
+
+  private Stretch add(Stretch stretch) {
+    bytes += stretch.bytes();
+    if (stretch.from.length == 0) {
+      first = stretch;
+    } else {
+      later = later != null ? later : new TreeMap<>(Arrays::compareUnsigned);
+      later.put(stretch.from, stretch);
+      bytes += LATER_STRETCH_BYTES;
+    }
+    return stretch;
+  }
+
+  /** Most objects are known from end to end, and can share those two keys. */
+  private static byte[] border(ByteString key) {
+    if (key.isEmpty()) {
+      return LOWEST_KEY;
+    }
+    return key.equals(StateKeys.END) ? END_OF_KEYS : key.toByteArray();
   }
 }

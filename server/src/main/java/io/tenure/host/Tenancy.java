@@ -11,10 +11,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Release;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,9 +29,10 @@ final class Tenancy {
   final CommitStream stream;
   final Loads loads;
   final RecentKeys recentKeys = new RecentKeys();
+  final Activations activations;
 
-  /** The one that was called longest ago comes first. */
-  final SequencedMap<String, Activation> activations = new LinkedHashMap<>(16, 0.75f, true);
+  /** The runners of those that are not at rest. */
+  final Line<Runner> runners = new Line<>();
 
   private final int shard;
   private final long id;
@@ -47,6 +45,7 @@ final class Tenancy {
     this.shared = shared;
     this.shard = shard;
     this.id = id;
+    this.activations = new Activations(shared.context().random().nextLong());
     this.clock = new TenancyClock(nanoTime());
     this.stream = new CommitStream(shared.context(), shared.asker().leaders(), shard, id);
     this.gate = new OutputGate(stream, this::isValid);
@@ -67,7 +66,7 @@ final class Tenancy {
   }
 
   boolean isUnused() {
-    return activations.isEmpty() && gate.isEmpty();
+    return activations.size() == 0 && gate.isEmpty();
   }
 
   boolean isServedAtHome() {
@@ -88,7 +87,7 @@ final class Tenancy {
 
   Activation claim(String object, boolean contests) {
     var activation = new Activation(this, object);
-    activations.put(object, activation);
+    activations.add(activation);
     sendClaim(object, contests);
     return activation;
   }
@@ -103,7 +102,7 @@ final class Tenancy {
   }
 
   void release(Activation activation) {
-    activations.remove(activation.object);
+    activations.remove(activation);
     activation.close(NOT_HERE);
     Release release = Release.newBuilder().setEpoch(activation.epoch()).build();
     stream.add(Operation.newBuilder().setObject(activation.object).setRelease(release).build());
@@ -123,13 +122,9 @@ final class Tenancy {
   }
 
   /** Returns the number of the batch that carries the commit. */
-  long commit(String object, Commit commit, KeyCheck keys) {
+  long commit(String object, Commit commit) {
     shared.commits().increment();
-    long batch = stream.add(Operation.newBuilder().setObject(object).setCommit(commit).build());
-    if (commit.hasKey()) {
-      recentKeys.add(keys, commit.getKey(), batch, nanoTime());
-    }
-    return batch;
+    return stream.add(Operation.newBuilder().setObject(object).setCommit(commit).build());
   }
 
   void hold(long batch, OutputGate.Output output) {
@@ -164,7 +159,7 @@ final class Tenancy {
     } else if (claim.getHolder().isEmpty()) {
       sendClaim(claim.getObject(), false);
     } else {
-      activations.remove(claim.getObject());
+      activations.remove(activation);
       activation.close(
           Reply.newBuilder()
               .setStatus(Status.REDIRECT)
@@ -179,7 +174,6 @@ final class Tenancy {
   void end() {
     gate.abandon();
     loads.end();
-    List.copyOf(activations.values()).forEach(activation -> activation.close(NOT_HERE));
-    activations.clear();
+    activations.removeAll().forEach(activation -> activation.close(NOT_HERE));
   }
 }

@@ -20,7 +20,7 @@ record Trials(Turns turns) {
     if (method.isEmpty()) {
       request.reply(Status.NEEDS_HOME);
     } else if (request.readOnly && !request.isKeyed()) {
-      ObjectType.Instance instance = request.type.newInstance(request.name());
+      ObjectType.Instance instance = request.type.newInstance(request.call.getObject());
       Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
       turns.run(
           request.kind(),

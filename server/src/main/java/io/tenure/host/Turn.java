@@ -1,13 +1,14 @@
 package io.tenure.host;
 
-import static io.tenure.host.StateCache.ORDER;
-
 import com.google.protobuf.ByteString;
 import io.tenure.app.Outcome;
 import io.tenure.app.TurnState;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Load;
+import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,9 +25,7 @@ final class Turn implements TurnState {
   private final StateCache cache;
   private final long lastEventBefore;
 
-  /** A null value is a deletion. */
-  private final TreeMap<ByteString, ByteString> writes = new TreeMap<>(ORDER);
-
+  private final TreeMap<byte[], Entry> writes = new TreeMap<>(Arrays::compareUnsigned);
   private final List<ByteString> events = new ArrayList<>(0);
   private Load missing;
   private boolean calledOff;
@@ -38,58 +37,66 @@ final class Turn implements TurnState {
 
   @Override
   public ByteString get(ByteString key) {
-    if (writes.containsKey(key)) {
-      return writes.get(key);
+    byte[] bytes = key.toByteArray();
+    Entry written = writes.isEmpty() ? null : writes.get(bytes);
+    if (written != null) {
+      return valueOf(written);
     }
-    ByteString value = cache.get(key);
-    if (value == null && !cache.knows(key)) {
-      throw miss(key, END_OF_KEYS, 1, false);
+    Stretch stretch = cache.stretchAt(bytes);
+    if (stretch == null) {
+      throw miss(key, StateKeys.END, 1, false);
     }
-    return value;
+    return stretch.get(bytes);
   }
 
   @Override
   public List<Map.Entry<ByteString, ByteString>> range(
       ByteString from, ByteString to, int limit, boolean downwards) {
-    if (limit <= 0 || ORDER.compare(from, to) >= 0) {
+    byte[] lower = from.toByteArray();
+    byte[] upper = to.toByteArray();
+    if (limit <= 0 || Arrays.compareUnsigned(lower, upper) >= 0) {
       return List.of();
     }
-    ByteString knownFrom = downwards ? max(from, cache.knownDownFrom(to)) : from;
-    ByteString knownTo = downwards ? to : min(to, cache.knownUpFrom(from));
-    var found = merge(knownFrom, knownTo, limit, downwards);
-    if (found.size() == limit || (knownFrom.equals(from) && knownTo.equals(to))) {
-      return found;
+    NavigableMap<byte[], Entry> written = writes.subMap(lower, true, upper, false);
+    // Each write hides at most one stored entry, so this many are enough.
+    long wanted = (long) limit + written.size();
+    List<Map.Entry<ByteString, ByteString>> found =
+        new ArrayList<>((int) Math.min(wanted, LEAST_TO_LOAD));
+    byte[] gap =
+        downwards
+            ? cache.readDown(lower, upper, wanted, found)
+            : cache.readUp(lower, upper, wanted, found);
+    if (gap != null) {
+      written =
+          downwards
+              ? writes.subMap(gap, true, upper, false)
+              : writes.subMap(lower, true, gap, false);
+    }
+    if (!written.isEmpty()) {
+      found = overlay(found, written.values(), downwards);
+    }
+    if (found.size() >= limit || gap == null) {
+      return found.size() > limit ? found.subList(0, limit) : found;
     }
     int more = limit - found.size();
-    throw downwards ? miss(from, knownFrom, more, true) : miss(knownTo, to, more, false);
+    ByteString border = ByteString.copyFrom(gap);
+    throw downwards ? miss(from, border, more, true) : miss(border, to, more, false);
   }
 
-  /** The first entries of a known range, with this turn's writes laid over the cache. */
-  private List<Map.Entry<ByteString, ByteString>> merge(
-      ByteString from, ByteString to, int limit, boolean downwards) {
-    NavigableMap<ByteString, ByteString> written = writes.subMap(from, true, to, false);
-    NavigableMap<ByteString, ByteString> view = cache.between(from, to);
-    if (!written.isEmpty()) {
-      // Each write hides at most one stored entry, so this many are enough.
-      var merged = new TreeMap<ByteString, ByteString>(ORDER);
-      first(view, (long) limit + written.size(), downwards)
-          .forEach(entry -> merged.put(entry.getKey(), entry.getValue()));
-      written.forEach((key, value) -> merged.compute(key, (_, _) -> value));
-      view = merged;
-    }
-    return first(view, limit, downwards);
+  private static List<Map.Entry<ByteString, ByteString>> overlay(
+      List<Map.Entry<ByteString, ByteString>> stored,
+      Collection<Entry> written,
+      boolean downwards) {
+    var merged =
+        new TreeMap<ByteString, ByteString>(ByteString.unsignedLexicographicalComparator());
+    stored.forEach(entry -> merged.put(entry.getKey(), entry.getValue()));
+    written.forEach(write -> merged.compute(write.getKey(), (_, _) -> valueOf(write)));
+    return (downwards ? merged.descendingMap() : merged)
+        .entrySet().stream().map(Map.Entry::copyOf).toList();
   }
 
-  private static List<Map.Entry<ByteString, ByteString>> first(
-      NavigableMap<ByteString, ByteString> view, long limit, boolean downwards) {
-    List<Map.Entry<ByteString, ByteString>> entries = new ArrayList<>();
-    for (var entry : (downwards ? view.descendingMap() : view).entrySet()) {
-      if (entries.size() == limit) {
-        break;
-      }
-      entries.add(Map.entry(entry.getKey(), entry.getValue()));
-    }
-    return entries;
+  private static ByteString valueOf(Entry write) {
+    return write.hasValue() ? write.getValue() : null;
   }
 
   private NotLoaded miss(ByteString from, ByteString to, int limit, boolean downwards) {
@@ -107,12 +114,12 @@ final class Turn implements TurnState {
 
   @Override
   public void put(ByteString key, ByteString value) {
-    writes.put(key, value);
+    writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).setValue(value).build());
   }
 
   @Override
   public void delete(ByteString key) {
-    writes.put(key, null);
+    writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).build());
   }
 
   @Override
@@ -141,25 +148,11 @@ final class Turn implements TurnState {
     return missing;
   }
 
-  List<Entry> writes() {
-    List<Entry> entries = new ArrayList<>(writes.size());
-    writes.forEach(
-        (key, value) -> {
-          Entry.Builder entry = Entry.newBuilder().setKey(key);
-          entries.add((value == null ? entry : entry.setValue(value)).build());
-        });
-    return entries;
+  Collection<Entry> writes() {
+    return writes.values();
   }
 
   List<ByteString> events() {
     return events;
-  }
-
-  private static ByteString min(ByteString a, ByteString b) {
-    return ORDER.compare(a, b) <= 0 ? a : b;
-  }
-
-  private static ByteString max(ByteString a, ByteString b) {
-    return ORDER.compare(a, b) >= 0 ? a : b;
   }
 }

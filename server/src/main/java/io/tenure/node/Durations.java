@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.host.IdleRelease;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,6 +10,12 @@ final class Durations {
   private static final Pattern FORM = Pattern.compile("([1-9][0-9]{0,5})(ms|s|m|h)");
 
   private Durations() {}
+
+  /** One duration, or a range like 1m..5m. */
+  static IdleRelease parseIdleRelease(String text) {
+    String[] ends = text.split("\\.\\.", 2);
+    return new IdleRelease(parse(ends[0]), parse(ends[ends.length - 1]));
+  }
 
   static Duration parse(String text) {
     Matcher matcher = FORM.matcher(text);

@@ -1,6 +1,7 @@
 package io.tenure.node;
 
 import io.tenure.dev.DevCommand;
+import io.tenure.host.IdleRelease;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,6 +16,7 @@ public final class Main {
     var commands =
         new CommandLine(new Main())
             .registerConverter(Duration.class, Durations::parse)
+            .registerConverter(IdleRelease.class, Durations::parseIdleRelease)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setOverwrittenOptionsAllowed(true)
             .setParameterExceptionHandler(

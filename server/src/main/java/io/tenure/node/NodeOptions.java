@@ -3,6 +3,7 @@ package io.tenure.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.coordinator.Policy;
+import io.tenure.host.IdleRelease;
 import io.tenure.net.Sockets;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -71,10 +72,12 @@ final class NodeOptions {
 
   @Option(
       names = "--idle-release",
-      defaultValue = "60s",
+      defaultValue = "1m..5m",
+      paramLabel = "TIME[..TIME]",
       description =
-          "Host: release an object after so long without a call. Default: ${DEFAULT-VALUE}.")
-  Duration idleRelease;
+          "Host: release an object after so long without a call. Within a range, one that has come"
+              + " back after pauses is kept longer. Default: ${DEFAULT-VALUE}.")
+  IdleRelease idleRelease;
 
   @Option(
       names = "--object-bytes",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.Json;
 import io.tenure.quillroom.Counter;
+import io.tenure.wire.StateKeys;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -112,7 +113,7 @@ class QuillroomTest {
     for (int i = 0; i < 10_005; i++) {
       chat.instance.run("post", body("{'text':'x'}"), chat.state);
     }
-    assertThat(chat.state.entries.tailMap(TurnState.LAZY_KEYS)).hasSize(10_000);
+    assertThat(chat.state.entries.tailMap(StateKeys.LAZY)).hasSize(10_000);
     assertThat(chat.call("history", "{'limit':2147483647}")).startsWith("[{'seq':6,");
     assertThat(Json.parse(chat.call("history").replace('\'', '"')).as(Json[].class)).hasSize(50);
   }

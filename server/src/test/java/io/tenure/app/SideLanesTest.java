@@ -58,9 +58,14 @@ class SideLanesTest {
 
   private void stallOnce(String kind) {
     Turn turn = turn(kind);
-    lanes.adopt(turn);
+    lanes.adopt(turn, /* stalled= */ true);
     lanes.ended(turn, DONE);
     answers.clear();
+  }
+
+  private void stallTwice(String kind) {
+    stallOnce(kind);
+    stallOnce(kind);
   }
 
   private boolean goesAside(String kind) {
@@ -72,7 +77,7 @@ class SideLanesTest {
   }
 
   private void flood(String kind) {
-    stallOnce(kind);
+    stallTwice(kind);
     for (int i = 0; i < MAX_LANE_THREADS + 1; i++) {
       Turn turn = turn(kind);
       assertThat(lanes.divert(turn)).isTrue();
@@ -81,8 +86,25 @@ class SideLanesTest {
   }
 
   @Test
-  void kindThatStalls_goesAsideForSpellsThatGrowAndAreForgotten() {
-    stallOnce("slow");
+  void kindThatStallsOnlyNowAndThen_staysOnTheLoop() {
+    for (int i = 0; i < 3; i++) {
+      stallOnce("unlucky");
+      assertThat(goesAside("unlucky")).isFalse();
+      loop.pass(2 * FIRST_SPELL_NANOS);
+    }
+  }
+
+  @Test
+  void kindWhoseTurnsOnlyLackACore_staysOnTheLoop() {
+    for (int i = 0; i < 3; i++) {
+      lanes.adopt(turn("starved"), /* stalled= */ false);
+      assertThat(goesAside("starved")).isFalse();
+    }
+  }
+
+  @Test
+  void kindThatStallsAgain_goesAsideForSpellsThatGrowAndAreForgotten() {
+    stallTwice("slow");
     assertThat(goesAside("slow")).isTrue();
     assertThat(goesAside("other")).isFalse();
     loop.pass(FIRST_SPELL_NANOS);
@@ -93,14 +115,14 @@ class SideLanesTest {
     assertThat(goesAside("slow")).isTrue();
 
     loop.pass(LONGEST_SPELL_NANOS);
-    stallOnce("slow");
+    stallTwice("slow");
     loop.pass(FIRST_SPELL_NANOS);
     assertThat(goesAside("slow")).isFalse();
   }
 
   @Test
   void burstOfTurns_startsOnlyAsEarlierOnesEndOrAreFoundSlow() {
-    stallOnce("slow");
+    stallTwice("slow");
     for (int i = 0; i < 10; i++) {
       lanes.divert(turn("slow"));
     }

@@ -8,6 +8,7 @@ import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.TypeOf;
+import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,7 +50,7 @@ class StateTest {
             failures.add(e);
           }
         };
-    assertThat(type.newInstance("lobby").run("play", TestObject.body(""), state))
+    assertThat(type.newInstance("room/lobby").run("play", TestObject.body(""), state))
         .isInstanceOf(Outcome.Returned.class);
     assertThat(failures).isEmpty();
   }
@@ -153,7 +154,7 @@ class StateTest {
           assertThat(s.bounded.get(1)).isNull();
           assertThat(s.bounded.get(2)).isEqualTo(2);
         });
-    assertThat(state.entries.tailMap(TurnState.LAZY_KEYS)).hasSize(3);
+    assertThat(state.entries.tailMap(StateKeys.LAZY)).hasSize(3);
   }
 
   @Test
@@ -161,7 +162,7 @@ class StateTest {
     turn(100, s -> append(s.bounded, 100));
     turn(2, s -> assertThat(s.bounded.last(10)).containsExactly(98, 99));
     turn(2, s -> append(s.bounded, 10));
-    assertThat(state.entries.tailMap(TurnState.LAZY_KEYS)).hasSize(2);
+    assertThat(state.entries.tailMap(StateKeys.LAZY)).hasSize(2);
     turn(100, s -> assertThat(s.bounded.last(10)).containsExactly(108, 109));
     turn(100, s -> assertThat(s.bounded.get(107)).isNull());
   }

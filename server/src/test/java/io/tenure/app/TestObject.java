@@ -10,7 +10,7 @@ final class TestObject {
   MemoryState state = new MemoryState();
 
   TestObject(ObjectType type) {
-    instance = type.newInstance("lobby");
+    instance = type.newInstance("room/lobby");
   }
 
   static TestObject of(Class<?> type) {

@@ -42,10 +42,11 @@ final class HostCosts {
     IntStream.range(0, 4).forEach(_ -> costs.round(Integer.parseInt(arguments[2])));
     LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
     System.out.printf(
-        "%d B live and %d B charged for each object; %d loads%n",
+        "%d B live and %d B charged for each object; %d loads, %d refusals%n",
         (liveBytes() - emptyBytes) / costs.objects,
         (long) costs.host.meters.get("tenure.host.memory.bytes").gauge().value() / costs.objects,
-        (long) costs.host.meters.counter("tenure.host.loads").count());
+        (long) costs.host.meters.counter("tenure.host.loads").count(),
+        costs.host.refused.get());
   }
 
   private void fill() {
@@ -109,7 +110,8 @@ final class HostCosts {
               call(object, "put", "{\"id\":\"s" + shape + "\",\"shape\":{\"d\":" + text + "}}");
           default -> call(object, "add", "{\"by\":1}");
         };
-    var key = new UUID(System.currentTimeMillis() << 16 | 0x7000, random.nextLong() >>> 2 | 1L << 63);
+    var key =
+        new UUID(System.currentTimeMillis() << 16 | 0x7000, random.nextLong() >>> 2 | 1L << 63);
     return call.setKey(key.toString()).build();
   }
 

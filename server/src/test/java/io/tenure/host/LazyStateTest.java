@@ -25,8 +25,11 @@ class LazyStateTest {
   private final StoredObject storage = new StoredObject();
   private final ArrayDeque<Commit> onTheirWay = new ArrayDeque<>();
   private final LiveObject live =
-      new LiveObject(ClaimResult.newBuilder().setLease(Lease.newBuilder().setSequence(1)).build());
-  private NavigableMap<ByteString, ByteString> model = new TreeMap<>(StateCache.ORDER);
+      new LiveObject(
+          ClaimResult.newBuilder().setLease(Lease.newBuilder().setSequence(1)).build(), 0);
+  private NavigableMap<ByteString, ByteString> model =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private long applied;
   private int loads;
 
   static LongStream seeds() {
@@ -37,15 +40,16 @@ class LazyStateTest {
   @MethodSource("seeds")
   void underRandomTurns_everyReadMatchesTheModel(long seed) {
     var random = new SplittableRandom(seed);
-    for (int call = 0; call < 500; call++) {
+    for (int call = 0; call < 1000; call++) {
       runCall(random.nextLong(), random.nextInt(10) > 0);
-      while (!onTheirWay.isEmpty() && random.nextInt(3) == 0) {
+      while (!onTheirWay.isEmpty() && random.nextInt(5) < 3) {
         storage.write(onTheirWay.element());
-        live.appliedUpTo(onTheirWay.remove().getSequence());
+        applied = onTheirWay.remove().getSequence();
       }
       if (random.nextInt(10) == 0) {
-        live.emptyCache();
+        live.emptyCache(applied);
       }
+      live.trimCache(applied, () -> true);
     }
     assertThat(loads).isGreaterThan(50);
   }
@@ -65,6 +69,28 @@ class LazyStateTest {
       }
     }
     assertThat(loads).isEqualTo(1);
+  }
+
+  @Test
+  void logThatIsReadAtItsEnd_keepsThatEndAndLittleMore() {
+    for (int size = 1; size < 1000; size++) {
+      Turn append = live.newTurn();
+      append.put(key(size - 1), filler(200));
+      Commit commit = live.nextCommit().addAllWrites(append.writes()).build();
+      live.committed(commit, size);
+      storage.write(commit);
+      live.trimCache(size, () -> true);
+      Turn read = live.newTurn();
+      try {
+        assertThat(read.range(key(Math.max(0, size - 20)), key(size), 20, false))
+            .hasSize(Math.min(size, 20));
+      } catch (TurnState.NotLoaded miss) {
+        loads++;
+        live.loaded(storage.load(read.missing()));
+      }
+      assertThat(live.bytes()).isLessThan(25_000);
+    }
+    assertThat(loads).isLessThanOrEqualTo(1);
   }
 
   private void runCall(long seed, boolean commits) {
@@ -95,7 +121,7 @@ class LazyStateTest {
       ByteString key = key(number);
       switch (random.nextInt(5)) {
         case 0, 1 -> {
-          ByteString value = key(random.nextInt());
+          ByteString value = key(random.nextInt()).concat(filler(random.nextInt(400)));
           turn.put(key, value);
           expected.put(key, value);
         }
@@ -116,6 +142,10 @@ class LazyStateTest {
         }
       }
     }
+  }
+
+  private static ByteString filler(int bytes) {
+    return ByteString.copyFrom(new byte[bytes]);
   }
 
   private static ByteString key(int number) {

@@ -1,8 +1,6 @@
 package io.tenure.host;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import com.google.protobuf.Message;
 import io.tenure.app.HostLoop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
@@ -18,6 +16,7 @@ final class LoneHost {
   static final int SHARD = StubbedHost.SHARD;
 
   final HostLoop loop = new HostLoop("host");
+  final AtomicLong refused = new AtomicLong();
   final MeterRegistry meters;
 
   private final AtomicLong unanswered = new AtomicLong();
@@ -30,11 +29,11 @@ final class LoneHost {
                     new StubbedHost(
                         loop,
                         loop,
-                        Duration.ofMinutes(1),
+                        IdleRelease.after(Duration.ofMinutes(2)),
                         2L << 30,
                         reply -> {
                           if (reply.getStatus() != Status.OK) {
-                            throw new AssertionError(reply);
+                            refused.incrementAndGet();
                           }
                           unanswered.decrementAndGet();
                         }),
@@ -58,7 +57,8 @@ final class LoneHost {
   long cpuNanos() {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> thread.getName().matches("host.*|ForkJoinPool-.*"))
-        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        .mapToLong(
+            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
         .sum();
   }
 }

@@ -63,13 +63,14 @@ final class StubbedHost {
   private final Host host;
 
   StubbedHost(
-      Loop loop, Turns turns, Duration idleRelease, long budgetBytes, Consumer<Reply> replies) {
+      Loop loop, Turns turns, IdleRelease idleRelease, long budgetBytes, Consumer<Reply> replies) {
     this.loop = loop;
     this.replies = replies;
     var random = new SplittableRandom(1);
     var context =
         new Context(SELF, Address.host(ID), loop, this::sent, random, () -> LAYOUT, meters);
-    this.host = new Host(context, TYPES::type, turns, idleRelease, MemoryBudget.of(() -> budgetBytes));
+    this.host =
+        new Host(context, TYPES::type, turns, idleRelease, MemoryBudget.of(() -> budgetBytes));
   }
 
   void take(Call call) {

@@ -15,6 +15,7 @@ import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.host.Host;
+import io.tenure.host.IdleRelease;
 import io.tenure.host.MemoryBudget;
 import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
@@ -72,7 +73,7 @@ final class OneNode implements NodeControls {
             context(host),
             QUILLROOM::type,
             turns,
-            Duration.ofMinutes(1),
+            IdleRelease.after(Duration.ofMinutes(1)),
             MemoryBudget.of(() -> 64 << 20)));
     startLeader(PARTITION, Partition::new);
     startLeader(SHARD, parts -> new Shard(parts, Duration.ofHours(1)));

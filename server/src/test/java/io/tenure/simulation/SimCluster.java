@@ -13,6 +13,7 @@ import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.group.Records;
 import io.tenure.host.Host;
+import io.tenure.host.IdleRelease;
 import io.tenure.host.MemoryBudget;
 import io.tenure.storage.Shard;
 import io.tenure.wire.Address;
@@ -148,7 +149,7 @@ final class SimCluster {
             context,
             type -> Optional.of(type.equals("lobby") ? LOBBY : watched),
             turns,
-            weather.idleRelease(),
+            IdleRelease.after(weather.idleRelease()),
             MemoryBudget.of(() -> objectBytes)));
   }
 

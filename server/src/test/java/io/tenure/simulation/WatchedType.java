@@ -30,11 +30,11 @@ record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectTy
   }
 
   @Override
-  public Instance newInstance(String name) {
-    Instance instance = type.newInstance(name);
+  public Instance newInstance(String object) {
+    Instance instance = type.newInstance(object);
     return (method, arguments, state) -> {
       if (state.lastEvent() > 0 || !readOnlyMethods().contains(method)) {
-        onTurn.accept("tape/" + name);
+        onTurn.accept(object);
       }
       return instance.run(method, arguments, state);
     };
