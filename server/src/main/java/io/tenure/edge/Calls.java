@@ -21,6 +21,9 @@ final class Calls {
   private static final int MAX_CALLS = 100_000;
   private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+  private static final long LONG_WAIT_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int CALLS_IN_USUAL_WAIT = 64;
+
   final KeyMaker keys;
   final Door door;
 
@@ -30,6 +33,7 @@ final class Calls {
   private final Counter taken;
   private final Timer waits;
   private long bytes;
+  private long usualWaitNanos;
 
   Calls(Context context, Hints hints) {
     this.door = new Door(context, hints);
@@ -74,7 +78,14 @@ final class Calls {
       bytes -= call.invocation.arguments().size();
     }
     answers.get(code).increment();
-    waits.record(nanoTime() - call.startedNanos, NANOSECONDS);
+    long waitNanos = nanoTime() - call.startedNanos;
+    waits.record(waitNanos, NANOSECONDS);
+    usualWaitNanos += (Math.min(waitNanos, LONG_WAIT_NANOS) - usualWaitNanos) / CALLS_IN_USUAL_WAIT;
+  }
+
+  /** A running mean, in which a few very slow calls count for little. */
+  long usualWaitNanos() {
+    return usualWaitNanos;
   }
 
   void tick() {

@@ -87,6 +87,14 @@ public final class Lane implements Receiver {
     return context.layout().regions();
   }
 
+  /**
+   * How long a request may be left unread, for the sake of reading several at once: so little,
+   * beside what calls take, that clients who wait for each answer lose only a few percent.
+   */
+  public long patienceNanos() {
+    return calls.usualWaitNanos() / 8;
+  }
+
   public Inspector inspector() {
     return inspector;
   }

@@ -16,7 +16,7 @@ final class Holding extends ChannelInboundHandlerAdapter implements Holdings.Hol
   /** No decoder keeps more. Beyond it, a body that is too large is being skipped. */
   private static final int MOST_KEPT_BYTES = 8 << 20;
 
-  private final Holdings holdings;
+  private Holdings holdings;
   private Channel channel;
   private long readBytes;
   private long unsentBytes;
@@ -70,6 +70,13 @@ final class Holding extends ChannelInboundHandlerAdapter implements Holdings.Hol
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     holdings.release(this);
+  }
+
+  /** Call it on the loop that the connection is leaving. The next read or write is counted anew. */
+  void moveTo(Holdings next) {
+    holdings.release(this);
+    isHolding = false;
+    holdings = next;
   }
 
   @Override

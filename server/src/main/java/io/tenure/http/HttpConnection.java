@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -19,6 +20,7 @@ import io.tenure.http.Response.Ending;
 import io.tenure.loop.Fatal;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +30,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private static final int LINGER_SECONDS = 5;
 
+  /** Moving costs about as much as a request, so it is for connections that will stay. */
+  private static final int SERVED_BEFORE_MOVING = 4;
+
   final Client share = new Client();
   final Holding holding;
 
-  private final Routes routes;
+  private final Supplier<Routes> wanted;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);
   private ChannelHandlerContext context;
+  private Routes routes;
+  private long served;
   private boolean busy;
   private boolean serving;
   private boolean closing;
@@ -41,10 +48,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private Ending ending;
   private boolean wantsBody;
 
-  HttpConnection(Routes routes, Holding holding) {
+  HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
     super(false);
     this.holding = holding;
     this.routes = routes;
+    this.wanted = wanted;
   }
 
   ChannelHandlerContext context() {
@@ -114,13 +122,37 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     if (ending != Ending.CLOSE) {
       context.writeAndFlush(encoded, context.voidPromise());
       holding.wrote(bytes);
-      busy = false;
-      serveWaiting();
+      served++;
+      carryOn();
     } else {
       closing = true;
       dropWaiting();
       context.writeAndFlush(encoded).addListener(_ -> closeGently());
       holding.wrote(bytes);
+    }
+  }
+
+  /** Between two requests no lane knows of the connection, so it can change to another loop. */
+  private void carryOn() {
+    Routes next = served < SERVED_BEFORE_MOVING ? routes : wanted.get();
+    if (next == routes || inputEnded || !waiting.isEmpty() || hasUnsentBytes()) {
+      busy = false;
+      serveWaiting();
+    } else {
+      context.deregister().addListener(_ -> arriveAt(next));
+    }
+  }
+
+  private boolean hasUnsentBytes() {
+    Channel channel = context.channel();
+    return channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+  }
+
+  private void arriveAt(Routes next) {
+    if (context.channel().isOpen()) {
+      holding.moveTo(next.holdings);
+      routes = next;
+      next.loop.register(context.channel()).addListener(_ -> carryOn());
     }
   }
 

@@ -15,11 +15,13 @@ import io.tenure.edge.Lane;
 import io.tenure.net.Sockets;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** A node's HTTP port. */
 public final class HttpServer {
@@ -38,13 +40,18 @@ public final class HttpServer {
   public static void start(
       InetSocketAddress address,
       EventLoopGroup loops,
-      Map<EventLoop, Lane> lanes,
+      Map<Executor, Lane> lanes,
       NodeControls node,
       MeterRegistry meters) {
-    Map<Executor, Routes> routes = new HashMap<>();
-    loops.forEach(
-        loop -> routes.put(loop, new Routes(node, lanes.get((EventLoop) loop), new Flusher(loop))));
-    measure(routes.values().stream().map(each -> each.holdings).toList(), meters);
+    List<EventLoop> all = new ArrayList<>();
+    loops.forEach(loop -> all.add((EventLoop) loop));
+    List<Routes> routes =
+        all.stream().map(loop -> new Routes(node, lanes.get(loop), loop)).toList();
+    measure(routes.stream().map(each -> each.holdings).toList(), meters);
+    var spread = new Spread(all.size());
+    if (all.size() > 1) {
+      LoopUsage.watch(all, spread::observe);
+    }
     var room = new Semaphore(maxConnections());
     var initializer =
         new ChannelInitializer<>() {
@@ -52,7 +59,9 @@ public final class HttpServer {
           protected void initChannel(Channel channel) {
             if (room.tryAcquire()) {
               channel.closeFuture().addListener(_ -> room.release());
-              install(channel, routes.get(channel.eventLoop()));
+              int home = all.indexOf(channel.eventLoop());
+              int lot = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+              install(channel, routes.get(home), () -> routes.get(spread.loopFor(home, lot)));
             } else {
               channel.close();
             }
@@ -84,7 +93,8 @@ public final class HttpServer {
     return Math.clamp(Math.min(byDescriptors, byHeap), 1, Integer.MAX_VALUE);
   }
 
-  static void install(Channel channel, Routes routes) {
+  /** {@code wanted} gives the routes of the loop on which the connection should now be. */
+  static void install(Channel channel, Routes routes, Supplier<Routes> wanted) {
     var limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
@@ -96,6 +106,6 @@ public final class HttpServer {
             holding,
             new HttpRequestDecoder(limits),
             new BodyAggregator(),
-            new HttpConnection(routes, holding));
+            new HttpConnection(routes, wanted, holding));
   }
 }

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -28,6 +29,7 @@ final class Routes {
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
   private static final AsciiString READ = AsciiString.cached("tenure-read");
 
+  final EventLoop loop;
   final Holdings holdings = new Holdings(Holdings.BYTES_PER_LOOP, System::nanoTime);
 
   private final NodeControls node;
@@ -35,10 +37,11 @@ final class Routes {
   private final Flusher flusher;
 
   /** The lane is null on a node that is not an edge. */
-  Routes(NodeControls node, Lane lane, Flusher flusher) {
+  Routes(NodeControls node, Lane lane, EventLoop loop) {
     this.node = node;
     this.lane = lane;
-    this.flusher = flusher;
+    this.loop = loop;
+    this.flusher = new Flusher(loop);
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {

@@ -33,6 +33,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private Link link;
   private String peer;
   private String peerCluster;
+  private long roundTripNanos;
   private int silentTicks;
   private int unansweredTicks = -1;
   private boolean sentSinceHeard;
@@ -46,6 +47,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   Channel channel() {
     return channel;
+  }
+
+  /** As the kernel last estimated it, or 0 if it does not say. */
+  long roundTripNanos() {
+    return roundTripNanos;
   }
 
   void write(ByteBuf frames) {
@@ -120,6 +126,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       return;
     }
     silentTicks++;
+    roundTripNanos = Sockets.roundTripNanos(channel);
     if (link == null ? silentTicks >= TICKS_FOR_HELLO : isDead()) {
       channel.close();
     } else {

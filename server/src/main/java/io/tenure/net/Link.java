@@ -20,6 +20,8 @@ final class Link {
   private static final int TRIM_EVERY_BYTES = 1 << 20;
   private static final int WRITE_BYTES = 256 << 10;
   private static final long REDIAL_MILLIS = 200;
+  private static final long SHORTEST_BEAT_NANOS = 1 << 17;
+  private static final long LONGEST_BEAT_NANOS = 1 << 19;
 
   private record Queued(Frame frame, long sentNanos) {}
 
@@ -36,6 +38,7 @@ final class Link {
   private boolean dialling;
   private boolean wasLost;
   private long delayNanos;
+  private long restUntilNanos = System.nanoTime();
 
   Link(Transport transport, String peer, EventLoop loop) {
     this.transport = transport;
@@ -77,11 +80,14 @@ final class Link {
       return;
     }
     while (connection != null && connection.channel().isWritable() && !isEmpty()) {
-      long dueNanos = System.nanoTime() - delayNanos;
+      long nowNanos = System.nanoTime();
+      long dueNanos = nowNanos - delayNanos;
       long waitNanos = Math.min(waitNanos(urgent, dueNanos), waitNanos(ordinary, dueNanos));
+      waitNanos = Math.max(waitNanos, restUntilNanos - nowNanos);
       if (waitNanos > 0) {
         if (drainScheduled.compareAndSet(false, true)) {
-          loop.schedule(this::scheduledDrain, waitNanos, NANOSECONDS);
+          loop.schedule(
+              this::scheduledDrain, beatFrom(nowNanos + waitNanos) - nowNanos, NANOSECONDS);
         }
         return;
       }
@@ -91,8 +97,20 @@ final class Link {
       takeDueFrames(urgent, dueNanos, out);
       takeDueFrames(ordinary, dueNanos, out);
       queuedBytes.addAndGet(-out.readableBytes());
+      restUntilNanos = out.readableBytes() < WRITE_BYTES ? beatFrom(nowNanos) : nowNanos;
       connection.write(out);
     }
+  }
+
+  /**
+   * A packet costs far more than its bytes, so a link to a distant peer writes at most once a beat,
+   * which is under a hundredth of the round trip. All links count their beats from the same moment,
+   * so that one wake-up serves them all.
+   */
+  private long beatFrom(long nanos) {
+    long roundTripNanos = 2 * delayNanos + connection.roundTripNanos();
+    long beatNanos = Long.highestOneBit(Math.min(roundTripNanos / 100, LONGEST_BEAT_NANOS));
+    return beatNanos < SHORTEST_BEAT_NANOS ? nanos : Math.ceilDiv(nanos, beatNanos) * beatNanos;
   }
 
   private boolean isEmpty() {

@@ -1,10 +1,13 @@
 package io.tenure.net;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -17,6 +20,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
 
 /** Netty's set-up: epoll where there is one, and NIO elsewhere. */
 public final class Sockets {
@@ -26,13 +31,32 @@ public final class Sockets {
 
   public static EventLoopGroup newLoops(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
+        threads, new DefaultThreadFactory(name, true), polling());
+  }
+
+  /**
+   * Each of these loops, when it is busy, leaves its sockets alone for as long as it is allowed.
+   */
+  public static EventLoopGroup newNappingLoops(
+      String name, int threads, ToLongFunction<Executor> patienceNanos) {
+    return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        loop -> new Napper(polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop)));
+  }
+
+  private static IoHandlerFactory polling() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   static Channel newChannel() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  static long roundTripNanos(Channel channel) {
+    return channel instanceof EpollSocketChannel epoll
+        ? MICROSECONDS.toNanos(epoll.tcpInfo().rtt())
+        : 0;
   }
 
   public static void bind(ServerBootstrap server, InetSocketAddress address) {

@@ -21,6 +21,7 @@ import io.tenure.http.HttpServer;
 import io.tenure.http.NodeControls;
 import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
+import io.tenure.net.GatheringOutbox;
 import io.tenure.net.Mailbox;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
@@ -28,6 +29,7 @@ import io.tenure.net.Transport;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
@@ -35,13 +37,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,13 +109,18 @@ final class Node implements Member.Owner, NodeControls {
 
   private void startHttp() {
     boolean isEdge = options.has(Role.EDGE);
-    EventLoopGroup loops = Sockets.newLoops("http", isEdge ? options.edgeThreads : 1);
-    Map<EventLoop, Lane> lanes = new HashMap<>();
+    Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
+    EventLoopGroup loops =
+        Sockets.newNappingLoops(
+            "http",
+            isEdge ? options.edgeThreads : 1,
+            loop -> lanes.containsKey(loop) ? lanes.get(loop).patienceNanos() : 0);
     var hints = new Hints(HINTS);
     for (int i = 0; isEdge && i < options.edgeThreads; i++) {
-      EventLoop loop = loops.next();
+      var loop = new NettyLoop(loops.next());
       Address address = Address.edgeLane(self.getId(), i);
-      lanes.put(loop, start(address, new NettyLoop(loop), context -> new Lane(context, hints)));
+      var outbox = new GatheringOutbox(loop, transport.outbox(address));
+      lanes.put(loop.events(), start(address, loop, outbox, context -> new Lane(context, hints)));
     }
     HttpServer.start(Sockets.parse(options.http), loops, lanes, this, meters);
   }
@@ -125,11 +133,15 @@ final class Node implements Member.Owner, NodeControls {
     host = Optional.of(start(Address.host(self.getId()), loop, create));
   }
 
-  /** Builds a role on its own loop, and gives it a mailbox. */
   private <R extends Receiver> R start(Address address, Loop loop, Function<Context, R> role) {
+    return start(address, loop, transport.outbox(address), role);
+  }
+
+  /** Builds a role on its own loop, and gives it a mailbox. */
+  private <R extends Receiver> R start(
+      Address address, Loop loop, Outbox outbox, Function<Context, R> role) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
-    var context =
-        new Context(self, address, loop, transport.outbox(address), random, () -> layout, meters);
+    var context = new Context(self, address, loop, outbox, random, () -> layout, meters);
     R receiver = CompletableFuture.supplyAsync(() -> role.apply(context), loop).join();
     transport.register(address, new Mailbox(loop, receiver));
     return receiver;

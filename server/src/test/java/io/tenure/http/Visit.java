@@ -31,8 +31,8 @@ final class Visit {
   private boolean stayedOpen;
 
   private Visit() {
-    var flusher = new Flusher(wire.channel.eventLoop());
-    HttpServer.install(wire.channel, new Routes(node, node.lane, flusher));
+    var routes = new Routes(node, node.lane, wire.channel.eventLoop());
+    HttpServer.install(wire.channel, routes, () -> routes);
     ChannelPipeline pipeline = wire.channel.pipeline();
     pipeline.addAfter(
         pipeline.context(HttpRequestDecoder.class).name(), null, new RequestCounter());

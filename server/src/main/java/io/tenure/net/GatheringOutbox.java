@@ -1,0 +1,56 @@
+package io.tenure.net;
+
+import com.google.protobuf.Message;
+import io.tenure.loop.Loop;
+import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
+import java.util.ArrayDeque;
+
+/**
+ * Holds a loop's messages until it has done the work that is waiting. A receiver that got each as
+ * it was made would wake, deal with it, and be asleep again before the next. Only the loop's own
+ * tasks may send.
+ */
+public final class GatheringOutbox implements Outbox {
+  /** During a long pass, the receivers should be working too. */
+  static final int MOST_GATHERED = 64;
+
+  private record Letter(Address to, Message message) {}
+
+  private final Loop loop;
+  private final Outbox outbox;
+  private final ArrayDeque<Letter> gathered = new ArrayDeque<>();
+  private boolean scheduled;
+
+  public GatheringOutbox(Loop loop, Outbox outbox) {
+    this.loop = loop;
+    this.outbox = outbox;
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    gathered.add(new Letter(to, message));
+    if (gathered.size() >= MOST_GATHERED) {
+      sendAll();
+    } else if (!scheduled) {
+      scheduled = true;
+      loop.execute(this::endPass);
+    }
+  }
+
+  @Override
+  public boolean isBackedUp(Address to) {
+    return outbox.isBackedUp(to);
+  }
+
+  private void endPass() {
+    scheduled = false;
+    sendAll();
+  }
+
+  private void sendAll() {
+    for (Letter letter = gathered.poll(); letter != null; letter = gathered.poll()) {
+      outbox.send(letter.to(), letter.message());
+    }
+  }
+}

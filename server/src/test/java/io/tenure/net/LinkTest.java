@@ -1,0 +1,68 @@
+package io.tenure.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.tenure.wire.Address;
+import io.tenure.wire.Echo;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Outbox;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LinkTest {
+  private static final long DELAY_NANOS = MILLISECONDS.toNanos(40);
+  private static final int MESSAGES = 1000;
+
+  private record Arrival(long sentNanos, long arrivedNanos) {}
+
+  private final EventLoopGroup loops = Sockets.newLoops("test", 2);
+
+  @AfterEach
+  void stop() {
+    loops.shutdownGracefully(0, 1, SECONDS);
+  }
+
+  @Test
+  void overAPretendedDistance_everyMessageArrivesInOrderAndNoneEarly() throws Exception {
+    NodeInfo far = node("far");
+    var receiver = new Transport(far, loops.next(), _ -> DELAY_NANOS);
+    BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    receiver.register(
+        Address.host("far"),
+        (_, echo) -> arrivals.add(new Arrival(((Echo) echo).getSentNanos(), System.nanoTime())));
+    receiver.listen(Sockets.parse(far.getAddress()));
+    var sender = new Transport(node("near"), loops.next(), _ -> DELAY_NANOS);
+    sender.locate(far);
+    Outbox outbox = sender.outbox(Address.host("near"));
+
+    var sentNanos = new long[MESSAGES];
+    for (int i = 0; i < MESSAGES; i++) {
+      sentNanos[i] = System.nanoTime();
+      outbox.send(Address.host("far"), Echo.newBuilder().setSentNanos(sentNanos[i]).build());
+      LockSupport.parkNanos(200_000);
+    }
+
+    for (long sent : sentNanos) {
+      Arrival arrival = arrivals.take();
+      assertThat(arrival.sentNanos()).isEqualTo(sent);
+      assertThat(arrival.arrivedNanos() - sent).isGreaterThanOrEqualTo(DELAY_NANOS);
+    }
+  }
+
+  private static NodeInfo node(String id) throws IOException {
+    try (var probe = new ServerSocket(0)) {
+      String address = "127.0.0.1:" + probe.getLocalPort();
+      return NodeInfo.newBuilder().setId(id).setRegion(id).setAddress(address).build();
+    }
+  }
+}

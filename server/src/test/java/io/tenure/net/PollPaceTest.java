@@ -1,0 +1,53 @@
+package io.tenure.net;
+
+import static io.tenure.net.PollPace.LONGEST_PERIOD_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PollPaceTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private long nowNanos = -70 * MILLISECOND;
+  private long patienceNanos = 4 * MILLISECOND;
+  private final PollPace pace = new PollPace(() -> patienceNanos, nowNanos);
+
+  @Test
+  void whenManyRequestsComeAndCallsAreSlow_theLoopPausesButBriefly() {
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND / 10))
+        .isBetween(LONGEST_PERIOD_NANOS / 2, LONGEST_PERIOD_NANOS);
+  }
+
+  @Test
+  void whenRequestsAreFew_theLoopNeverPauses() {
+    assertThat(longestPauseWithRequestsEvery(2 * MILLISECOND)).isZero();
+  }
+
+  @Test
+  void whenCallsAreQuick_pausesShrinkAndThenEnd() {
+    patienceNanos = MILLISECOND / 3;
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND / 100)).isBetween(1L, patienceNanos);
+
+    patienceNanos = MILLISECOND / 20;
+    longestPauseWithRequestsEvery(MILLISECOND / 100);
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND / 100)).isZero();
+  }
+
+  @Test
+  void afterAPassThatFilledThePeriod_theLoopDoesNotPause() {
+    longestPauseWithRequestsEvery(MILLISECOND / 10);
+
+    pace.polled(nowNanos, 100);
+
+    assertThat(pace.waitNanos(nowNanos + LONGEST_PERIOD_NANOS)).isNotPositive();
+  }
+
+  private long longestPauseWithRequestsEvery(long gapNanos) {
+    long longestNanos = 0;
+    for (long endNanos = nowNanos + 200 * MILLISECOND; nowNanos < endNanos; nowNanos += gapNanos) {
+      pace.polled(nowNanos, 1);
+      longestNanos = Math.max(longestNanos, pace.waitNanos(nowNanos));
+    }
+    return longestNanos;
+  }
+}
