@@ -89,8 +89,8 @@ final class NodeOptions {
   @Option(
       names = "--edge-threads",
       paramLabel = "N",
-      description = "Edge: threads for clients. Default: one for every eight cores.")
-  int edgeThreads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
+      description = "Edge: threads for clients. Default: one for every six cores.")
+  int edgeThreads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 6);
 
   @Option(
       names = "--key-window",
