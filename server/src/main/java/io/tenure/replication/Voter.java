@@ -14,6 +14,7 @@ import io.tenure.replication.RestartGate.Position;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.RaftMessage.Reply;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +22,9 @@ import java.util.function.Supplier;
  * JRaft, and so past the gate's rules and the stagger's. Only the raft loop runs it.
  */
 final class Voter {
+  /** Nobody waits for a follower to apply, and much of the cost is in waking up to cold caches. */
+  private static final long APPLY_EVERY_NANOS = Duration.ofMillis(40).toNanos();
+
   private final Engine engine;
   private final RaftServerService raft;
   private final RestartGate gate;
@@ -28,6 +32,7 @@ final class Voter {
   private final String self;
   private final Stagger stagger;
   private final Transfers transfers;
+  private long appliedNanos;
 
   Voter(Engine engine, RestartGate gate, Supplier<Placement> placement) {
     this.engine = engine;
@@ -37,6 +42,7 @@ final class Voter {
     this.self = engine.seat.shared().node();
     this.stagger = new Stagger(rank(self) == 0, now());
     this.transfers = new Transfers(engine);
+    this.appliedNanos = now();
   }
 
   boolean isFitToLead() {
@@ -93,13 +99,24 @@ final class Voter {
             engine.syncs.afterAll(() -> super.sendResponse(written));
           }
         };
-    Message response = raft.handleAppendEntriesRequest(request, onceSynced);
+    Message response = raft.handleAppendEntriesRequest(bunched(request), onceSynced);
     if (request.getTerm() == engine.term()) {
       stagger.contented(now());
     }
     if (response != null) {
       responder.sendResponse(response);
     }
+  }
+
+  /** Hides how much is committed, which is always safe. The next heartbeat tells at the latest. */
+  private AppendEntriesRequest bunched(AppendEntriesRequest request) {
+    if (request.getEntriesCount() > 0) {
+      if (now() - appliedNanos < APPLY_EVERY_NANOS) {
+        return request.toBuilder().setCommittedIndex(0).build();
+      }
+      appliedNanos = now();
+    }
+    return request;
   }
 
   private Message vote(RequestVoteRequest request, Responder responder) {
