@@ -11,6 +11,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -51,13 +52,7 @@ public final class Rocks implements AutoCloseable {
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
     bloomFilter = new BloomFilter(10);
     deletions = gentleDeletions();
-    forTables =
-        common()
-            .setSstFileManager(deletions)
-            .setWriteBufferManager(writeBuffers)
-            .setWriteBufferSize(Math.clamp(cacheBytes / 16, 2 * MIB, 64 * MIB))
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setTableFormatConfig(blocks().setFilterPolicy(bloomFilter));
+    forTables = options(Math.clamp(cacheBytes / 8, 2 * MIB, 128 * MIB));
   }
 
   /** For a table's {@link WriteBehind}, which has two buffers of this size on the heap. */
@@ -99,8 +94,18 @@ public final class Rocks implements AutoCloseable {
     }
   }
 
-  private static Options common() {
+  private Options options(long memtableBytes) {
     return new Options()
+        .setSstFileManager(deletions)
+        .setWriteBufferManager(writeBuffers)
+        .setWriteBufferSize(memtableBytes)
+        // Every flush overlaps all of the next level, so merging fewer at once would mostly rewrite
+        // it.
+        .setLevel0FileNumCompactionTrigger(8)
+        .setLevel0SlowdownWritesTrigger(32)
+        .setLevel0StopWritesTrigger(48)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setTableFormatConfig(blocks())
         .setCreateIfMissing(true)
         .setMaxWriteBufferNumber(4)
         .setMaxBackgroundJobs(4)
@@ -122,7 +127,11 @@ public final class Rocks implements AutoCloseable {
   private BlockBasedTableConfig blocks() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
+        .setFilterPolicy(bloomFilter)
         .setCacheIndexAndFilterBlocks(true)
+        // A whole file's filter may not fit into the cache, and would then be read for every key.
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
 

@@ -22,7 +22,7 @@ public final class RocksTable implements Table, AutoCloseable {
   private static final byte[] APPLIED_KEY = {0, 'i'};
   private static final byte[] FIRST_UNRESERVED_KEY = {1};
   private static final byte[] ALONE = {};
-  private static final long FORMAT = 1;
+  private static final long FORMAT = 2;
 
   private final Database database;
   private final WriteBehind rows;

@@ -102,13 +102,13 @@ final class NodeOptions {
       names = "--checkpoint-bytes",
       paramLabel = "N",
       description = "Store: checkpoint a replica after so much log. Default: ${DEFAULT-VALUE}.")
-  long checkpointBytes = 64 << 20;
+  long checkpointBytes = 128 << 20;
 
   @Option(
       names = "--cache-bytes",
       paramLabel = "N",
       description = "Store: memory for RocksDB, outside the heap. Default: ${DEFAULT-VALUE}.")
-  long cacheBytes = 512 << 20;
+  long cacheBytes = Math.clamp(HEAP_BYTES / 8, 512L << 20, 4L << 30);
 
   @Option(
       names = "--initial-stores",

@@ -6,12 +6,13 @@ import io.tenure.kv.Table;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
+import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** The state and events of a shard's objects. Whether a write is allowed is not decided here. */
 final class Contents {
@@ -23,18 +24,18 @@ final class Contents {
       Load.newBuilder().setTo(StateKeys.LAZY).setLimit(Integer.MAX_VALUE).build();
 
   private final Table table;
+  private final StateRows state;
 
   Contents(Table table) {
     this.table = table;
+    this.state = new StateRows(table);
   }
 
-  void write(String object, Commit commit, long lastEventBefore) {
-    byte[] state = Rows.state(object);
-    for (Entry write : commit.getWritesList()) {
-      byte[] value = write.hasValue() ? write.getValue().toByteArray() : null;
-      table.putIn(state, write.getKey().toByteArray(), value);
-    }
-    long number = lastEventBefore;
+  /** Notes on the lease what it has to know of the object's state and events. */
+  void write(String object, Commit commit, Lease.Builder lease) {
+    state.write(object, commit.getWritesList(), lease);
+    long number = lease.getLastEvent();
+    lease.setLastEvent(number + commit.getEventsCount());
     for (ByteString event : commit.getEventsList()) {
       byte[] events = Rows.events(object);
       table.putIn(events, Rows.event(++number), event.toByteArray());
@@ -45,33 +46,34 @@ final class Contents {
   }
 
   /** The keys that an object wants with its activation, as far as they are small. */
-  Page preload(String object) {
-    return read(object, PRELOAD, PRELOAD_BYTES, 0);
+  Page preload(String object, Lease lease) {
+    ByteString end = lease.getHasLazyRows() ? StateKeys.LAZY : StateKeys.END;
+    return read(object, lease, PRELOAD, end, PRELOAD_BYTES, 0);
   }
 
-  Page load(String object, Load load) {
-    return read(object, load, PAGE_BYTES, 1);
-  }
-
-  private Page read(String object, Load load, int maxBytes, int minEntries) {
+  Page load(String object, Lease lease, Load load) {
     // Going up, a page also says how far beyond its range there is nothing. Otherwise each append
     // to a log would leave an unknown gap before it, and the next read would have to load again.
     ByteString end = load.getDownwards() ? load.getTo() : StateKeys.END;
+    return read(object, lease, load, end, PAGE_BYTES, 1);
+  }
+
+  private Page read(
+      String object, Lease lease, Load load, ByteString end, int maxBytes, int minEntries) {
     Page.Builder page = Page.newBuilder().setFrom(load.getFrom()).setTo(end);
     var visitor =
-        new BiPredicate<byte[], byte[]>() {
+        new Predicate<Entry>() {
           private long bytes;
 
           @Override
-          public boolean test(byte[] row, byte[] value) {
-            ByteString key = UnsafeByteOperations.unsafeWrap(row);
-            bytes += key.size() + value.length;
+          public boolean test(Entry entry) {
+            ByteString key = entry.getKey();
+            bytes += key.size() + entry.getValue().size();
             int count = page.getEntriesCount();
             boolean fits = count < minEntries || (count < load.getLimit() && bytes <= maxBytes);
             if (fits
                 && ByteString.unsignedLexicographicalComparator().compare(key, load.getTo()) < 0) {
-              page.addEntries(
-                  Entry.newBuilder().setKey(key).setValue(UnsafeByteOperations.unsafeWrap(value)));
+              page.addEntries(entry);
               return true;
             }
             // The page reaches right up to the first entry that it leaves out.
@@ -83,12 +85,7 @@ final class Contents {
             return false;
           }
         };
-    table.scan(
-        Rows.state(object),
-        load.getFrom().toByteArray(),
-        end.toByteArray(),
-        load.getDownwards(),
-        visitor);
+    state.scan(object, lease, load.getFrom(), end, load.getDownwards(), visitor);
     return page.build();
   }
 

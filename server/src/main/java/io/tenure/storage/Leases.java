@@ -10,7 +10,7 @@ import java.util.SequencedMap;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
 final class Leases {
-  /** At about 250 bytes each, a store's six or so shards take a twentieth of the heap. */
+  /** At about 300 bytes each, a store's six or so shards take a twentieth of the heap. */
   private static final long MAX_CACHED = Runtime.getRuntime().maxMemory() / 32_000;
 
   private static final class Cached {

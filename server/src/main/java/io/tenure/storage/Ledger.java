@@ -6,7 +6,9 @@ import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
+import io.tenure.wire.Load;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Page;
 import io.tenure.wire.TenancyRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -110,11 +112,8 @@ final class Ledger {
   }
 
   private void write(String object, Commit commit, Lease lease) {
-    contents.write(object, commit, lease.getLastEvent());
-    Lease.Builder next =
-        lease.toBuilder()
-            .setSequence(commit.getSequence())
-            .setLastEvent(lease.getLastEvent() + commit.getEventsCount());
+    Lease.Builder next = lease.toBuilder().setSequence(commit.getSequence());
+    contents.write(object, commit, next);
     if (commit.hasKey()) {
       keys.add(object, commit.getKey(), next);
     }
@@ -137,8 +136,16 @@ final class Ledger {
     TenancyRecord holder = tenancies.find(lease.getTenancy());
     return ClaimResult.newBuilder()
         .setObject(object)
-        .setLease(lease)
+        .setLease(lease.toBuilder().clearSmallState())
         .setHolder(holder == null ? "" : holder.getHost());
+  }
+
+  Page preload(String object) {
+    return contents.preload(object, leases.of(object));
+  }
+
+  Page load(String object, Load load) {
+    return contents.load(object, leases.of(object), load);
   }
 
   long lastEvent(String object) {

@@ -20,7 +20,7 @@ record Queries(Table table, Ledger ledger) {
     String object = question.getObject();
     Answer.Builder answer = Answer.newBuilder();
     return switch (question.getKindCase()) {
-      case LOAD -> Optional.of(answer.setPage(ledger.contents.load(object, question.getLoad())));
+      case LOAD -> Optional.of(answer.setPage(ledger.load(object, question.getLoad())));
       case FIND_KEY -> Optional.of(answer.setKey(ledger.keys.find(object, question.getFindKey())));
       case READ_EVENTS -> events(object, question.getReadEvents());
       case ROSTER -> Optional.of(answer.setRoster(roster()));

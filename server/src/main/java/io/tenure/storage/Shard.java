@@ -159,7 +159,7 @@ public final class Shard implements Machine {
     ClaimResult.Builder outcome = ledger.describe(object);
     boolean won = outcome.getLease().getTenancy() == claimant;
     if (won && outcome.getLease().getSequence() > 0) {
-      outcome.setState(ledger.contents.preload(object));
+      outcome.setState(ledger.preload(object));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
       Contested contested =
           Contested.newBuilder().setShard(parts.group()).setObject(object).build();

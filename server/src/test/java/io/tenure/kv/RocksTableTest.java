@@ -95,12 +95,12 @@ class RocksTableTest {
   void formatIsUnknown_theTableIsRefused_butNotCalledDamaged() throws RocksDBException {
     table.close();
     try (RocksDB db = rocks.openTable(folder.resolve("table"))) {
-      db.put(RocksTable.FORMAT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(2).array());
+      db.put(RocksTable.FORMAT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(99).array());
     }
 
     assertThatExceptionOfType(DiskException.class)
         .isThrownBy(() -> RocksTable.open(rocks, folder.resolve("table")))
-        .withMessageContaining("has format 2")
+        .withMessageContaining("has format 99")
         .matches(refusal -> !refusal.isDamage());
   }
 

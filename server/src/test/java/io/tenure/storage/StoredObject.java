@@ -2,6 +2,7 @@ package io.tenure.storage;
 
 import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 
@@ -11,13 +12,22 @@ public final class StoredObject {
 
   private final MemoryTable table = new MemoryTable();
   private final Contents contents = new Contents(table);
+  private final Lease.Builder lease = Lease.newBuilder();
 
   public void write(Commit commit) {
-    contents.write(OBJECT, commit, 0);
+    contents.write(OBJECT, commit, lease);
     table.commit(table.appliedIndex() + 1);
   }
 
   public Page load(Load load) {
-    return contents.load(OBJECT, load);
+    return contents.load(OBJECT, lease.build(), load);
+  }
+
+  Page preload() {
+    return contents.preload(OBJECT, lease.build());
+  }
+
+  int rows() {
+    return table.size();
   }
 }
