@@ -9,6 +9,9 @@ import io.netty.channel.EventLoopGroup;
 import io.tenure.app.Application;
 import io.tenure.app.Heap;
 import io.tenure.app.HostLoop;
+import io.tenure.app.SpareLoops;
+import io.tenure.app.Turns;
+import io.tenure.app.VirtualTurns;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
@@ -127,9 +130,13 @@ final class Node implements Member.Owner, NodeControls {
 
   private void startHost(Application types) {
     var loop = new HostLoop("host");
+    Turns turns =
+        Boolean.getBoolean("tenure.virtual.turns")
+            ? new VirtualTurns(loop)
+            : new SpareLoops(loop, options.spareLoops);
     var memory = new MemoryBudget(options::objectBytes, heap::wasCrowded);
     Function<Context, Host> create =
-        context -> new Host(context, types::type, loop, options.idleRelease, memory);
+        context -> new Host(context, types::type, turns, options.idleRelease, memory);
     host = Optional.of(start(Address.host(self.getId()), loop, create));
   }
 

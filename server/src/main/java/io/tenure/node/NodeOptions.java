@@ -87,6 +87,12 @@ final class NodeOptions {
   Long objectBytes;
 
   @Option(
+      names = "--spare-loops",
+      paramLabel = "N",
+      description = "Host: more threads for turns, when busy. Default: one for every six cores.")
+  int spareLoops = Runtime.getRuntime().availableProcessors() / 6;
+
+  @Option(
       names = "--edge-threads",
       paramLabel = "N",
       description = "Edge: threads for clients. Default: one for every six cores.")
@@ -189,6 +195,7 @@ final class NodeOptions {
         edgeThreads > 0
             && edgeThreads <= 256
             && partitions > 0
+            && spareLoops >= 0
             && shardsPerStore > 0
             && checkpointBytes > 0
             && objectBytes() > 0

@@ -20,7 +20,7 @@ import javax.management.ObjectName;
  * objects, and calls a second.
  */
 final class HostCosts {
-  private static final long BUNCH_NANOS = 500_000;
+  private static final long BUNCH_NANOS = 1_000_000;
   private static final Duration ROUND = Duration.ofSeconds(5);
   private static final int ENTRIES = 20;
   private static final String TEXT = "the quick brown fox ".repeat(1000);
@@ -57,7 +57,7 @@ final class HostCosts {
           calls.add(write(object, i));
         }
       }
-      host.take(calls);
+      host.take(calls, () -> {});
       host.awaitFewerThan(5000);
     }
   }
@@ -65,23 +65,22 @@ final class HostCosts {
   private void round(int rate) {
     int bunch = (int) (rate * BUNCH_NANOS / 1e9);
     long[] waits = new long[(int) (ROUND.toNanos() / BUNCH_NANOS)];
-    long cpuBeforeNanos = host.cpuNanos();
+    var cpuBefore = LoneHost.cpuNanos(".*");
     long startNanos = System.nanoTime();
     for (int i = 0; i < waits.length; i++) {
       List<Call> calls = IntStream.range(0, bunch).mapToObj(_ -> next()).toList();
       LockSupport.parkNanos(startNanos + i * BUNCH_NANOS - System.nanoTime());
       int index = i;
       long sentNanos = System.nanoTime();
-      host.loop.execute(() -> waits[index] = System.nanoTime() - sentNanos);
-      host.take(calls);
+      host.take(calls, () -> waits[index] = System.nanoTime() - sentNanos);
     }
     host.awaitFewerThan(1);
-    long cpuNanos = host.cpuNanos() - cpuBeforeNanos;
+    long cpuNanos = LoneHost.cpuNanosSince(cpuBefore, "host.*|ForkJoinPool-.*");
     Arrays.sort(waits);
     System.out.printf(
-        "%.1f us a call, %d%% of a core; wait for the loop: p99 %.1f ms, worst %.1f%n",
+        "%.1f us a call, loop %d%% busy; wait for the loop: p99 %.1f ms, worst %.1f%n",
         cpuNanos / 1e3 / bunch / waits.length,
-        100 * cpuNanos / (System.nanoTime() - startNanos),
+        100 * LoneHost.cpuNanosSince(cpuBefore, "host") / (System.nanoTime() - startNanos),
         waits[waits.length * 99 / 100] / 1e6,
         waits[waits.length - 1] / 1e6);
   }

@@ -1,12 +1,18 @@
 package io.tenure.host;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.app.HostLoop;
+import io.tenure.app.SpareLoops;
+import io.tenure.app.VirtualTurns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -28,7 +34,9 @@ final class LoneHost {
                 () ->
                     new StubbedHost(
                         loop,
-                        loop,
+                        Boolean.getBoolean("tenure.virtual.turns")
+                            ? new VirtualTurns(loop)
+                            : new SpareLoops(loop, Integer.getInteger("spares", 0)),
                         IdleRelease.after(Duration.ofMinutes(2)),
                         2L << 30,
                         reply -> {
@@ -42,9 +50,13 @@ final class LoneHost {
     meters = host.meters;
   }
 
-  void take(List<Call> calls) {
+  void take(List<Call> calls, Runnable reached) {
     unanswered.addAndGet(calls.size());
-    loop.execute(() -> calls.forEach(host::take));
+    loop.execute(
+        () -> {
+          reached.run();
+          calls.forEach(host::take);
+        });
   }
 
   void awaitFewerThan(int calls) {
@@ -53,12 +65,18 @@ final class LoneHost {
     }
   }
 
-  /** Of every thread that can run a turn or the loop. */
-  long cpuNanos() {
+  /** By thread, for those whose names match. */
+  static Map<Long, Long> cpuNanos(String names) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().matches("host.*|ForkJoinPool-.*"))
-        .mapToLong(
-            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        .filter(thread -> thread.getName().matches(names))
+        .collect(toMap(Thread::threadId, thread -> threads.getThreadCpuTime(thread.threadId())));
+  }
+
+  /** A thread that has ended meanwhile is left out. */
+  static long cpuNanosSince(Map<Long, Long> before, String names) {
+    return cpuNanos(names).entrySet().stream()
+        .mapToLong(now -> now.getValue() - before.getOrDefault(now.getKey(), 0L))
         .sum();
   }
 }
