@@ -1,6 +1,5 @@
 package io.tenure.bench;
 
-import io.tenure.bench.ClusterOptions.Cluster;
 import io.tenure.bench.drive.Plan;
 import io.tenure.bench.drive.Processes;
 import io.tenure.bench.drive.Run;
@@ -11,7 +10,6 @@ import io.tenure.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -32,11 +30,9 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     abbreviateSynopsis = true,
     usageHelpWidth = 100,
-    subcommands = MergeCommand.class)
+    subcommands = {MergeCommand.class, PlotCommand.class})
 final class BenchCommand implements Callable<Integer> {
-  // Long enough to wake the objects, and too short for a host to release them again.
-  private static final Duration WAKE_AHEAD = Duration.ofSeconds(30);
-  private static final Duration NOTICE = Duration.ofMillis(500);
+  private static final double OVERWHELMED_BELOW_PERCENT = 99;
 
   private final Path root = Path.of(System.getProperty("tenure.root", ".")).toAbsolutePath();
   private final InstantSource clock = InstantSource.system();
@@ -98,48 +94,58 @@ final class BenchCommand implements Callable<Integer> {
     }
     // Mistakes should show before a cluster has been started for nothing.
     Workload.of(settings.sharedAmong(Part.parse(part).count()));
+    workload.requireFitting(settings);
+    if (!workload.rates.isEmpty()) {
+      if (startAt != null) {
+        throw new IllegalArgumentException("--start-at is for one rate, not for --rates");
+      }
+      output.expectSeveral();
+    }
     seed = seed == null ? fresh.nextLong(1L << 48) : seed;
     if (child != null) {
       obeyParent(settings);
       return 0;
     }
-    return output.publish(
-        target.devOptions == null ? drive(settings, target.file) : driveDev(settings),
-        spec.commandLine().getOut());
+    return target.devOptions == null ? drive(settings, target.file) : driveDev(settings);
   }
 
-  private Report driveDev(Settings settings) throws IOException, InterruptedException {
+  private int driveDev(Settings settings) throws IOException, InterruptedException {
     log("starting ./tenure dev " + target.devOptions);
     try (DevCluster dev = new DevCluster(root, target.devOptions, target.devCores)) {
-      Report report = drive(settings, dev.awaitReady());
-      if (report.isScored()) {
+      int exitCode = drive(settings, dev.awaitReady());
+      if (exitCode == 0) {
         dev.discardFolderOnClose();
       }
-      return report;
+      return exitCode;
     }
   }
 
-  private Report drive(Settings settings, Path description)
-      throws IOException, InterruptedException {
+  private int drive(Settings settings, Path description) throws IOException, InterruptedException {
     Instant start = startAt == null ? null : parseTime(startAt);
-    try (Generator generator = newGenerator(settings, description)) {
-      generator.setUp();
-      if (start != null) {
-        log("set up; waiting for " + start);
-        Thread.sleep(Duration.between(clock.instant(), start.minus(WAKE_AHEAD)));
+    Cluster cluster = target.resolve(description);
+    Workload whole = Workload.of(settings);
+    try (Generator generator = newGenerator(settings, cluster, description)) {
+      Conductor conductor = new Conductor(generator, whole, cluster, clock);
+      conductor.setUp();
+      log(start == null ? "set up" : "set up; waiting for " + start);
+      for (double rate : workload.rates.isEmpty() ? List.of(whole.rate()) : workload.rates) {
+        Report report = conductor.measure(rate, start);
+        int exitCode = output.publish(report, spec.commandLine().getOut());
+        if (exitCode != 0 || report.successPercent() < OVERWHELMED_BELOW_PERCENT) {
+          return exitCode;
+        }
       }
-      generator.wake();
-      return generator.measure(start == null ? clock.instant().plus(NOTICE) : start);
+      return 0;
     }
   }
 
-  private Generator newGenerator(Settings settings, Path description) throws IOException {
-    Cluster cluster = target.resolve(description);
+  private Generator newGenerator(Settings settings, Cluster cluster, Path description)
+      throws IOException {
     Plan plan = plan(settings, cluster, Part.parse(part));
     int sockets = plan.seating().seats().size();
     int count =
         processes == null
-            ? Processes.neededFor(sockets + plan.workload().connections())
+            ? Processes.neededFor(sockets + plan.workload().allConnections())
             : processes;
     log(
         "seed %d; %.0f requests/s, %d objects, %d sockets, %.0f deliveries/s, from %d processes"
@@ -178,6 +184,7 @@ final class BenchCommand implements Callable<Integer> {
         Workload.of(settings.sharedAmong(own.count())),
         cluster.geography(),
         cluster.edges(),
+        cluster.victims(Workload.of(settings).fault()),
         freshPrefix(),
         seed + ((own.number() - 1L) << 48));
   }

@@ -20,6 +20,8 @@ import java.util.List;
  * output, and begins the next on a line from its parent.
  */
 final class Children implements Generator {
+  private static final String SET_UP = "set up";
+  private static final String WAKE = "wake";
   private static final String DONE = "done";
 
   private final List<Process> processes = new ArrayList<>();
@@ -43,37 +45,31 @@ final class Children implements Generator {
   /** The child's side. */
   static void obey(Generator generator, Path report) throws IOException, InterruptedException {
     BufferedReader parent = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-    hear(parent);
-    generator.setUp();
-    System.out.println(DONE);
-    hear(parent);
-    generator.wake();
-    System.out.println(DONE);
-    generator.measure(Instant.parse(hear(parent))).write(report);
-    System.out.println(DONE);
-  }
-
-  private static String hear(BufferedReader parent) throws IOException {
-    String line = parent.readLine();
-    if (line == null) {
-      throw new IllegalStateException("the parent generator has gone");
+    for (String line = parent.readLine(); line != null; line = parent.readLine()) {
+      String[] words = line.split(" ", -1);
+      switch (line) {
+        case SET_UP -> generator.setUp();
+        case WAKE -> generator.wake();
+        default ->
+            generator.measure(Instant.parse(words[0]), Double.parseDouble(words[1])).write(report);
+      }
+      System.out.println(DONE);
     }
-    return line;
   }
 
   @Override
   public void setUp() throws IOException {
-    order("set up");
+    order(SET_UP);
   }
 
   @Override
   public void wake() throws IOException {
-    order("wake");
+    order(WAKE);
   }
 
   @Override
-  public Report measure(Instant start) throws IOException {
-    order(start.toString());
+  public Report measure(Instant start, double rate) throws IOException {
+    order(start + " " + rate);
     return Report.merge(reports.stream().map(Report::read).toList());
   }
 

@@ -1,6 +1,5 @@
 package io.tenure.bench;
 
-import io.tenure.bench.scenario.Site;
 import io.tenure.bench.workload.Geography;
 import java.net.URI;
 import java.nio.file.Files;
@@ -12,31 +11,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The options that say which cluster to drive, and from where. */
 final class ClusterOptions {
-  /** {@code edges} are those that clients use, by region; the other maps are by node. */
-  record Cluster(
-      Map<String, List<URI>> edges,
-      Geography geography,
-      String roundTrips,
-      Map<String, Long> pids,
-      Map<String, URI> urls) {
-    Site site() {
-      return new Site(
-          geography,
-          IntStream.range(0, geography.size())
-              .mapToObj(region -> edges.getOrDefault(geography.name(region), List.of()))
-              .toList(),
-          pids,
-          urls);
-    }
-  }
-
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
@@ -84,19 +64,12 @@ final class ClusterOptions {
     JsonNode json = description == null ? JsonMapper.shared().missingNode() : read(description);
     Set<String> regions = new TreeSet<>();
     Map<String, List<URI>> urls = new TreeMap<>();
-    Map<String, Long> pids = new TreeMap<>();
-    Map<String, URI> nodeUrls = new TreeMap<>();
-    for (JsonNode node : json.path("nodes")) {
-      String where = node.required("region").asString();
-      String url = node.required("url").asString();
-      regions.add(where);
-      nodeUrls.put(node.required("id").asString(), URI.create(url));
-      if (node.required("roles").valueStream().anyMatch(role -> role.asString().equals("edge"))) {
-        addEdge(urls, where + "=" + url);
+    List<Cluster.Node> nodes = json.path("nodes").valueStream().map(ClusterOptions::node).toList();
+    for (Cluster.Node node : nodes) {
+      regions.add(node.region());
+      if (node.roles().contains("edge")) {
+        addEdge(urls, node.region() + "=" + node.url());
       }
-      // A process id means something only on its own machine; 0 is nobody's.
-      boolean local = url.matches("http://(127\\.|localhost|\\[::1]).*");
-      pids.put(node.required("id").asString(), local ? node.path("pid").asLong(0) : 0);
     }
     edges.forEach(edge -> addEdge(urls, edge));
     regions.addAll(urls.keySet());
@@ -107,7 +80,19 @@ final class ClusterOptions {
       throw new IllegalArgumentException("there is no edge for the clients to use");
     }
     String trips = roundTrips == null ? roundTripsIn(json) : roundTrips;
-    return new Cluster(urls, Geography.of(regions, trips), trips, pids, nodeUrls);
+    return new Cluster(urls, Geography.of(regions, trips), trips, nodes);
+  }
+
+  private static Cluster.Node node(JsonNode json) {
+    String url = json.required("url").asString();
+    // A process id means something only on its own machine.
+    boolean local = url.matches("http://(127\\.|localhost|\\[::1]).*");
+    return new Cluster.Node(
+        json.required("id").asString(),
+        json.required("region").asString(),
+        json.required("roles").valueStream().map(JsonNode::asString).toList(),
+        URI.create(url),
+        local ? json.path("pid").asLong(0) : 0);
   }
 
   private static JsonNode read(Path path) {

@@ -10,7 +10,10 @@ interface Generator extends AutoCloseable {
 
   void wake() throws IOException, InterruptedException;
 
-  Report measure(Instant start) throws IOException, InterruptedException;
+  /**
+   * {@code rate} is that of all parts together. It may follow {@link #wake} any number of times.
+   */
+  Report measure(Instant start, double rate) throws IOException, InterruptedException;
 
   @Override
   void close() throws IOException;

@@ -27,8 +27,8 @@ record LocalGenerator(
   }
 
   @Override
-  public Report measure(Instant start) throws InterruptedException {
-    Run.Outcome outcome = run.measure(start, serverPids);
+  public Report measure(Instant start, double rate) throws InterruptedException {
+    Run.Outcome outcome = run.measure(start, rate / part.count(), serverPids);
     Report.Generator generator =
         new Report.Generator(
             part.toString(),
@@ -37,7 +37,7 @@ record LocalGenerator(
             start.toEpochMilli(),
             outcome.generatorCores(),
             outcome.serverCores());
-    return new Report(subject, List.of(generator), outcome.tally());
+    return new Report(subject.at(rate), List.of(generator), outcome.tally(), Map.of());
   }
 
   @Override

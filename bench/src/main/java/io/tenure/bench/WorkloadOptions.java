@@ -1,9 +1,13 @@
 package io.tenure.bench;
 
+import io.tenure.bench.workload.Schedule;
 import io.tenure.bench.workload.Settings;
+import io.tenure.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,11 +35,35 @@ final class WorkloadOptions {
   @Option(names = "--rate", paramLabel = "N", description = "Requests a second, of all parts.")
   String rate;
 
+  @Option(
+      names = "--rates",
+      paramLabel = "N",
+      split = ",",
+      description =
+          "Measures these rates in turn after one set-up, until one overwhelms the cluster.")
+  List<Double> rates = new ArrayList<>();
+
   @Option(names = "--duration", paramLabel = "TIME", description = "How long to measure, like 30s.")
   String duration;
 
   @Option(names = "--warm-up", paramLabel = "TIME", description = "How long to run before that.")
   String warmUp;
+
+  /** Refuses a series that the workload cannot go through. */
+  void requireFitting(Settings settings) {
+    if (rates.isEmpty()) {
+      return;
+    }
+    if (rates.stream().anyMatch(each -> !(each > 0))) {
+      throw new IllegalArgumentException("--rates must all be more than 0");
+    }
+    long sum = (long) Math.ceil(rates.stream().mapToDouble(each -> each).sum());
+    Workload together = Workload.of(settings.with(Map.of("rate", Long.toString(sum))));
+    if (together.clients() > 0 || together.fault().isPlanned()) {
+      throw new IllegalArgumentException("--rates needs an open loop, and no kill");
+    }
+    Schedule.requireEnoughDormant(together);
+  }
 
   Settings settings(Path root) throws IOException {
     if (!(scale > 0)) {

@@ -1,12 +1,15 @@
 package io.tenure.bench;
 
+import static java.util.Comparator.comparingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.bench.FakeEdge.Flaw;
+import io.tenure.bench.plot.Version;
 import io.tenure.bench.report.Count;
 import io.tenure.bench.report.Kind;
 import io.tenure.bench.report.Report;
 import io.tenure.bench.report.Tally;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -75,6 +78,44 @@ class BenchCommandTest {
 
     assertThat(report().generators()).extracting(Report.Generator::part).contains("1/2", "2/2");
     assertThat(report().tally().get(Count.REQUESTS)).isBetween(850L, 1150L);
+  }
+
+  @Test
+  void seriesOfRates_isMeasuredAndDrawnAfterOneSetUp() throws IOException {
+    assertThat(run(Flaw.NONE, "--rates=300,1500", "--processes=2", "--set=share.new=0.2"))
+        .as("%s%s", out, err)
+        .isZero();
+
+    Path reports = folder.resolve("report");
+    List<Report> runs =
+        Version.read(reports).runs().stream().sorted(comparingDouble(Report::load)).toList();
+    assertThat(runs).extracting(Report::load).containsExactly(300.0, 1500.0);
+    assertThat(runs.getFirst().tally().get(Count.REQUESTS)).isBetween(220L, 380L);
+    assertThat(runs.getLast().tally().get(Count.REQUESTS)).isBetween(1300L, 1700L);
+
+    Path load = folder.resolve("load.svg");
+    Path time = folder.resolve("time.svg");
+    assertThat(Main.commandLine().execute("plot", "--load=" + load, "--time=" + time, "" + reports))
+        .isZero();
+    assertThat(load).content().contains(">report<", ">1.5k<", "<circle").doesNotContain("NaN");
+    assertThat(time).content().contains("seconds since").doesNotContain("NaN");
+  }
+
+  @Test
+  void seriesThatWouldWakeADormantObjectTwice_isRefused() {
+    assertThat(run(Flaw.NONE, "--rates=100,200", "--set=share.dormant=0.1")).isEqualTo(Main.NO_RUN);
+
+    assertThat(err.toString()).contains("would wake 30 dormant objects");
+  }
+
+  @Test
+  void closedLoop_hasOneCallUnderWayForEachClient() {
+    assertThat(run(Flaw.NONE, "--set=clients=3")).as("%s", out).isZero();
+
+    Tally tally = report().tally();
+    assertThat(tally.get(Count.REQUESTS)).isGreaterThan(3);
+    assertThat(tally.get(Count.REQUESTS) - tally.get(Count.ANSWERED_IN_TIME)).isBetween(0L, 3L);
+    assertThat(tally.lateness().count()).isEqualTo(tally.get(Count.REQUESTS));
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -54,12 +55,22 @@ final class FakeEdge implements AutoCloseable {
   private final Flaw flaw;
   private final Map<String, FakeObject> objects = new ConcurrentHashMap<>();
   private final AtomicLong calls = new AtomicLong();
+  private final AtomicLong scrapes = new AtomicLong();
   private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(NioIoHandler.newFactory());
-  private final Channel listener;
+  private final String url = listen(() -> false);
+  private volatile BooleanSupplier countersAreDown = () -> false;
 
   FakeEdge(Flaw flaw) {
     this.flaw = flaw;
-    listener =
+  }
+
+  String url() {
+    return url;
+  }
+
+  /** Opens another port to the same objects, which answers nothing while it is silent. */
+  String listen(BooleanSupplier silent) {
+    Channel listener =
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
@@ -68,23 +79,35 @@ final class FakeEdge implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     channel.pipeline().addLast(new HttpServerCodec());
-                    channel.pipeline().addLast(new HttpObjectAggregator(1 << 20), new Client());
+                    channel
+                        .pipeline()
+                        .addLast(new HttpObjectAggregator(1 << 20), new Client(silent));
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), 0)
             .syncUninterruptibly()
             .channel();
-  }
-
-  String url() {
     return "http://localhost:" + ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
+  /** An object's owner is named after its type. */
+  void refuseCountersOverHttpWhile(BooleanSupplier down) {
+    countersAreDown = down;
+  }
+
   private final class Client extends SimpleChannelInboundHandler<Object> {
+    private final BooleanSupplier silent;
     private FakeObject object;
+
+    Client(BooleanSupplier silent) {
+      this.silent = silent;
+    }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Object message) {
+      if (silent.getAsBoolean()) {
+        return;
+      }
       long number = calls.incrementAndGet();
       boolean lossy = flaw == Flaw.LOSES_ANSWERS || flaw == Flaw.FORGETS_KEYS;
       boolean refuse = lossy && number % 50 == 0;
@@ -102,6 +125,11 @@ final class FakeEdge implements AutoCloseable {
     private FullHttpResponse serve(Channel channel, FullHttpRequest request, boolean refuse) {
       QueryStringDecoder uri = new QueryStringDecoder(request.uri());
       String[] path = uri.path().split("/", -1);
+      if (path[1].equals("metrics")) {
+        String lost =
+            "tenure_host_tenancies_lost_total{node=\"a b\"} " + scrapes.addAndGet(3) + ".0";
+        return response(HttpResponseStatus.OK, "# TYPE tenure_store_terms gauge\n" + lost);
+      }
       if (path[2].equals("admin")) {
         return response(HttpResponseStatus.OK, "{\"owner\":null}");
       }
@@ -119,9 +147,12 @@ final class FakeEdge implements AutoCloseable {
               ? JSON.createObjectNode().put("limit", uri.parameters().get("limit").getFirst())
               : JSON.readTree(request.content().toString(UTF_8));
       String result = object.call(path[5], arguments, request.headers().get("Idempotency-Key"));
-      return refuse
-          ? response(HttpResponseStatus.SERVICE_UNAVAILABLE, "{\"retryable\":true}")
-          : response(HttpResponseStatus.OK, result);
+      FullHttpResponse response =
+          refuse || (path[3].equals("counter") && countersAreDown.getAsBoolean())
+              ? response(HttpResponseStatus.SERVICE_UNAVAILABLE, "{\"retryable\":true}")
+              : response(HttpResponseStatus.OK, result);
+      response.headers().set("Tenure-Owner", path[3] + "-host");
+      return response;
     }
 
     private TextWebSocketFrame serve(JsonNode call, boolean refuse) {

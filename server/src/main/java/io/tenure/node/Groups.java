@@ -37,6 +37,7 @@ final class Groups {
     total(meters, "tenure.store.replicas", _ -> 1);
     total(meters, "tenure.store.replicas.waiting", replica -> replica.admitted() ? 0 : 1);
     total(meters, "tenure.store.replicas.leading", replica -> leads(replica) ? 1 : 0);
+    total(meters, "tenure.store.terms", ReplicaStatus::term);
     total(meters, "tenure.store.entries.applied", ReplicaStatus::appliedIndex);
     total(meters, "tenure.store.checkpoints", ReplicaStatus::checkpoints);
     total(meters, "tenure.store.checkpoints.installed", ReplicaStatus::checkpointsInstalled);

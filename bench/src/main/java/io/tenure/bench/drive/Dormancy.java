@@ -11,8 +11,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Asks the cluster, in a way that activates nothing, whether it has let the dormant objects go. */
 final class Dormancy implements AutoCloseable {
-  // Those that were made last are released last; this many of them span every host.
-  private static final int SAMPLE = 30;
+  // Those that were made last are released last, over several seconds and in no order.
+  private static final int SAMPLE = 200;
 
   private final Plan plan;
   private final HttpClient http =

@@ -24,6 +24,7 @@ import tools.jackson.core.JsonParser;
 /** One HTTP/1.1 connection, with at most one call on it. */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private static final AsciiString EPOCH = AsciiString.cached("tenure-epoch");
+  private static final AsciiString OWNER = AsciiString.cached("tenure-owner");
 
   private final Lane lane;
   private final HttpPool pool;
@@ -61,6 +62,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
         });
   }
 
+  void close() {
+    channel.close();
+  }
+
   void send(Call next) {
     call = next;
     call.connection = channel;
@@ -94,6 +99,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     int status = response.status().code();
     switch (status) {
       case 200 -> {
+        Outage outage = lane.plan().outage();
+        if (outage.watches(answered.request.object())) {
+          String owner = response.headers().get(OWNER, "");
+          outage.noteOwner(answered.request.object(), owner, lane.nowNanos());
+        }
         String epoch = response.headers().get(EPOCH);
         try (JsonParser json = Json.open(lane.copyOf(body), body.readableBytes())) {
           lane.answered(answered, json, epoch == null ? Ledgers.NO_EPOCH : Long.parseLong(epoch));

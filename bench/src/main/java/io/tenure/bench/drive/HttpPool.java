@@ -3,6 +3,8 @@ package io.tenure.bench.drive;
 import io.tenure.bench.report.Count;
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * One lane's connections to one edge, each with one call at a time.
@@ -13,11 +15,11 @@ import java.util.ArrayDeque;
  */
 final class HttpPool {
   private final Lane lane;
-  private final URI edge;
   private final int size;
   private final ArrayDeque<HttpConnection> idle = new ArrayDeque<>();
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
-  private int open;
+  private final Set<HttpConnection> all = new HashSet<>();
+  private URI edge;
 
   HttpPool(Lane lane, URI edge, int size) {
     this.lane = lane;
@@ -29,8 +31,19 @@ final class HttpPool {
     return edge;
   }
 
+  boolean isAllOpen() {
+    return all.size() == size;
+  }
+
+  /** The calls that were under way are tried again. */
+  void moveTo(URI other) {
+    edge = other;
+    idle.clear();
+    all.forEach(connection -> lane.runSoon(connection::close));
+  }
+
   void send(Call call) {
-    if (open < size && (idle.isEmpty() || call.owner instanceof Sweep)) {
+    if (!isAllOpen() && (idle.isEmpty() || call.owner instanceof Sweep)) {
       open(call);
     } else if (!idle.isEmpty()) {
       idle.pop().send(call);
@@ -51,7 +64,7 @@ final class HttpPool {
 
   void closed(HttpConnection connection) {
     idle.remove(connection);
-    open--;
+    all.remove(connection);
     Call next = nextWaiting();
     if (next != null) {
       open(next);
@@ -59,8 +72,9 @@ final class HttpPool {
   }
 
   private void open(Call first) {
-    open++;
-    new HttpConnection(lane, this).open(first);
+    HttpConnection connection = new HttpConnection(lane, this);
+    all.add(connection);
+    connection.open(first);
   }
 
   private Call nextWaiting() {

@@ -32,7 +32,8 @@ final class Lane {
   private final Encoder encoder;
   private final Recorder recorder;
   private final Frames frames;
-  private final List<List<HttpPool>> pools;
+  private final Draws draws;
+  private final Pools pools;
   private final List<Socket> sockets = new ArrayList<>();
   private final ArrayDeque<Call> byDeadline = new ArrayDeque<>();
   private byte[] scratch = new byte[1 << 16];
@@ -52,15 +53,17 @@ final class Lane {
     encoder = new Encoder(plan, wallClock, random);
     recorder = new Recorder(plan, this::nowNanos);
     frames = new Frames(this);
-    int poolSize = Math.ceilDiv(connections(), plan.edgesInUse());
-    pools =
-        plan.edges().stream()
-            .map(edges -> edges.stream().map(edge -> new HttpPool(this, edge, poolSize)).toList())
-            .toList();
+    draws = new Draws(plan.newSchedule(), share);
+    pools = new Pools(this);
     for (int seat = share.index(); seat < plan.seating().seats().size(); seat += share.count()) {
       sockets.add(new Socket(this, plan.seating().seats().get(seat)));
     }
     loop.scheduleWithFixedDelay(this::expire, 0, EXPIRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  Call newCall(Request request, Call.Owner owner, long dueNanos) {
+    long timeoutNanos = plan.workload().times().timeout().toNanos();
+    return new Call(request, plan.ledgers().of(request.object()), owner, dueNanos, timeoutNanos);
   }
 
   void submit(Call call) {
@@ -85,7 +88,7 @@ final class Lane {
       progress.retried();
     }
     if (call.request.seat() == Request.OVER_HTTP) {
-      pickPool(call.request.region()).send(call);
+      pools.pick(call).send(call);
     } else {
       sockets.get(call.request.seat() / share.count()).send(call);
     }
@@ -147,13 +150,22 @@ final class Lane {
     }
   }
 
-  boolean isIdle() {
-    return byDeadline.isEmpty();
+  void leaveDeadEdges() {
+    pools.leaveDeadEdges();
+    sockets.forEach(Socket::leaveDeadEdge);
   }
 
-  HttpPool pickPool(int region) {
-    List<HttpPool> near = pools.get(region);
-    return near.get(random.nextInt(near.size()));
+  /** At some time in the next half second, so that thousands of tasks do not hold up the lane. */
+  void runSoon(Runnable task) {
+    loop.schedule(task, random.nextInt(500), TimeUnit.MILLISECONDS);
+  }
+
+  void runAt(long nanos, Runnable task) {
+    loop.schedule(task, nanos - nowNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  boolean isIdle() {
+    return byDeadline.isEmpty();
   }
 
   /** The bytes, in an array that is good until the next call. */
@@ -163,10 +175,6 @@ final class Lane {
     }
     bytes.getBytes(bytes.readerIndex(), scratch, 0, bytes.readableBytes());
     return scratch;
-  }
-
-  int connections() {
-    return Math.ceilDiv(plan.workload().connections(), share.count());
   }
 
   long nowNanos() {
@@ -195,6 +203,14 @@ final class Lane {
 
   Recorder recorder() {
     return recorder;
+  }
+
+  Draws draws() {
+    return draws;
+  }
+
+  Pools pools() {
+    return pools;
   }
 
   Frames frames() {

@@ -24,6 +24,7 @@ public record Plan(
     Payloads payloads,
     Answers answers,
     Ledgers ledgers,
+    Outage outage,
     long scheduleSeed) {
 
   /** Clients sit in the regions that have edges in {@code edgesByRegion}. */
@@ -31,6 +32,7 @@ public record Plan(
       Workload workload,
       Geography geography,
       Map<String, List<URI>> edgesByRegion,
+      Outage.Victims victims,
       String namePrefix,
       long seed) {
     Schedule.requireEnoughDormant(workload);
@@ -53,6 +55,7 @@ public record Plan(
         payloads,
         new Answers(payloads, content),
         new Ledgers(population, workload.census().named()),
+        new Outage(victims, workload.census().active()),
         random.nextLong());
   }
 

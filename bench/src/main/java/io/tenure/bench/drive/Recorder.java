@@ -14,7 +14,8 @@ import java.util.function.LongSupplier;
 final class Recorder implements Call.Owner {
   private final Plan plan;
   private final LongSupplier clockNanos;
-  private final Tally tally = new Tally();
+  private final boolean[] losesEdge;
+  private Tally tally = new Tally();
   private final Tally[] measuredAndNot = {tally, new Tally()};
   private long startNanos;
   private long measuredFromNanos = Long.MAX_VALUE;
@@ -23,10 +24,22 @@ final class Recorder implements Call.Owner {
   Recorder(Plan plan, LongSupplier clockNanos) {
     this.plan = plan;
     this.clockNanos = clockNanos;
+    losesEdge = new boolean[plan.edges().size()];
+    for (int region = 0; region < losesEdge.length; region++) {
+      losesEdge[region] = plan.edges().get(region).stream().anyMatch(plan.outage()::takes);
+    }
   }
 
   Tally tally() {
     return tally;
+  }
+
+  /** Hands the tally over for good, and begins the next. */
+  Tally takeTally() {
+    Tally taken = tally;
+    tally = new Tally();
+    measuredAndNot[0] = tally;
+    return taken;
   }
 
   void startAt(long nanos) {
@@ -63,8 +76,29 @@ final class Recorder implements Call.Owner {
         request.write()
             ? geography.writeFloorNanos(request.region(), home(request.object()))
             : geography.readFloorNanos(request.region(), home(request.object()));
-    tallyAt(call.dueNanos)
-        .waited(Kind.of(request.write(), cold), nowNanos - call.dueNanos, floorNanos);
+    long waitNanos = nowNanos - call.dueNanos;
+    tallyAt(call.dueNanos).waited(Kind.of(request.write(), cold), waitNanos, floorNanos);
+    if (request.write() && !cold) {
+      tally.timeline().warmWritesAt(call.dueNanos - startNanos).record(waitNanos - floorNanos);
+      noteRecovery(call);
+      if (isBystander(call)) {
+        tally.bystanders().record(waitNanos - floorNanos);
+      }
+    }
+  }
+
+  /** A write was acknowledged, perhaps its object's first since the outage. */
+  void noteRecovery(Call call) {
+    if (plan.outage().settle(call.request.object(), call.dueNanos)) {
+      tally.recovery().record(plan.outage().nanosSinceKill(clockNanos.getAsLong()));
+    }
+  }
+
+  /** Whether it is a call after the kill which lost neither its object's host nor a near edge. */
+  private boolean isBystander(Call call) {
+    return plan.outage().hasBegunAt(call.dueNanos)
+        && plan.outage().spares(call.request.object())
+        && !losesEdge[call.request.region()];
   }
 
   /**
@@ -93,6 +127,12 @@ final class Recorder implements Call.Owner {
     tallyAt(call.dueNanos).add(Count.FAILED, 1);
     tallyAt(call.dueNanos)
         .failed(Kind.of(call.request.write(), call.request.target() != Target.ACTIVE));
+    if (call.request.write() && call.request.target() == Target.ACTIVE) {
+      tally.timeline().warmWritesAt(call.dueNanos - startNanos).fail();
+      if (isBystander(call)) {
+        tally.bystanders().fail();
+      }
+    }
   }
 
   /** A caller hears only its own writes, which are checked but are no deliveries. */

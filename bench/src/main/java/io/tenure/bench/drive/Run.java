@@ -14,7 +14,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** One generator's run. Its phases are called in the order in which they stand here. */
+/**
+ * One generator's run. Its phases go in the order in which they stand here, the last two again for
+ * each further rate.
+ */
 public final class Run implements AutoCloseable {
   private static final String SELF = "generator";
 
@@ -51,19 +54,20 @@ public final class Run implements AutoCloseable {
   /** Reads every active object, so that all are live however long set-up has taken. */
   public void wake() throws InterruptedException {
     // However few they are, there must be reads enough to open every connection.
-    int reads = Math.max(census.active(), 2 * plan.workload().connections());
+    int reads = Math.max(census.active(), 2 * plan.workload().allConnections());
     sweep("waking active objects", false, 0, reads);
     // Moves the sockets and ledgers to the old generation now, rather than while being measured.
     System.gc();
   }
 
   /** Warms up from {@code start}, measures, and waits for what is still on its way. */
-  public Outcome measure(Instant start, Map<String, Long> serverPids) throws InterruptedException {
+  public Outcome measure(Instant start, double rate, Map<String, Long> serverPids)
+      throws InterruptedException {
     long startNanos = lanes.nowNanos() + Duration.between(wallClock.instant(), start).toNanos();
     if (startNanos < lanes.nowNanos()) {
       throw new IllegalStateException("set-up was not over by the time to start, " + start);
     }
-    List<CompletableFuture<Void>> sending = lanes.ask(lane -> Pacer.start(lane, startNanos));
+    List<CompletableFuture<Void>> sending = lanes.ask(lane -> begin(lane, startNanos, rate));
     lanes.awaitTime(() -> "waiting to start", startNanos);
     long measuredFromNanos = startNanos + times.warmUp().toNanos();
     lanes.awaitTime(phase("warming up", startNanos, times.warmUp()), measuredFromNanos);
@@ -78,6 +82,20 @@ public final class Run implements AutoCloseable {
 
     lanes.await(() -> "catching up", sending);
     return new Outcome(drain(), generatorCores, serverCores);
+  }
+
+  private CompletableFuture<Void> begin(Lane lane, long startNanos, double rate) {
+    lane.recorder().startAt(startNanos);
+    Workload.Fault fault = plan.workload().fault();
+    if (fault.isPlanned()) {
+      long killNanos = startNanos + fault.at().toNanos();
+      plan.outage().killsAt(killNanos);
+      lane.runAt(killNanos + Outage.GRACE.toNanos(), new Probes(lane));
+      lane.runAt(killNanos + fault.notice().toNanos(), lane::leaveDeadEdges);
+    }
+    return plan.workload().clients() > 0
+        ? ClosedLoop.start(lane, startNanos)
+        : Pacer.start(lane, startNanos, rate);
   }
 
   private void sweep(String what, boolean creating, int start, int end)
@@ -126,7 +144,6 @@ public final class Run implements AutoCloseable {
     return lane.sockets().stream().mapToLong(socket -> socket.subscription.owed()).sum();
   }
 
-  /** Returns a copy, since a late answer may still reach the lane. */
   private static Tally closeBooks(Lane lane) {
     for (Socket socket : lane.sockets()) {
       int lastSeq = socket.subscription.lastSeq();
@@ -136,10 +153,8 @@ public final class Run implements AutoCloseable {
         lane.recorder().undelivered(socket, lastSeq, lastSeq + owed);
       }
     }
-    Tally copy = new Tally();
-    copy.add(lane.recorder().tally());
-    copy.add(Count.SOCKETS, lane.sockets().size());
-    return copy;
+    lane.recorder().tally().add(Count.SOCKETS, lane.sockets().size());
+    return lane.recorder().takeTally();
   }
 
   private Supplier<String> phase(String name, long fromNanos, Duration length) {

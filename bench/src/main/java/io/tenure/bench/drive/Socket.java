@@ -13,12 +13,9 @@ import io.tenure.bench.workload.Type;
 import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /** One client's WebSocket. If it is lost, it connects again and resumes after its last event. */
 final class Socket {
-  private static final int RECONNECT_MILLIS = 500;
-
   final Seat seat;
   final Type type;
   final Ledger ledger;
@@ -27,6 +24,7 @@ final class Socket {
   private final Lane lane;
   // Not Netty's map of ints, where removing one of a run of ids takes as long as the run is.
   private final Map<Integer, Call> calls = new LinkedHashMap<>();
+  private URI edge;
   private Channel channel;
   private Runnable onFirstHello;
   private boolean greeted;
@@ -48,11 +46,17 @@ final class Socket {
 
   private void connect(String query) {
     Plan plan = lane.plan();
-    URI edge = lane.pickPool(seat.region()).edge();
+    edge = lane.pools().pickEdge(seat.region());
     String path = "/v1/objects/" + plan.population().path(seat.object()) + query;
     String home = plan.geography().name(plan.population().home(seat.object()));
     channel = Transport.connectSocket(lane.loop(), edge, path, home, new Receiver()).channel();
     channel.closeFuture().addListener(_ -> closed());
+  }
+
+  void leaveDeadEdge() {
+    if (lane.plan().outage().takes(edge)) {
+      lane.runSoon(channel::close);
+    }
   }
 
   void greeted() {
@@ -100,7 +104,7 @@ final class Socket {
     calls.values().forEach(call -> lane.retry(call, 0));
     calls.clear();
     Runnable again = () -> connect(onFirstHello == null ? "?after=" + subscription.lastSeq() : "");
-    lane.loop().schedule(again, lane.random().nextInt(RECONNECT_MILLIS), TimeUnit.MILLISECONDS);
+    lane.runSoon(again);
   }
 
   private final class Receiver extends SimpleChannelInboundHandler<TextWebSocketFrame> {

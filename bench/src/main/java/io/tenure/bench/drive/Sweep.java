@@ -71,7 +71,8 @@ final class Sweep implements Call.Owner {
     int object = call.request.object();
     lane.plan().ledgers().noteEpoch(object, epoch);
     boolean strained = call.attempts > 1 || lane.nowNanos() - call.dueNanos > SLOW_NANOS;
-    double largest = Math.max(SMALLEST_WINDOW, lane.connections());
+    int connections = lane.plan().workload().connections() / lane.share().count();
+    double largest = Math.max(SMALLEST_WINDOW, connections);
     window = Math.clamp(window + (strained ? -0.5 : 0.25), SMALLEST_WINDOW, largest);
     if (creating && call.ordinal < population.initialWrites(object)) {
       send(call.ledger);

@@ -1,22 +1,31 @@
 package io.tenure.bench.report;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The outcome of a run, by one generator or by several. */
-public record Report(Subject subject, List<Generator> generators, Tally tally) {
-  private static final int FORMAT = 1;
+public record Report(
+    Subject subject, List<Generator> generators, Tally tally, Map<Figure, Long> figures) {
+  private static final int FORMAT = 2;
   private static final JsonMapper MAPPER = JsonMapper.shared();
 
   /** What was run. The generators of one run agree on it. */
   public record Subject(
-      String workload, Map<String, String> settings, String roundTrips, double measuredSeconds) {}
+      String workload, Map<String, String> settings, String roundTrips, double measuredSeconds) {
+    public Subject at(double rate) {
+      Map<String, String> changed = new TreeMap<>(settings);
+      changed.put("rate", BigDecimal.valueOf(rate).stripTrailingZeros().toPlainString());
+      return new Subject(workload, changed, roundTrips, measuredSeconds);
+    }
+  }
 
   /** One generator's part, and the cores that it, and each server it could see, kept busy. */
   public record Generator(
@@ -31,17 +40,30 @@ public record Report(Subject subject, List<Generator> generators, Tally tally) {
     Subject subject = reports.getFirst().subject();
     List<Generator> generators = new ArrayList<>();
     Tally tally = new Tally();
+    Map<Figure, Long> figures = new TreeMap<>();
     for (Report report : reports) {
       if (!report.subject().equals(subject)) {
         throw new IllegalArgumentException("the reports are of different workloads or settings");
       }
       generators.addAll(report.generators());
       tally.add(report.tally());
+      report.figures().forEach((figure, value) -> figures.merge(figure, value, Math::max));
     }
     if (generators.stream().map(Generator::part).distinct().count() < generators.size()) {
       throw new IllegalArgumentException("two of the reports cover the same --part");
     }
-    return new Report(subject, generators, tally);
+    return new Report(subject, generators, tally, figures);
+  }
+
+  public Report with(Map<Figure, Long> serversFigures) {
+    return new Report(subject, generators, tally, serversFigures);
+  }
+
+  /** What the workload asked for, or in a closed loop what its clients got. */
+  public double load() {
+    return Double.parseDouble(subject.settings().get("clients")) > 0
+        ? achievedRate()
+        : Double.parseDouble(subject.settings().get("rate"));
   }
 
   public boolean isScored() {
@@ -92,6 +114,7 @@ public record Report(Subject subject, List<Generator> generators, Tally tally) {
     json.put("generatorCores", generatorCores());
     json.set("subject", MAPPER.valueToTree(subject));
     json.set("generators", MAPPER.valueToTree(generators));
+    json.set("figures", MAPPER.valueToTree(figures));
     tally.write(json);
     MAPPER.writerWithDefaultPrettyPrinter().writeValue(file, json);
   }
@@ -104,6 +127,8 @@ public record Report(Subject subject, List<Generator> generators, Tally tally) {
     return new Report(
         MAPPER.treeToValue(json.required("subject"), Subject.class),
         List.of(MAPPER.treeToValue(json.required("generators"), Generator[].class)),
-        Tally.read(json));
+        Tally.read(json),
+        MAPPER.treeToValue(
+            json.required("figures"), new TypeReference<TreeMap<Figure, Long>>() {}));
   }
 }

@@ -22,6 +22,7 @@ public final class Table {
     if (report.isScored()) {
       table.addWaits();
       table.addCircumstances();
+      table.addOutage();
       table.addWarnings();
       table.addHeadline();
     } else {
@@ -79,7 +80,14 @@ public final class Table {
                 tally.get(Count.SOCKETS),
                 tally.get(Count.SOCKETS_LOST),
                 decimal(report.perSecond(tally.absolute(Kind.DELIVERY).count()), 0)));
-    line("epochs     %d changes on active objects".formatted(tally.get(Count.EPOCH_CHANGES)));
+    line(
+        "epochs     %d changes on active objects, by release or by failover"
+            .formatted(tally.get(Count.EPOCH_CHANGES)));
+    if (!report.figures().isEmpty()) {
+      StringJoiner figures = new StringJoiner("; ", "cluster    ", "");
+      report.figures().forEach((figure, value) -> figures.add(value + " " + figure.label));
+      line(figures.toString());
+    }
     line(
         "generator  %s cores in %d processes; late by %s ms at p99, %s at most"
             .formatted(
@@ -92,13 +100,40 @@ public final class Table {
     line(servers.setEmptyValue("servers    CPU not measured: elsewhere, or one died").toString());
   }
 
+  private void addOutage() {
+    String victim = report.subject().settings().get("kill");
+    if (victim.isEmpty()) {
+      return;
+    }
+    Waits recovery = tally.recovery();
+    line(
+        "killed     %s, with %d active objects: half back after %s s, 99%% after %s, the last after %s"
+            .formatted(
+                victim,
+                recovery.count(),
+                decimal(recovery.percentileMillis(50) / 1000, 2),
+                decimal(recovery.percentileMillis(99) / 1000, 2),
+                decimal(recovery.percentileMillis(100) / 1000, 2)));
+    Waits others = tally.bystanders();
+    line(
+        "others     %d warm writes since, %d failed; p50 %s and p99 %s ms above the floor"
+            .formatted(
+                others.count(),
+                others.failed(),
+                decimal(others.percentileMillis(50), 1),
+                decimal(others.percentileMillis(99), 1)));
+  }
+
   private void addWarnings() {
     if (tally.lateness().percentileMillis(99) > TOLERABLE_LATENESS_MILLIS) {
       line("warning    the generator ran late, and its lateness is part of every wait");
     }
     warn(Count.QUEUED, "requests waited for a free connection (the setting 'connections')");
     warn(Count.NOT_DORMANT, "dormant objects had not been released, and count as warm");
-    warn(Count.BELOW_FLOOR, "waits were below their floor: are the round trips right?");
+    // After a kill, clients and objects may be nearer to each other than the workload put them.
+    if (report.subject().settings().get("kill").isEmpty()) {
+      warn(Count.BELOW_FLOOR, "waits were below their floor: are the round trips right?");
+    }
   }
 
   private void warn(Count count, String what) {

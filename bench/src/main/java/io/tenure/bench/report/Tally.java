@@ -15,6 +15,8 @@ public final class Tally {
   private final Map<Kind, Waits> excess = new EnumMap<>(Kind.class);
   private final long[] counts = new long[Count.values().length];
   private final Waits lateness = new Waits(3);
+  private final Waits recovery = new Waits(3);
+  private final Waits bystanders = new Waits(3);
   private final Timeline timeline = new Timeline();
   private final List<String> wrongExamples = new ArrayList<>();
   private long wrongAnswers;
@@ -81,6 +83,16 @@ public final class Tally {
     return lateness;
   }
 
+  /** For each object that a kill took down, the time from then until it acknowledged a write. */
+  public Waits recovery() {
+    return recovery;
+  }
+
+  /** The warm writes, from the kill on, that it did not touch directly: above the floor. */
+  public Waits bystanders() {
+    return bystanders;
+  }
+
   public Timeline timeline() {
     return timeline;
   }
@@ -94,6 +106,8 @@ public final class Tally {
       add(count, other.get(count));
     }
     lateness.add(other.lateness);
+    recovery.add(other.recovery);
+    bystanders.add(other.bystanders);
     timeline.add(other.timeline);
     wrongAnswers += other.wrongAnswers;
     other.wrongExamples.forEach(this::addExample);
@@ -110,6 +124,8 @@ public final class Tally {
       tally.add(count, json.required("counts").path(count.key).asLong(0));
     }
     tally.lateness.add(json.required("lateness"));
+    tally.recovery.add(json.required("recovery"));
+    tally.bystanders.add(json.required("bystanders"));
     tally.timeline.add(json.required("timeline"));
     tally.wrongAnswers = json.required("wrongAnswers").longValue();
     json.required("wrongExamples").forEach(example -> tally.addExample(example.asString()));
@@ -128,6 +144,8 @@ public final class Tally {
       excess(kind).write(waits.putObject("excess"));
     }
     lateness.write(json.putObject("lateness"));
+    recovery.write(json.putObject("recovery"));
+    bystanders.write(json.putObject("bystanders"));
     timeline.write(json.putArray("timeline"));
   }
 }

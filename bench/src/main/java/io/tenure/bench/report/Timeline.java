@@ -10,6 +10,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Timeline {
   private static final class Second {
     final Waits waits = new Waits(2);
+    final Waits warmWrites = new Waits(2);
     long goodput;
     double lateMillis;
 
@@ -35,6 +36,28 @@ public final class Timeline {
     at(dueNanos).waits.fail();
   }
 
+  /** The waits above the floor of the warm writes that began in this second. */
+  public Waits warmWritesAt(long dueNanos) {
+    return at(dueNanos).warmWrites;
+  }
+
+  /** The seconds that follow have only the last answers. */
+  public int secondsOfSending() {
+    int count = seconds.size();
+    while (count > 0 && second(count - 1).waits.count() == 0) {
+      count--;
+    }
+    return count;
+  }
+
+  public long goodput(int second) {
+    return second(second).goodput;
+  }
+
+  public Waits warmWrites(int second) {
+    return second(second).warmWrites;
+  }
+
   private Second at(long elapsedNanos) {
     return second((int) (elapsedNanos / 1_000_000_000));
   }
@@ -49,6 +72,7 @@ public final class Timeline {
   void add(Timeline other) {
     for (int i = 0; i < other.seconds.size(); i++) {
       second(i).waits.add(other.seconds.get(i).waits);
+      second(i).warmWrites.add(other.seconds.get(i).warmWrites);
       second(i).goodput += other.seconds.get(i).goodput;
       second(i).late(other.seconds.get(i).lateMillis);
     }
@@ -57,8 +81,9 @@ public final class Timeline {
   void add(JsonNode written) {
     for (int i = 0; i < written.size(); i++) {
       second(i).waits.add(written.get(i));
+      second(i).warmWrites.add(written.get(i).required("warmWriteExcess"));
       second(i).goodput += written.get(i).required("goodput").longValue();
-      second(i).late(written.get(i).path("lateMillis").asDouble(0));
+      second(i).late(written.get(i).required("lateMillis").doubleValue());
     }
   }
 
@@ -67,6 +92,7 @@ public final class Timeline {
       ObjectNode second = json.addObject().put("second", i).put("goodput", second(i).goodput);
       second.put("lateMillis", second(i).lateMillis);
       second(i).waits.write(second);
+      second(i).warmWrites.write(second.putObject("warmWriteExcess"));
     }
   }
 }

@@ -4,6 +4,7 @@ import io.tenure.bench.check.Ledger;
 import io.tenure.bench.check.Payloads;
 import io.tenure.bench.check.WrongAnswer;
 import io.tenure.bench.drive.CpuMeter;
+import io.tenure.bench.drive.Footprint;
 import io.tenure.bench.drive.Processes;
 import io.tenure.bench.room.RoomSettings.Kind;
 import io.tenure.bench.scenario.Errands;

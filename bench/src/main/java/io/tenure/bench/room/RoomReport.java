@@ -1,5 +1,6 @@
 package io.tenure.bench.room;
 
+import io.tenure.bench.drive.Footprint;
 import io.tenure.bench.room.RoomSettings.Kind;
 import io.tenure.bench.scenario.Findings;
 import java.util.Locale;

@@ -12,6 +12,8 @@ public final class Schedule {
   private final Population population;
   private final Seating seating;
   private final RandomGenerator random;
+  private double rate;
+  private double earlierNanos;
   private double dueNanos;
   private int dormantUsed;
   private int newUsed;
@@ -22,6 +24,7 @@ public final class Schedule {
     this.population = population;
     this.seating = seating;
     this.random = random;
+    this.rate = workload.rate();
   }
 
   /** Refuses a workload that would have to wake the same dormant object twice. */
@@ -35,8 +38,15 @@ public final class Schedule {
     }
   }
 
+  /** Counts time from 0 again. Popularity drifts on, and no cold object is drawn a second time. */
+  public void resumeAt(double newRate) {
+    rate = newRate;
+    earlierNanos += dueNanos;
+    dueNanos = 0;
+  }
+
   public Request next() {
-    dueNanos += random.nextExponential() * 1e9 / workload.rate();
+    dueNanos += random.nextExponential() * 1e9 / rate;
     Workload.Census census = workload.census();
     double draw = random.nextDouble();
     if (draw < workload.shares().dormant()) {
@@ -47,7 +57,7 @@ public final class Schedule {
       return request(census.named() + newUsed++, Target.NEW, Request.OVER_HTTP);
     }
     int rank = workload.popularity().rankAt(random.nextDouble());
-    int object = seating.objectAt(rank, (long) dueNanos);
+    int object = seating.objectAt(rank, (long) (earlierNanos + dueNanos));
     return request(object, Target.ACTIVE, seating.draw(object, random));
   }
 

@@ -83,7 +83,11 @@ public record Settings(Map<String, String> values) {
           "%d generators cannot share this workload: each needs an active object of its own"
               .formatted(generators));
     }
-    return scaled(1.0 / generators).times("connections", 1.0 / generators);
+    double share = 1.0 / generators;
+    return scaled(share)
+        .times("clients", share)
+        .times("connections", share)
+        .times("kill.connections", share);
   }
 
   private Settings times(String key, double factor) {
@@ -97,6 +101,13 @@ public record Settings(Map<String, String> values) {
       throw new IllegalArgumentException("the workload does not set '%s'".formatted(key));
     }
     return value;
+  }
+
+  String oneOf(String key, String either, String or) {
+    if (!text(key).equals(either) && !text(key).equals(or)) {
+      throw bad(key, either + " or " + or);
+    }
+    return text(key);
   }
 
   public double number(String key) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 /** The settings, checked and typed. {@code workloads/peak.properties} explains each. */
 public record Workload(
     double rate,
+    int clients,
     Times times,
     Census census,
     Mix mix,
@@ -13,7 +14,9 @@ public record Workload(
     Rooms rooms,
     Content content,
     boolean opaqueKeys,
-    int connections) {
+    int connections,
+    Fault fault,
+    boolean weigh) {
 
   public record Times(Duration warmUp, Duration measured, Duration timeout, Duration dormancyWait) {
     public Duration total() {
@@ -40,16 +43,29 @@ public record Workload(
 
   public record Content(int medianBytes, int p99Bytes, int historyLimit, int boardShapes) {}
 
+  /** {@code victim} is a node, a region, or empty. {@code at} counts from the warm-up's start. */
+  public record Fault(
+      String victim, Duration at, boolean silent, Duration notice, int connections) {
+    public boolean isPlanned() {
+      return !victim.isEmpty();
+    }
+  }
+
+  public int allConnections() {
+    return connections + (fault.isPlanned() ? fault.connections() : 0);
+  }
+
   public static Workload of(Settings settings) {
     if (settings.number("rate") == 0) {
       throw settings.bad("rate", "more than 0");
     }
-    if (!settings.text("keys").matches("uuid7|opaque")) {
-      throw settings.bad("keys", "uuid7 or opaque");
+    if (settings.number("clients") > 0 && settings.share("share.dormant") > 0) {
+      throw settings.bad("share.dormant", "0 in a closed loop, which might use them all up");
     }
     Census census = census(settings);
     return new Workload(
         settings.number("rate"),
+        settings.count("clients", 0),
         times(settings),
         census,
         mix(settings),
@@ -61,8 +77,24 @@ public record Workload(
             settings.number("popularity.drift")),
         rooms(settings),
         content(settings),
-        settings.text("keys").equals("opaque"),
-        settings.count("connections", 1));
+        settings.oneOf("keys", "uuid7", "opaque").equals("opaque"),
+        settings.count("connections", 1),
+        fault(settings),
+        settings.oneOf("weigh", "yes", "no").equals("yes"));
+  }
+
+  private static Fault fault(Settings settings) {
+    Fault fault =
+        new Fault(
+            settings.text("kill"),
+            settings.duration("warm-up").plus(settings.duration("kill.at")),
+            settings.oneOf("kill.silently", "yes", "no").equals("yes"),
+            settings.duration("kill.notice"),
+            settings.count("kill.connections", 1));
+    if (fault.isPlanned() && fault.at().plusSeconds(1).compareTo(times(settings).total()) > 0) {
+      throw settings.bad("kill.at", "at least a second less than the duration");
+    }
+    return fault;
   }
 
   private static Times times(Settings settings) {

@@ -35,6 +35,7 @@ class RecorderTest {
             Workload.of(Settings.load("smoke", Path.of("workloads"))),
             Geography.of(List.of(), "30,80,150"),
             Map.of("a", edges, "b", edges, "c", edges),
+            Outage.Victims.NONE,
             "test-",
             1);
     plan.ledgers().noteEpoch(0, 7);

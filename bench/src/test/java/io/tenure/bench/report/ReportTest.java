@@ -39,6 +39,7 @@ class ReportTest {
     assertThat(waits.percentileMillis(50)).isCloseTo(40, withinPercentage(1));
     assertThat(waits.percentileMillis(99)).isCloseTo(500, withinPercentage(1));
     assertThat(waits.failed()).isEqualTo(1);
+    assertThat(merged.figures()).containsEntry(Figure.TENANCIES_LOST, 2L);
     assertThat(merged.achievedRate()).isEqualTo(100);
     assertThat(merged.serverMicrosPerRequest()).isEqualTo(20_000);
   }
@@ -65,8 +66,10 @@ class ReportTest {
     }
     tally.add(Count.ANSWERED_IN_TIME, writes);
     return new Report(
-        new Report.Subject("test", Map.of("rate", "100"), "30,80,150", 10),
+        new Report.Subject(
+            "test", Map.of("rate", "100", "clients", "0", "kill", ""), "30,80,150", 10),
         List.of(new Report.Generator(part, 1, "test-", 0, 0.5, Map.of("a", 2.0))),
-        tally);
+        tally,
+        Map.of(Figure.TENANCIES_LOST, 2L));
   }
 }

@@ -1,8 +1,7 @@
-package io.tenure.bench.room;
+package io.tenure.bench.drive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tenure.bench.drive.Processes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,13 +9,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The memory of a JVM on this machine, in KiB. What could not be read is not a number. */
-record Footprint(double liveHeap, double direct, double resident) {
-  static final Footprint NONE = new Footprint(0, 0, 0);
+public record Footprint(double liveHeap, double direct, double resident) {
+  public static final Footprint NONE = new Footprint(0, 0, 0);
 
   /** The JVM's own count of direct buffers misses those that Netty allocates. This one does not. */
-  static final String JVM_OPTION = "-XX:NativeMemoryTracking=summary";
+  public static final String JVM_OPTION = "-XX:NativeMemoryTracking=summary";
 
-  static Footprint of(long pid) throws IOException {
+  public static Footprint of(long pid) throws IOException {
     Path status = Path.of("/proc/" + pid + "/status");
     ask(pid, "GC.run");
     return new Footprint(
@@ -25,7 +24,7 @@ record Footprint(double liveHeap, double direct, double resident) {
         find("VmRSS:\\s+(\\d+)", Files.exists(status) ? Files.readString(status) : ""));
   }
 
-  Footprint plusGrowth(Footprint before, Footprint after) {
+  public Footprint plusGrowth(Footprint before, Footprint after) {
     return new Footprint(
         liveHeap + after.liveHeap - before.liveHeap,
         direct + after.direct - before.direct,
