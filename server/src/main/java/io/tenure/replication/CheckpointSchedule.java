@@ -27,6 +27,14 @@ final class CheckpointSchedule {
     this.heldUntilNanos = nowNanos;
   }
 
+  /**
+   * Brings the first checkpoint forward. Replicas that apply the same entries would otherwise flush
+   * and compact at the same moments for ever, and so would groups that are equally busy.
+   */
+  synchronized void stagger(int group, int rank) {
+    appliedBytes += everyBytes * (3 * Math.floorMod(rank, 3) + group % 3) / 9;
+  }
+
   synchronized void applied(int entryBytes) {
     appliedBytes += entryBytes + ENTRY_OVERHEAD_BYTES;
   }

@@ -66,6 +66,7 @@ final class Engine implements AutoCloseable {
             fuse,
             seat.shared().background(),
             syncs);
+    schedule.stagger(seat.group(), members.indexOf(seat.shared().node()));
     applier = new Applier(seat, fuse, raft, schedule);
 
     Tuning tuning = new Tuning(calls);
