@@ -1,14 +1,16 @@
 package io.tenure.node;
 
 /**
- * How large the heap should be: room for what is alive to double, and for a few seconds of garbage.
+ * How large the heap should be: room for what is alive to double, and for some seconds of garbage.
  *
- * <p>Since the room for garbage is measured in time, a rise in load touches new memory for those
- * few seconds only, and collections come about as often at any load.
+ * <p>Touching new memory slows every thread, so the heap grows in short spurts. A spurt begins when
+ * the heap has become tight, as when load rises. After it the heap keeps the size that it reached,
+ * and a steady load touches no new memory at all.
  */
 final class HeapGoal {
-  private static final int SECONDS_OF_GARBAGE = 8;
-  private static final long LEAST_GARBAGE_BYTES = 128 << 20;
+  private static final int ROOMY_SECONDS = 10;
+  private static final int TIGHT_SECONDS = 3;
+  private static final long SMALLEST_BYTES = 256 << 20;
 
   /** Each second. Slow, because memory that was given back is dear to get again. */
   private static final double FORGETTING = 0.998;
@@ -17,18 +19,24 @@ final class HeapGoal {
   private final long mostBytes;
   private double recentRate;
   private double highestRate;
+  private int spurtSeconds;
 
   HeapGoal(long leastBytes, long mostBytes) {
-    this.leastBytes = Math.min(leastBytes, mostBytes);
+    this.leastBytes = Math.min(Math.max(leastBytes, SMALLEST_BYTES), mostBytes);
     this.mostBytes = mostBytes;
   }
 
   /** The goal, after a second in which so much was allocated. */
-  long afterSecond(long allocatedBytes, long liveBytes) {
+  long afterSecond(long allocatedBytes, long liveBytes, long heapBytes) {
     // One odd second, such as a snapshot's, should not size the heap for the next ten minutes.
     recentRate = (recentRate + allocatedBytes) / 2;
     highestRate = Math.max(recentRate, highestRate * FORGETTING);
-    long garbageBytes = Math.max(LEAST_GARBAGE_BYTES, (long) (highestRate * SECONDS_OF_GARBAGE));
-    return Math.clamp(2 * liveBytes + garbageBytes, leastBytes, mostBytes);
+    long rate = (long) highestRate;
+
+    boolean isTight = heapBytes < liveBytes * 3 / 2 + rate * TIGHT_SECONDS;
+    spurtSeconds = isTight ? ROOMY_SECONDS - TIGHT_SECONDS : Math.max(0, spurtSeconds - 1);
+    long roomyBytes = liveBytes * 2 + rate * ROOMY_SECONDS;
+    long goalBytes = spurtSeconds > 0 ? roomyBytes : Math.min(roomyBytes, heapBytes);
+    return Math.clamp(goalBytes, leastBytes, mostBytes);
   }
 }

@@ -45,7 +45,8 @@ final class HeapSizer {
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
       long beforeBytes = allocatedBytes;
       allocatedBytes = threads.getTotalThreadAllocatedBytes();
-      long goalBytes = goal.afterSecond(allocatedBytes - beforeBytes, heap.liveBytes());
+      long heapBytes = Runtime.getRuntime().totalMemory();
+      long goalBytes = goal.afterSecond(allocatedBytes - beforeBytes, heap.liveBytes(), heapBytes);
       jvm.setVMOption(SOFT_LIMIT, Long.toString(goalBytes));
     }
   }

@@ -10,37 +10,50 @@ class HeapGoalTest {
   private final HeapGoal goal = new HeapGoal(16 * MIB, 8192 * MIB);
 
   /** The goal in MiB, after so many seconds alike. */
-  private long after(int seconds, long allocatedMib, long liveMib) {
+  private long after(int seconds, long allocatedMib, long liveMib, long heapMib) {
     long bytes = 0;
     for (int second = 0; second < seconds; second++) {
-      bytes = goal.afterSecond(allocatedMib * MIB, liveMib * MIB);
+      bytes = goal.afterSecond(allocatedMib * MIB, liveMib * MIB, heapMib * MIB);
     }
     return bytes / MIB;
   }
 
   @Test
   void idleNode_staysSmall() {
-    assertThat(after(60, 0, 20)).isEqualTo(2 * 20 + 128);
+    assertThat(after(60, 0, 20, 64)).isEqualTo(256);
   }
 
   @Test
-  void busyNode_getsRoomForEightSecondsOfGarbage() {
-    assertThat(after(10, 100, 500)).isBetween(1_790L, 1_800L);
+  void tightHeap_getsRoomForTenSecondsOfGarbage() {
+    assertThat(after(10, 100, 500, 1_000)).isBetween(1_990L, 2_000L);
+  }
+
+  @Test
+  void spurt_outlastsTheTightnessAndThenKeepsTheSizeReached() {
+    after(10, 100, 500, 1_000);
+
+    assertThat(after(6, 100, 500, 1_600)).isGreaterThan(1_990);
+    assertThat(after(1, 100, 500, 1_600)).isEqualTo(1_600);
+  }
+
+  @Test
+  void somewhatMoreLoad_growsNothing() {
+    assertThat(after(60, 200, 600, 1_600)).isEqualTo(1_600);
   }
 
   @Test
   void lull_keepsTheRoomForMinutesButNotForEver() {
-    after(10, 100, 0);
+    after(10, 100, 0, 800);
 
-    assertThat(after(60, 0, 0)).isGreaterThan(700);
-    assertThat(after(3_600, 0, 0)).isEqualTo(128);
+    assertThat(after(60, 0, 0, 800)).isEqualTo(800);
+    assertThat(after(3_600, 0, 0, 800)).isEqualTo(256);
   }
 
   @Test
   void operatorsSizes_boundTheGoal() {
     var bounded = new HeapGoal(1024 * MIB, 2048 * MIB);
 
-    assertThat(bounded.afterSecond(0, 0)).isEqualTo(1024 * MIB);
-    assertThat(bounded.afterSecond(0, 1500 * MIB)).isEqualTo(2048 * MIB);
+    assertThat(bounded.afterSecond(0, 0, 1024 * MIB)).isEqualTo(1024 * MIB);
+    assertThat(bounded.afterSecond(0, 1500 * MIB, 1600 * MIB)).isEqualTo(2048 * MIB);
   }
 }
