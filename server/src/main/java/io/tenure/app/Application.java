@@ -1,6 +1,7 @@
 package io.tenure.app;
 
 import io.tenure.api.DurableObject;
+import io.tenure.api.spi.JsonMapping;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,12 +19,16 @@ public final class Application {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
 
-  private final Map<String, UserType> types = new HashMap<>();
+  private final Map<String, ReloadableType> types = new HashMap<>();
 
-  private Application(List<Class<?>> classes) {
+  /** Null if the classes did not come from jars. */
+  private JarLoader loader;
+
+  private Application(List<Class<?>> classes, JarLoader loader) {
+    this.loader = loader;
     for (Class<?> type : classes) {
       String name = typeName(type);
-      UserType other = types.put(name, inspect(name, type));
+      ReloadableType other = types.put(name, new ReloadableType(inspect(name, type)));
       if (other != null) {
         throw new ApplicationException(
             "%s and %s would both be the type '%s'; rename one"
@@ -39,25 +44,21 @@ public final class Application {
    * @throws ApplicationException if they cannot be served
    */
   public static Application load(List<Path> jars) {
-    var loader = new JarLoader(jars);
+    var loader = JarLoader.of(jars);
     var classes = new ArrayList<Class<?>>();
     for (String name : JarScan.objectClasses(jars)) {
-      try {
-        classes.add(Class.forName(name, /* initialize= */ false, loader));
-      } catch (ClassNotFoundException | LinkageError | SecurityException e) {
-        throw new ApplicationException("cannot load " + name + ": " + e, e);
-      }
+      classes.add(classNamed(name, loader));
     }
     if (classes.isEmpty() && !jars.isEmpty()) {
       throw new ApplicationException("no public class in " + jars + " extends DurableObject");
     }
     Codec.warmUp();
-    return new Application(classes);
+    return new Application(classes, loader);
   }
 
   /** Serves classes that are loaded already, and whose loops therefore cannot be stopped. */
   public static Application of(Class<?>... classes) {
-    return new Application(List.of(classes));
+    return new Application(List.of(classes), null);
   }
 
   public Optional<ObjectType> type(String name) {
@@ -66,6 +67,33 @@ public final class Application {
 
   public Set<String> typeNames() {
     return Collections.unmodifiableSet(new TreeSet<>(types.keySet()));
+  }
+
+  /**
+   * Loads the same jars afresh, and stops the threads that the old classes started. Once their
+   * instances are dropped too, whatever they piled up in static fields is garbage. Turns that are
+   * running finish undisturbed.
+   */
+  public synchronized void reload() {
+    JarLoader old = loader;
+    loader = old.afresh();
+    types.forEach(
+        (name, type) -> type.replaceWith(inspect(name, classNamed(type.className(), loader))));
+    OwnThreads.stopAllOf(old);
+  }
+
+  /** To be called once no instance of the old classes is left, since using one would undo it. */
+  public static void forgetOldClasses() {
+    JsonMapping.VALUES.clearCaches();
+    JsonMapping.ARGUMENTS.clearCaches();
+  }
+
+  private static Class<?> classNamed(String name, JarLoader loader) {
+    try {
+      return Class.forName(name, /* initialize= */ false, loader);
+    } catch (ClassNotFoundException | LinkageError | SecurityException e) {
+      throw new ApplicationException("cannot load " + name + ": " + e, e);
+    }
   }
 
   /** ChatRoom is chat-room, and HTTPCache is http-cache. */

@@ -38,6 +38,8 @@ public final class Heap {
           .toList();
 
   private final AtomicBoolean crowded = new AtomicBoolean();
+  private volatile Runnable lastResort = () -> {};
+  private boolean hasTriedLastResort;
   private long collections;
   private volatile long liveBytes;
 
@@ -60,6 +62,14 @@ public final class Heap {
   /** What the last collection of the whole heap left. Any thread may ask. */
   public long liveBytes() {
     return liveBytes;
+  }
+
+  /**
+   * What to try if the heap stays crowded after the host has had its chance to make room. It runs
+   * on the watching thread, and not again until a collection has found room.
+   */
+  public void asLastResort(Runnable remedy) {
+    lastResort = remedy;
   }
 
   /** After an OutOfMemoryError: if there is room again, then it was this turn that took it all. */
@@ -86,8 +96,21 @@ public final class Heap {
         liveBytes =
             collectors.stream().mapToLong(each -> leftBytes(each.getLastGcInfo())).max().orElse(0);
         if (liveBytes > CROWDED_BYTES) {
-          crowded.set(true);
+          relieve();
+        } else {
+          hasTriedLastResort = false;
         }
+      }
+    }
+  }
+
+  private void relieve() {
+    crowded.set(true);
+    if (!hasTriedLastResort) {
+      LockSupport.parkNanos(PAUSE_NANOS);
+      if (!hasRoomAgain()) {
+        lastResort.run();
+        hasTriedLastResort = !hasRoomAgain();
       }
     }
   }

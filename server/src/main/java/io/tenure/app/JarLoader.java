@@ -6,29 +6,72 @@ import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.Enumeration;
 import java.util.List;
 
 /**
  * Loads the user's classes through the {@link Weaver}. They see the JDK, the API and Jackson, but
- * nothing else of the server, so they may bring any version of any other library.
+ * nothing else of the server, so they may bring any version of any other library. They do not see
+ * the JDK's ways to raw memory and signals, where one mistake would end host after host.
  */
-final class JarLoader extends URLClassLoader {
+final class JarLoader extends ClassLoader {
+  static final String NAME = "objects";
+
   private static final List<String> SHARED_PACKAGES =
       List.of("io.tenure.api.", "tools.jackson.", "com.fasterxml.jackson.annotation.");
+
+  private static final List<String> HIDDEN_PREFIXES =
+      List.of("sun.misc.Unsafe", "sun.misc.Signal", "java.lang.foreign.");
 
   static {
     // A turn that is stopped or slowed while it loads a class must not hold up all other loading.
     registerAsParallelCapable();
   }
 
-  JarLoader(List<Path> jars) {
-    super("app", jars.stream().map(JarLoader::url).toArray(URL[]::new), getPlatformClassLoader());
+  /** Keeps the jars open, so that a reload gets the same code though the files were replaced. */
+  private final URLClassLoader jars;
+
+  private volatile boolean retired;
+
+  private JarLoader(URLClassLoader jars) {
+    super(NAME, getPlatformClassLoader());
+    this.jars = jars;
+  }
+
+  static JarLoader of(List<Path> jars) {
+    URL[] urls = jars.stream().map(JarLoader::url).toArray(URL[]::new);
+    return new JarLoader(new URLClassLoader(urls, getPlatformClassLoader()));
+  }
+
+  JarLoader afresh() {
+    return new JarLoader(jars);
+  }
+
+  void retire() {
+    retired = true;
+  }
+
+  boolean isRetired() {
+    return retired;
+  }
+
+  @Override
+  protected URL findResource(String name) {
+    return jars.findResource(name);
+  }
+
+  @Override
+  protected Enumeration<URL> findResources(String name) throws IOException {
+    return jars.findResources(name);
   }
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
     if (name.equals(StopCheck.class.getName())) {
       return StopCheck.class;
+    }
+    if (HIDDEN_PREFIXES.stream().anyMatch(name::startsWith)) {
+      throw new ClassNotFoundException(name + " is not for object code");
     }
     if (SHARED_PACKAGES.stream().anyMatch(name::startsWith)) {
       try {
@@ -42,7 +85,7 @@ final class JarLoader extends URLClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    try (InputStream in = getResourceAsStream(name.replace('.', '/') + ".class")) {
+    try (InputStream in = jars.getResourceAsStream(name.replace('.', '/') + ".class")) {
       if (in == null) {
         throw new ClassNotFoundException(name);
       }

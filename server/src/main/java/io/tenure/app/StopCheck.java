@@ -2,7 +2,7 @@ package io.tenure.app;
 
 /** What the {@link Weaver} makes the user's code call. It is public for that reason only. */
 public final class StopCheck {
-  /** How many threads have been told to stop and have not yet; nearly always none. */
+  /** How many threads, or loaders with all theirs, have yet to stop; nearly always none. */
   private static volatile int stopping;
 
   private static final long MAX_ARRAY_BYTES =
@@ -11,8 +11,16 @@ public final class StopCheck {
   private StopCheck() {}
 
   public static void check() {
-    if (stopping != 0 && Thread.currentThread() instanceof TurnThread thread) {
+    if (stopping != 0) {
+      throwIfToldToStop(Thread.currentThread());
+    }
+  }
+
+  private static void throwIfToldToStop(Thread current) {
+    if (current instanceof TurnThread thread) {
       thread.throwIfToldToStop();
+    } else if (OwnThreads.mustStop(current)) {
+      throw new Violation("the code that started this thread has been reloaded");
     }
   }
 
@@ -31,6 +39,16 @@ public final class StopCheck {
 
   public static void exit(Runtime runtime, int status) {
     exit(status);
+  }
+
+  /** The error is the one on which libraries fall back to plain Java. */
+  @SuppressWarnings("DoNotCallSuggester") // Only woven code calls it.
+  public static void load(String library) {
+    throw new UnsatisfiedLinkError("object code may not load native code");
+  }
+
+  public static void load(Runtime runtime, String library) {
+    load(library);
   }
 
   static synchronized void addStopping(int threads) {

@@ -9,10 +9,10 @@ import java.util.function.Supplier;
  */
 final class Turn {
   private final String kind;
-  private final Supplier<Outcome> code;
   private final Consumer<Outcome> finished;
   private final Runnable abandoned;
 
+  private Supplier<Outcome> code;
   private TurnThread thread;
   private boolean ended;
   private Outcome stopped;
@@ -43,6 +43,8 @@ final class Turn {
     } catch (Throwable e) {
       return new Outcome.Failed(kind + " threw " + e.getClass().getName());
     } finally {
+      // A thread may remember a turn for long, and must not keep the object's classes with it.
+      code = null;
       // The code may have interrupted its own thread, which the next task must not inherit.
       Thread.interrupted();
     }

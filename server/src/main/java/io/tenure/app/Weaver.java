@@ -1,7 +1,6 @@
 package io.tenure.app;
 
 import static java.lang.constant.ConstantDescs.CD_int;
-import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.Attributes;
@@ -15,8 +14,6 @@ import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
@@ -24,10 +21,6 @@ import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDesc;
-import java.lang.constant.DirectMethodHandleDesc;
-import java.lang.constant.DynamicCallSiteDesc;
-import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
 import java.util.List;
@@ -35,8 +28,8 @@ import java.util.Set;
 
 /**
  * Makes one method stoppable: a {@link StopCheck} at its entry and before each backward jump, since
- * code cannot run for long without passing one or the other. Calls that would end the process go to
- * StopCheck too, and so do the sizes of new arrays.
+ * code cannot run for long without passing one or the other. {@link ForbiddenCalls} go to StopCheck
+ * too, and so do the sizes of new arrays.
  *
  * <p>The check stands before the jump, not at its target, which may lie inside a {@code try}. A
  * compiler puts handlers after the code that they guard, so a failed check always moves the method
@@ -44,8 +37,6 @@ import java.util.Set;
  */
 final class Weaver implements CodeTransform {
   private static final ClassDesc STOP_CHECK = ClassDesc.of(StopCheck.class.getName());
-  private static final ClassDesc SYSTEM = ClassDesc.of(System.class.getName());
-  private static final ClassDesc RUNTIME = ClassDesc.of(Runtime.class.getName());
 
   // Computing stack maps would need every class that the code mentions. The checks leave the stack
   // and the locals as they were, so the compiler's maps still hold, as long as no jump is
@@ -91,14 +82,7 @@ final class Weaver implements CodeTransform {
     } else if (element instanceof NewReferenceArrayInstruction) {
       checkArray(code, TypeKind.REFERENCE);
     }
-    switch (element) {
-      case InvokeInstruction call when exits(call.owner().asSymbol(), call.name().stringValue()) ->
-          code.invokestatic(STOP_CHECK, "exit", exitType(call.owner().asSymbol()));
-      case InvokeDynamicInstruction call
-          when call.bootstrapArgs().stream().anyMatch(Weaver::exits) ->
-          code.invokedynamic(withoutExits(call));
-      default -> code.with(element);
-    }
+    ForbiddenCalls.emit(code, element);
   }
 
   @Override
@@ -132,36 +116,5 @@ final class Weaver implements CodeTransform {
   private boolean anyPassed(Label otherwise, List<SwitchCase> cases) {
     return passed.contains(otherwise)
         || cases.stream().map(SwitchCase::target).anyMatch(passed::contains);
-  }
-
-  private static boolean exits(ClassDesc owner, String method) {
-    return (owner.equals(SYSTEM) || owner.equals(RUNTIME))
-        && (method.equals("exit") || method.equals("halt"));
-  }
-
-  /** Whether this is a method reference like {@code System::exit}. */
-  private static boolean exits(ConstantDesc constant) {
-    return constant instanceof DirectMethodHandleDesc handle
-        && exits(handle.owner(), handle.methodName());
-  }
-
-  private static DynamicCallSiteDesc withoutExits(InvokeDynamicInstruction call) {
-    return call.invokedynamic()
-        .asSymbol()
-        .withArgs(
-            call.bootstrapArgs().stream().map(Weaver::withoutExit).toArray(ConstantDesc[]::new));
-  }
-
-  private static ConstantDesc withoutExit(ConstantDesc constant) {
-    return constant instanceof DirectMethodHandleDesc handle && exits(handle)
-        ? MethodHandleDesc.ofMethod(
-            DirectMethodHandleDesc.Kind.STATIC, STOP_CHECK, "exit", exitType(handle.owner()))
-        : constant;
-  }
-
-  private static MethodTypeDesc exitType(ClassDesc owner) {
-    return owner.equals(SYSTEM)
-        ? MethodTypeDesc.of(CD_void, CD_int)
-        : MethodTypeDesc.of(CD_void, RUNTIME, CD_int);
   }
 }

@@ -153,9 +153,16 @@ final class Activation extends Line.Member<Activation> {
     }
   }
 
+  void dropInstance() {
+    if (isGranted()) {
+      live.discardInstance();
+    }
+  }
+
   /** None of the waiting calls has had any effect, so all can be sent elsewhere. */
   void close(Reply refusal) {
     closed = true;
+    dropInstance();
     refuseWaiting(refusal);
     subscribers.forEach(tenancy.shared.subscriptions()::end);
     leaveLine();

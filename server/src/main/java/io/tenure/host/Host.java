@@ -66,6 +66,11 @@ public final class Host implements Receiver {
     return obstacle;
   }
 
+  /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
+  public void dropInstances() {
+    residences.values().forEach(Residence::dropInstances);
+  }
+
   @Override
   public void receive(Address from, Message message) {
     switch (message) {

@@ -170,6 +170,12 @@ final class Residence {
     }
   }
 
+  void dropInstances() {
+    for (int part = 0; tenancy != null && part < Activations.PARTS; part++) {
+      tenancy.activations.copyOfPart(part).forEach(Activation::dropInstance);
+    }
+  }
+
   void suspectLoss() {
     if (tenancy != null) {
       tenancy.stream.suspectLoss();

@@ -137,7 +137,15 @@ final class Node implements Member.Owner, NodeControls {
     var memory = new MemoryBudget(options::objectBytes, heap::wasCrowded);
     Function<Context, Host> create =
         context -> new Host(context, types::type, turns, options.idleRelease, memory);
-    host = Optional.of(start(Address.host(self.getId()), loop, create));
+    Host started = start(Address.host(self.getId()), loop, create);
+    host = Optional.of(started);
+    heap.asLastResort(
+        () -> {
+          log.error("The heap stays nearly full. Reloading the object code, in case it leaks");
+          types.reload();
+          CompletableFuture.runAsync(started::dropInstances, loop).join();
+          Application.forgetOldClasses();
+        });
   }
 
   private <R extends Receiver> R start(Address address, Loop loop, Function<Context, R> role) {

@@ -1,6 +1,7 @@
 package io.tenure.node;
 
 import io.tenure.app.ApplicationException;
+import io.tenure.app.OwnThreads;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
+    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::uncaught);
     try {
       options.check();
       return fail(new Node(options).run());
@@ -35,6 +36,19 @@ final class NodeCommand implements Callable<Integer> {
   private static int fail(String why) {
     System.err.println("tenure node: " + why);
     return 1;
+  }
+
+  private static void uncaught(Thread thread, Throwable bug) {
+    boolean isHarmless = false;
+    try {
+      isHarmless = OwnThreads.areToBlame(thread, bug);
+    } finally {
+      // With a full heap, even finding that out may fail.
+      if (!isHarmless) {
+        halt(thread, bug);
+      }
+    }
+    LoggerFactory.getLogger(Node.class).warn("Object code failed on {}", thread.getName(), bug);
   }
 
   /** The cluster is built to survive a node that stops, and not one that is confused. */

@@ -48,6 +48,9 @@ class RunawayTest {
         public void halt() { Runtime.getRuntime().halt(3); }
         public void exitByReference() { OptionalInt.of(3).ifPresent(System::exit); }
         public void haltByReference() { OptionalInt.of(3).ifPresent(Runtime.getRuntime()::halt); }
+        public void load() { System.load(System.getProperty("java.home") + "/lib/" + System.mapLibraryName("le")); }
+        public void loadByReference() { Optional.of("prefs").ifPresent(Runtime.getRuntime()::loadLibrary); }
+        public void foreign() { java.lang.foreign.MemorySegment.NULL.reinterpret(8); }
         public int hugeArray() { return new long[Integer.MAX_VALUE].length; }
 
         public void hoard() { var all = new ArrayList<byte[]>(); while (true) all.add(new byte[999]); }
@@ -142,6 +145,17 @@ class RunawayTest {
   @ValueSource(strings = {"exit", "halt", "exitByReference", "haltByReference"})
   void turnThatEndsTheProcess_failsInstead(String method) {
     assertThat(new TestObject(type).run(method)).asString().contains("may not end the process");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"load", "loadByReference"})
+  void turnThatLoadsNativeCode_failsInstead(String method) {
+    assertThat(new TestObject(type).run(method)).asString().contains("UnsatisfiedLinkError");
+  }
+
+  @Test
+  void turnThatReachesForRawMemory_failsInstead() {
+    assertThat(new TestObject(type).run("foreign")).asString().contains("NoClassDefFoundError");
   }
 
   @Test

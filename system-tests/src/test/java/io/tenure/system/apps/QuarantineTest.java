@@ -14,8 +14,8 @@ import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Reply;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -100,22 +100,45 @@ class QuarantineTest {
   }
 
   @Test
-  void staticFieldLeaks_theNodeHaltsAndItsOtherObjectsAreNotBlamed() {
+  void staticFieldLeaksMoreThanTheHeap_noNodeDiesAndNoNeighbourIsBlamed() {
     Name leaky = Name.fresh("glutton");
     Name neighbour = Name.fresh("glutton");
-    Node host = cluster.node(edge.insist(eat(neighbour)).owner());
+    long epoch = edge.insist(eat(neighbour)).epoch();
+    Client near = cluster.edge("a");
 
-    Patience.await("the host's end")
-        .pollInterval(Duration.ofMillis(1))
-        .until(
-            () -> {
-              edge.insist(call(leaky, "leak"));
-              edge.insist(eat(neighbour));
-              return !host.isAlive();
-            });
+    for (int kilobytes = 0; kilobytes < 450_000; kilobytes += 500) {
+      Call leak = leaky.post("leak", "{\"scrap\":{\"size\":1}}").withKey(Keys.timed());
+      near.insist(leak).value();
+      near.insist(eat(neighbour)).value();
+    }
 
-    assertThat(edge.insist(eat(neighbour)).isOk()).isTrue();
+    assertThat(cluster.nodes()).allMatch(Node::isAlive);
+    assertThat(edge.insist(eat(neighbour)).epoch()).isEqualTo(epoch);
     assertThat(harmBy(neighbour).isNull()).isTrue();
+  }
+
+  @Test
+  void ownThreadLeaksForEver_itIsStoppedAndNoNodeDies() {
+    Name leaky = Name.fresh("glutton");
+
+    Node host = cluster.node(edge.insist(call(leaky, "leakAside")).owner());
+
+    Patience.await("the thread's end")
+        .until(() -> Files.readString(host.log()).contains("has been reloaded"));
+    assertThat(edge.insist(eat(leaky)).owner()).isEqualTo(host.id());
+    assertThat(cluster.nodes()).allMatch(Node::isAlive);
+  }
+
+  @Test
+  void codeThrowsOnItsOwnThreadsOrReachesForRawMemory_noNodeDies() {
+    Name glutton = Name.fresh("glutton");
+
+    Node host = cluster.node(edge.insist(call(glutton, "failAside")).owner());
+    assertRefused(edge.insist(call(glutton, "crash")), 500, "object_failed");
+
+    Patience.await("the pool's failure")
+        .until(() -> Files.readString(host.log()).contains("Object code failed on ForkJoinPool"));
+    assertThat(cluster.nodes()).allMatch(Node::isAlive);
   }
 
   private static Call eat(Name glutton) {
