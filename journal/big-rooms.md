@@ -56,6 +56,20 @@ When an edge dies, its 8,334 clients come to its neighbour within a second, and 
 times. That may be why they were all back in 3.1 s in one run and 10.1 s in another. Accepting 512 connections in a pass
 instead of Netty's 16 did not stop the overflows, so we left it.
 
+## A room's pace, end to end
+
+`PaceTest` simulates writers at one edge, and at another a crowd that can take 50 events a second. Its first runs showed that the
+pace held only on average. One slow turn made a quiet window, the lane took that for the end of the rush and lifted its limit, and
+the calls behind that turn came all at once. Now it takes three quiet windows, and a lane that is far behind asks for half.
+
+| Three seeds, 40 s | Most events behind, once the first backlog had cleared |
+|---|---|
+| Lifted after one quiet window | 150, 87, 94 |
+| **After three** | 49, 35, 16 |
+
+The first backlog, before the lane has noticed, reached 390 events either way. It is still a sawtooth: the test's three seeds pass,
+but of 40 that we tried one ended 343 events behind. We have not found why.
+
 ## Presence
 
 Everybody's cursor to everybody is 2.5 billion deliveries for each move of a 50,000-client room.

@@ -5,7 +5,7 @@ import java.util.TreeMap;
 /** A room's latest events, for seats that are catching up. Whatever is dropped is in storage. */
 final class RecentEvents {
   private static final long MAX_BYTES = 4 << 20;
-  private static final long MAX_LANE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  static final long MAX_LANE_BYTES = Runtime.getRuntime().maxMemory() / 32;
   private static final int EVENT_OVERHEAD_BYTES = 100;
 
   /** What all of a lane's rooms keep. */

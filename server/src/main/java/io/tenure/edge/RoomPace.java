@@ -14,9 +14,16 @@ final class RoomPace {
 
   private static final long WINDOW_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A backlog of seconds would take five times as long to clear at four fifths of the rate. */
+  private static final int FAR_BEHIND = 10 * Pressure.FULL;
+
+  /** One slow turn makes a quiet window too, and the calls behind it would come all at once. */
+  private static final int SLACK_WINDOWS_TO_LIFT = 3;
+
   private long windowStartNanos;
   private int events;
   private double limit;
+  private int slackWindows;
 
   RoomPace(long nowNanos) {
     windowStartNanos = nowNanos;
@@ -32,9 +39,13 @@ final class RoomPace {
     windowStartNanos = nowNanos;
     events = 0;
     if (lanePressure > Pressure.FULL && rate * seats > HEAVY_DELIVERIES) {
-      limit = 0.8 * rate;
+      limit = (lanePressure > FAR_BEHIND ? 0.5 : 0.8) * rate;
+      slackWindows = 0;
+    } else if (limit > 2 * rate) {
+      limit = ++slackWindows < SLACK_WINDOWS_TO_LIFT ? limit : 0;
     } else {
-      limit = limit > 2 * rate ? 0 : 1.05 * limit;
+      limit *= 1.05;
+      slackWindows = 0;
     }
     return limit == 0 ? OptionalInt.empty() : OptionalInt.of((int) Math.ceil(limit));
   }

@@ -81,8 +81,10 @@ final class Holding extends ChannelInboundHandlerAdapter implements Holdings.Hol
 
   @Override
   public void shed() {
-    // If reading has been stopped, the client is not keeping up, and a refusal would only queue.
-    boolean canBeTold = !isShed && unsentBytes == 0 && channel.config().isAutoRead();
+    // If reading has been stopped, the client is not keeping up, and a response would only queue.
+    // A WebSocket does not wait for its close frame to leave, so it can always try.
+    boolean keepsUp = unsentBytes == 0 && channel.config().isAutoRead();
+    boolean canBeTold = !isShed && (keepsUp || channel.pipeline().get(Socket.class) != null);
     isShed = true;
     readBytes = 0;
     if (canBeTold) {

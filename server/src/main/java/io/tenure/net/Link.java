@@ -16,7 +16,7 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
  * message may have been dropped, the receivers at both ends hear that the link was lost.
  */
 final class Link {
-  private static final long MAX_QUEUED_BYTES = 128 << 20;
+  static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int TRIM_EVERY_BYTES = 1 << 20;
   private static final int WRITE_BYTES = 256 << 10;
   private static final long REDIAL_MILLIS = 200;

@@ -31,7 +31,7 @@ public final class Transport {
   private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long BACKED_UP_BYTES = Math.min(32 << 20, HEAP_BYTES / 16);
-  private static final long MAX_QUEUED_BYTES = Math.max(128 << 20, HEAP_BYTES / 4);
+  static final long MAX_QUEUED_BYTES = Math.max(128 << 20, HEAP_BYTES / 4);
 
   private final NodeInfo self;
   private final EventLoop loop;

@@ -20,7 +20,14 @@ class RoomPaceTest {
     assertThat(second(1000, 5000, 0)).isEmpty();
     assertThat(second(1000, 5000, 300)).hasValue(800);
     assertThat(second(800, 5000, 50)).hasValue(840);
+    assertThat(second(20, 5000, 0)).as("it may be one slow turn").hasValue(840);
+    assertThat(second(20, 5000, 0)).hasValue(840);
     assertThat(second(20, 5000, 0)).isEmpty();
+  }
+
+  @Test
+  void whenTheLaneIsFarBehind_itAsksForHalf() {
+    assertThat(second(1000, 5000, 2000)).hasValue(500);
   }
 
   private OptionalInt second(int events, int seats, int lanePressure) {

@@ -2,6 +2,7 @@ package io.tenure.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
@@ -26,5 +27,28 @@ class MailboxTest {
 
     assertThat(taken.getFirst()).isInstanceOf(BatchResult.class);
     assertThat(taken.stream().skip(1).map(call -> ((Call) call).getId()).toList()).isSorted();
+  }
+
+  @Test
+  void withMoreBytesThanFit_theRestIsDroppedAndTheLinkReportedLost() {
+    var loop = new ManualLoop();
+    var inbox = new Inbox();
+    var mailbox = new Mailbox(loop, inbox);
+    Address edge = Address.edgeLane("edge", 0);
+    Call large = Call.newBuilder().setArguments(ByteString.copyFrom(new byte[1 << 20])).build();
+    int fitting = (int) (Mailbox.MAX_BYTES / large.getSerializedSize()) + 1;
+
+    for (int i = 0; i < 2 * fitting; i++) {
+      mailbox.receive(edge, large);
+    }
+    loop.runFor(1);
+
+    assertThat(inbox.messages.size()).isEqualTo(fitting);
+    assertThat(inbox.lostLinks).containsExactly("edge");
+
+    mailbox.receive(edge, large);
+    loop.runFor(1);
+
+    assertThat(inbox.messages.size()).as("once it has drained").isEqualTo(fitting + 1);
   }
 }
