@@ -10,8 +10,6 @@ import io.tenure.app.Application;
 import io.tenure.app.Heap;
 import io.tenure.app.HostLoop;
 import io.tenure.app.SpareLoops;
-import io.tenure.app.Turns;
-import io.tenure.app.VirtualTurns;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
@@ -130,10 +128,7 @@ final class Node implements Member.Owner, NodeControls {
 
   private void startHost(Application types) {
     var loop = new HostLoop("host");
-    Turns turns =
-        Boolean.getBoolean("tenure.virtual.turns")
-            ? new VirtualTurns(loop)
-            : new SpareLoops(loop, options.spareLoops);
+    var turns = new SpareLoops(loop, options.spareLoops);
     var memory = new MemoryBudget(options::objectBytes, heap::wasCrowded);
     Function<Context, Host> create =
         context -> new Host(context, types::type, turns, options.idleRelease, memory);

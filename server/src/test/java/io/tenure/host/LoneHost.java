@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toMap;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.app.HostLoop;
 import io.tenure.app.SpareLoops;
-import io.tenure.app.VirtualTurns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.lang.management.ManagementFactory;
@@ -34,9 +33,7 @@ final class LoneHost {
                 () ->
                     new StubbedHost(
                         loop,
-                        Boolean.getBoolean("tenure.virtual.turns")
-                            ? new VirtualTurns(loop)
-                            : new SpareLoops(loop, Integer.getInteger("spares", 0)),
+                        new SpareLoops(loop, Integer.getInteger("spares", 0)),
                         IdleRelease.after(Duration.ofMinutes(2)),
                         2L << 30,
                         reply -> {
