@@ -17,7 +17,7 @@ class FullHostTest extends FaultTest {
   private static final int MORE_THAN_FIT = 100;
 
   FullHostTest() {
-    super(Clusters.start("full-host", "--node-option=--object-bytes=80000"));
+    super(Clusters.start("full-host", "--node-option=--object-bytes=38000"));
   }
 
   @Test
