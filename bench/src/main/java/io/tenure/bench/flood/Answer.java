@@ -46,6 +46,16 @@ final class Answer {
     return answer.requireAllowed(frame);
   }
 
+  Answer withId(int otherId) {
+    Answer copy = new Answer();
+    copy.kind = kind;
+    copy.id = otherId;
+    copy.code = code;
+    copy.retryable = retryable;
+    copy.notApplied = notApplied;
+    return copy;
+  }
+
   boolean isAcknowledgement() {
     return kind.equals("result");
   }

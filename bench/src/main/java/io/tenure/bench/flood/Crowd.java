@@ -16,6 +16,7 @@ final class Crowd {
   final EventLoop loop;
   final WrongAnswers wrong;
   final RandomGenerator random;
+  final FrameReader frames = new FrameReader();
 
   private final Manners manners;
   private final InstantSource wallClock;

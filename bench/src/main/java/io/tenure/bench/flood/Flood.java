@@ -21,6 +21,9 @@ import java.util.stream.IntStream;
 
 /** The script of a flood: find the capacity; then calm, overload, and calm again; then audit. */
 public final class Flood implements Scenario {
+  /** Or the next step would be refused for the excess of the last. */
+  private static final Duration RECOVERY = Duration.ofSeconds(2);
+
   private final FloodSettings settings;
   private final Means means;
   private final WrongAnswers wrong = new WrongAnswers();
@@ -97,7 +100,9 @@ public final class Flood implements Scenario {
 
   private double findCapacity(Cast cast) throws InterruptedException {
     Ramp ramp = new Ramp(settings.firstRate());
-    for (int second = 0; second < settings.rampSeconds(); second += Ramp.STEP_SECONDS) {
+    for (int second = 0;
+        second < settings.rampSeconds() || ramp.isClimbing();
+        second += Ramp.STEP_SECONDS) {
       double rate = ramp.rate();
       cast.begin(Ramp.STEP_SECONDS, _ -> rate);
       Score hogs = cast.finish().get(Role.HOGS);
@@ -114,6 +119,7 @@ public final class Flood implements Scenario {
         ramp.shedNothing(acknowledged);
       } else {
         ramp.shed();
+        Thread.sleep(RECOVERY);
       }
     }
     return ramp.capacity();

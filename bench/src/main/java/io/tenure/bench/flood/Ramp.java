@@ -40,6 +40,11 @@ final class Ramp {
     rate /= stride;
   }
 
+  /** Nothing was shed at the last step, so there may be more to find. */
+  boolean isClimbing() {
+    return cleanSteps > 0;
+  }
+
   /** The most that was acknowledged a second with nothing shed. */
   double capacity() {
     if (capacity == 0 || !hasShed) {

@@ -1,21 +1,29 @@
 package io.tenure.bench.flood;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.util.collection.IntObjectHashMap;
 import io.tenure.bench.check.WrongAnswer;
 import io.tenure.bench.drive.Transport;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A WebSocket on one object, with a window of writes. Those that apply must do so in order. */
 final class SocketLine extends Line {
+  private static final int WHOLE_TEXT = 0x81;
+  private static final int MASKED = 0x80;
+  private static final int TWO_LENGTH_BYTES = 126;
+
   final Target target;
 
   private final URI edge;
   private final int window;
-  private final IntObjectHashMap<Write> unanswered = new IntObjectHashMap<>();
-  private boolean unflushed;
+  private final Map<Integer, Write> unanswered = new HashMap<>();
+  private ByteBuf unflushed;
   private int lastId;
   private int lastAppliedId;
   private int lastValue;
@@ -38,23 +46,38 @@ final class SocketLine extends Line {
   void send(Write write) {
     unanswered.put(++lastId, write);
     String start = "{\"t\":\"call\",\"id\":" + lastId + ",\"method\":\"add\",\"args\":";
-    channel.write(
-        new TextWebSocketFrame(
-            ascii(start + target.arguments + ",\"key\":\"" + write.key + "\"}")));
-    if (!unflushed) {
-      unflushed = true;
+    if (unflushed == null) {
+      unflushed = channel.alloc().buffer();
       crowd.loop.execute(this::flush);
     }
+    appendFrame(start + target.arguments + ",\"key\":\"" + write.key + "\"}");
+  }
+
+  /** Netty's encoder takes two buffers a frame, and the generator could not keep up. */
+  private void appendFrame(String text) {
+    byte[] bytes = text.getBytes(US_ASCII);
+    int mask = crowd.random.nextInt();
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] ^= (byte) (mask >> (Byte.SIZE * (i % Integer.BYTES)));
+    }
+    unflushed.writeByte(WHOLE_TEXT);
+    if (bytes.length < TWO_LENGTH_BYTES) {
+      unflushed.writeByte(MASKED | bytes.length);
+    } else {
+      unflushed.writeByte(MASKED | TWO_LENGTH_BYTES).writeShort(bytes.length);
+    }
+    unflushed.writeIntLE(mask).writeBytes(bytes);
   }
 
   private void flush() {
-    unflushed = false;
-    channel.flush();
+    ByteBuf frames = unflushed;
+    unflushed = null;
+    channel.writeAndFlush(frames);
   }
 
   @Override
   void receive(Object message) {
-    Answer answer = Answer.ofFrame(((TextWebSocketFrame) message).content());
+    Answer answer = crowd.frames.read(((TextWebSocketFrame) message).content());
     if (answer.kind.equals("hello")) {
       becomeReady(window);
     } else if (answer.kind.equals("result") || answer.kind.equals("error")) {

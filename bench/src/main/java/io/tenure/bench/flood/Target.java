@@ -10,7 +10,7 @@ final class Target {
   final int home;
 
   private final BitSet values = new BitSet();
-  private int highest;
+  private volatile int highest;
   private long inDoubt;
 
   Target(String name, int home, int workMicros) {
@@ -20,7 +20,7 @@ final class Target {
     this.home = home;
   }
 
-  synchronized int highest() {
+  int highest() {
     return highest;
   }
 

@@ -24,6 +24,15 @@ class RampTest {
     assertThatIllegalStateException().isThrownBy(ramp::capacity);
   }
 
+  @Test
+  void untilAStepSheds_itIsStillClimbing() {
+    climb(3, 1000);
+    assertThat(ramp.isClimbing()).isTrue();
+
+    climb(1, 1000);
+    assertThat(ramp.isClimbing()).isFalse();
+  }
+
   private void climb(int steps, double trueCapacity) {
     for (int step = 0; step < steps; step++) {
       if (ramp.rate() <= trueCapacity) {
