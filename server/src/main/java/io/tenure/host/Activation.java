@@ -123,7 +123,7 @@ final class Activation extends Line.Member<Activation> {
 
   void enqueue(Request request) {
     tenancy.shared.memory().woken(this);
-    runner().waiting.add(request);
+    runner().waiting.add(request, lastUsedNanos);
     if (isGranted()) {
       runner.lookUpKeyIfNeeded(request);
       advance();

@@ -1,6 +1,7 @@
 package io.tenure.host;
 
 import io.tenure.load.Pressure;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,12 @@ final class CallQueue {
 
   /** Edges hold back at {@link Pressure#FULL}, so these are for calls already on their way. */
   private static final int REFUSE_AT = 3 * Pressure.FULL;
+
+  /** A refusal is to be quick, so a call that has waited this long is served instead... */
+  private static final long LATEST_REFUSAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** ...unless it would be given up for lost first. */
+  private static final int HOPELESS_AT = 15 * Pressure.FULL;
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
   private Backlog backlog;
@@ -34,23 +41,29 @@ final class CallQueue {
    * What piled up before the queue was known to stand. It is always the newest calls, so none that
    * a socket sent later is left to run.
    */
-  List<Request> takeExcess() {
+  List<Request> takeExcess(long nowNanos) {
     if (backlog == null || backlog.percentWith(waiting.size()) < REFUSE_AT + Pressure.FULL) {
       return List.of();
     }
     List<Request> excess = new ArrayList<>();
-    while (isSwamped()) {
+    while (isSwamped() && mayRefuseLast(nowNanos)) {
       excess.add(waiting.removeLast());
     }
     excess.reversed().stream().filter(Request::isJoin).forEach(waiting::add);
     return excess.reversed().stream().filter(request -> !request.isJoin()).toList();
   }
 
+  private boolean mayRefuseLast(long nowNanos) {
+    return nowNanos - waiting.getLast().queuedNanos < LATEST_REFUSAL_NANOS
+        || backlog.percentWith(waiting.size()) > HOPELESS_AT;
+  }
+
   int pressure() {
     return backlog == null ? 0 : backlog.percent();
   }
 
-  void add(Request request) {
+  void add(Request request, long nowNanos) {
+    request.queuedNanos = nowNanos;
     waiting.add(request);
   }
 

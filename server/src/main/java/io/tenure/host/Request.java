@@ -32,6 +32,8 @@ final class Request {
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
   long lookedUpAtBatch = -1;
 
+  long queuedNanos;
+
   private final Replier replier;
 
   Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {

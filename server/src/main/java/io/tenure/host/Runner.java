@@ -234,7 +234,8 @@ final class Runner extends Line.Member<Runner> {
   }
 
   private void respond(Reply.Builder reply, Events events) {
-    Request request = waiting.served(tenancy.nanoTime());
+    long nowNanos = tenancy.nanoTime();
+    Request request = waiting.served(nowNanos);
     if (tempo != null && events != null) {
       tempo.emitted(events.getDataCount());
     }
@@ -244,6 +245,6 @@ final class Runner extends Line.Member<Runner> {
     boolean confirm = request.call.getQuorum() && events == null;
     long batch = confirm ? tenancy.nextBatch() : live.lastBatch();
     tenancy.hold(batch, new Response(request, reply, activation, events, activation.subscribers()));
-    waiting.takeExcess().forEach(activation::shed);
+    waiting.takeExcess(nowNanos).forEach(activation::shed);
   }
 }

@@ -26,6 +26,23 @@ class BacklogTest {
   }
 
   @Test
+  void codeThatIsSlowForItsFirstHalfSecond_mayStillHaveABurstWaiting() {
+    for (int millis = 50; millis <= 500; millis += 50) {
+      backlog.served(1000, millis * 1_000_000L);
+      assertThat(backlog.percent()).isZero();
+    }
+  }
+
+  @Test
+  void codeThatStaysSlow_isFloodedByAFewHundredCalls() {
+    for (int millis = 20; millis <= 3500; millis += 20) {
+      backlog.served(180, millis * 1_000_000L);
+    }
+
+    assertThat(backlog.percent()).isPositive();
+  }
+
+  @Test
   void aQueueThatIsKeptAtThreeSeconds_isInTheEndAFlood() {
     for (int millis = 1; millis <= 3500; millis++) {
       backlog.served(3000, millis * 1_000_000L);
