@@ -10,7 +10,6 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** All of a lane's unanswered calls. It bounds how many there are, and how long each may take. */
@@ -56,9 +55,9 @@ final class Calls {
     return context.nanoTime();
   }
 
-  /** Whether to take on a client's new call at all. If not, it is refused, now or shortly. */
-  boolean letsIn(Client client, String object, Consumer<Result> then) {
-    return door.admits(client, object, open.size(), then);
+  /** Whether to take on a client's new call at all. */
+  boolean letsIn(Client client, String object) {
+    return door.admits(client, object, open.size());
   }
 
   /** If there is no room, the call has been answered when this returns false. */

@@ -4,16 +4,19 @@ import java.time.Duration;
 
 /** One connection, as a claimant to a fair share. It belongs to its lane's loop. */
 public final class Client {
-  private static final double HALF_LIFE_NANOS = Duration.ofSeconds(3).toNanos();
+  /** Each refusal scores 1, and is forgotten in this time. */
+  private static final double FORGETTING_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Each refusal scores 1. A client that is refused every few seconds stays below this. */
   private static final double PUSHY_SCORE = 2.5;
+  private static final double HIGHEST_SCORE = 4;
 
   private double score;
   private long scoredNanos;
+  private boolean hasRested;
+  private long restEndNanos;
 
   void refused(long nowNanos) {
-    score = scoreAt(nowNanos) + 1;
+    score = Math.min(HIGHEST_SCORE, scoreAt(nowNanos) + 1);
     scoredNanos = nowNanos;
   }
 
@@ -22,7 +25,16 @@ public final class Client {
     return scoreAt(nowNanos) > PUSHY_SCORE;
   }
 
+  void restUntil(long endNanos) {
+    hasRested = true;
+    restEndNanos = endNanos;
+  }
+
+  boolean isResting(long nowNanos) {
+    return hasRested && restEndNanos - nowNanos > 0;
+  }
+
   private double scoreAt(long nowNanos) {
-    return score == 0 ? 0 : score * Math.pow(0.5, (nowNanos - scoredNanos) / HALF_LIFE_NANOS);
+    return score == 0 ? 0 : Math.max(0, score - (nowNanos - scoredNanos) / FORGETTING_NANOS);
   }
 }

@@ -47,13 +47,22 @@ public final class Lane implements Receiver {
 
   /** Answers exactly once, within the time that a failover may take. */
   public void call(Client client, Invocation invocation, Consumer<Result> then) {
-    if (!calls.letsIn(client, invocation.object(), then)) {
-      return;
-    }
-    if (invocation.fromQuery() && invocation.key().isEmpty()) {
+    if (!calls.letsIn(client, invocation.object())) {
+      refuse(client, then);
+    } else if (invocation.fromQuery() && invocation.key().isEmpty()) {
       gets.add(invocation, then);
     } else {
       send(invocation, then);
+    }
+  }
+
+  /** A connection carries one call at a time, so it rests while it waits for the refusal. */
+  private void refuse(Client client, Consumer<Result> then) {
+    long restNanos = calls.door.restFor(client);
+    if (restNanos > 0) {
+      context.loop().after(restNanos, () -> then.accept(Result.SHED));
+    } else {
+      then.accept(Result.SHED);
     }
   }
 

@@ -48,6 +48,11 @@ public final class Seat {
         this, new Invocation(room.object, method, arguments, false, key, "", false), then);
   }
 
+  /** The subscriber, which is about to {@link Subscriber#rest rest}, refused a call by itself. */
+  public void countRefusal() {
+    room.calls.countRefusal();
+  }
+
   /** The subscriber has become {@link Subscriber#isReady ready} again. */
   public void resume() {
     room.feed.catchUp();

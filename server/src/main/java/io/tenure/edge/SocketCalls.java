@@ -57,7 +57,12 @@ final class SocketCalls {
   }
 
   void call(Seat seat, Invocation invocation, Consumer<Result> then) {
-    if (!router.calls.letsIn(seat.client, room.object, then)) {
+    if (!router.calls.letsIn(seat.client, room.object)) {
+      then.accept(Result.SHED);
+      long restNanos = router.calls.door.restFor(seat.client);
+      if (restNanos > 0) {
+        seat.subscriber.rest(restNanos);
+      }
       return;
     }
     var call = new SocketCall(seat, invocation, then);
@@ -67,6 +72,10 @@ final class SocketCalls {
         call.sendOrShare();
       }
     }
+  }
+
+  void countRefusal() {
+    router.calls.door.countRefusal();
   }
 
   private final class SocketCall extends Pending implements Hosts.Listener {

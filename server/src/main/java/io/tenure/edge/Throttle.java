@@ -2,8 +2,6 @@ package io.tenure.edge;
 
 import io.tenure.load.Pressure;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Lets calls in to something crowded as fast as its answers come back: a little faster while its
@@ -11,31 +9,27 @@ import java.util.Map;
  * capacity, the distance or the number of other edges, and what is shed never leaves the edge.
  */
 final class Throttle {
-  private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LINGER_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Without it, calls that are never answered would shut the throttle for good. */
   private static final double TRICKLE_PER_TICK = 0.2;
 
   private static final int LEAST_BURST = 16;
 
-  private final Map<Client, Integer> callsByClient = new HashMap<>();
+  private final Shares shares;
   private double tokens;
-  private long pressedNanos;
-  private long windowStartNanos;
-  private int answers;
-  private double burst = LEAST_BURST;
-  private int modestCalls = 2;
+  private long neededNanos;
 
   Throttle(long nowNanos) {
-    pressedNanos = nowNanos;
-    windowStartNanos = nowNanos;
+    shares = new Shares(nowNanos);
+    neededNanos = nowNanos;
   }
 
   /** A modest client may borrow against the answers to come, and the greedy then pay that back. */
   boolean hasRoomFor(Client client, long nowNanos) {
-    boolean isModest =
-        callsByClient.merge(client, 1, Integer::sum) <= modestCalls && !client.isPushy(nowNanos);
-    return tokens >= (isModest ? -burst : 1);
+    boolean hasRoom = tokens >= (shares.asksModestly(client, nowNanos) ? -burst() : 1);
+    neededNanos = hasRoom ? neededNanos : nowNanos;
+    return hasRoom;
   }
 
   void admitted() {
@@ -43,31 +37,29 @@ final class Throttle {
   }
 
   void refund(int calls) {
-    tokens = Math.min(burst, tokens + calls);
+    tokens = Math.min(burst(), tokens + calls);
   }
 
   void answered(int percent, boolean wasServed, long nowNanos) {
     if (percent > 0) {
-      pressedNanos = nowNanos;
+      neededNanos = nowNanos;
     }
     if (wasServed) {
-      answers++;
-      double earned = Math.clamp(1.5 - 0.5 * percent / Pressure.FULL, 0.1, 1.3);
-      tokens = Math.min(burst, tokens + earned);
+      shares.served();
+      tokens += Math.clamp(1.5 - 0.5 * percent / Pressure.FULL, 0.1, 1.3);
+      // Without pressure they pile up, so that soon nothing is refused.
+      tokens = percent > 0 ? Math.min(burst(), tokens) : tokens;
     }
   }
 
   /** Returns false once it is no longer needed. */
   boolean tick(long nowNanos) {
-    tokens = Math.min(burst, tokens + TRICKLE_PER_TICK);
-    burst = Math.max(burst, answers / 4.0);
-    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      burst = Math.max(LEAST_BURST, answers / 4.0);
-      modestCalls = Math.max(2, answers / Math.max(1, callsByClient.size()));
-      callsByClient.clear();
-      answers = 0;
-      windowStartNanos = nowNanos;
-    }
-    return nowNanos - pressedNanos < WINDOW_NANOS;
+    tokens += tokens < burst() ? TRICKLE_PER_TICK : 0;
+    shares.tick(nowNanos);
+    return nowNanos - neededNanos < LINGER_NANOS;
+  }
+
+  private double burst() {
+    return Math.max(LEAST_BURST, shares.servedPerSecond() / 4.0);
   }
 }

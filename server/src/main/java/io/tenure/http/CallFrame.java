@@ -1,9 +1,11 @@
 package io.tenure.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
 import io.tenure.edge.Code;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -16,6 +18,8 @@ import tools.jackson.core.json.JsonFactory;
 /** What a client sent up a socket. The arguments are cut out as they are, for the host to read. */
 final class CallFrame {
   private static final int MAX_PRESENCE_BYTES = 1 << 10;
+  private static final String USUAL_START = "{\"t\":\"call\",\"id\":";
+  private static final int MAX_ID_DIGITS = 19;
 
   /** It takes all that the host does, so that a call fares the same here as over HTTP. */
   private static final JsonFactory JSON =
@@ -41,6 +45,22 @@ final class CallFrame {
   private ByteString data;
   private String kind;
   private String mistake;
+
+  /** The id of a call that begins in the usual way, with a whole number for it; otherwise null. */
+  static String leadingId(ByteBuf text) {
+    int length = Math.min(text.readableBytes(), USUAL_START.length() + MAX_ID_DIGITS + 1);
+    String head = text.toString(text.readerIndex(), length, US_ASCII);
+    int end = USUAL_START.length();
+    while (end < length && head.charAt(end) >= '0' && head.charAt(end) <= '9') {
+      end++;
+    }
+    boolean isUsual =
+        head.startsWith(USUAL_START)
+            && end > USUAL_START.length()
+            && head.charAt(USUAL_START.length()) != '0'
+            && head.startsWith(",", end);
+    return isUsual ? head.substring(USUAL_START.length(), end) : null;
+  }
 
   void read(byte[] text) throws Refusal {
     if (!UnsafeByteOperations.unsafeWrap(text).isValidUtf8()) {

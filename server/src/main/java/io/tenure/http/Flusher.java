@@ -23,6 +23,7 @@ final class Flusher {
   private final ArrayDeque<SocketWriter> fresh = new ArrayDeque<>();
   private final ArrayDeque<SocketWriter> backlog = new ArrayDeque<>();
   private boolean scheduled;
+  private long scheduledNanos;
 
   Flusher(EventExecutor loop) {
     this.loop = loop;
@@ -32,13 +33,19 @@ final class Flusher {
     (fresh.size() < SOCKETS_PER_SLICE ? fresh : backlog).add(writer);
     if (!scheduled) {
       scheduled = true;
+      scheduledNanos = loop.ticker().nanoTime();
       loop.execute(this::flush);
     }
   }
 
   private void flush() {
+    // As much time as the loop has just spent on all else, or busy readers would starve the rest.
+    long untilNanos = 2 * loop.ticker().nanoTime() - scheduledNanos;
     flushSliceOf(fresh);
-    flushSliceOf(backlog);
+    do {
+      flushSliceOf(backlog);
+      scheduledNanos = loop.ticker().nanoTime();
+    } while (!backlog.isEmpty() && untilNanos - scheduledNanos > 0);
     scheduled = !fresh.isEmpty() || !backlog.isEmpty();
     if (scheduled) {
       // Netty runs all plain tasks before it polls again, but polls before a scheduled one.

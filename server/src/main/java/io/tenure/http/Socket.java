@@ -4,7 +4,9 @@ import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -62,6 +64,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private SocketWriter writer;
   private Seat seat;
   private int unanswered;
+  private long restNanos;
+  private boolean isResting;
 
   Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher, boolean wantsViews)
       throws Refusal {
@@ -155,6 +159,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
       case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
       case WebSocketFrame _ when writer.isClosing() -> {}
+      case TextWebSocketFrame _ when restNanos > 0 && refuseUnread(frame.content()) -> {}
       case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()));
       case PingWebSocketFrame _ -> {
         if (channel.isWritable()) {
@@ -165,6 +170,16 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       default ->
           answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
     }
+  }
+
+  /** Under a flood most frames end here, and parsing them would be most of what they cost. */
+  private boolean refuseUnread(ByteBuf text) {
+    String id = CallFrame.leadingId(text);
+    if (id != null) {
+      seat.countRefusal();
+      answer(id, Result.SHED);
+    }
+    return id != null;
   }
 
   private void receive(byte[] text) {
@@ -202,7 +217,34 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private void countUnanswered(int change) {
     unanswered += change;
-    channel.config().setAutoRead(unanswered < MAX_UNANSWERED);
+    readIfAllowed();
+  }
+
+  /**
+   * What gathers meanwhile then costs one read and one write, and not one of each for each call.
+   */
+  @Override
+  public void rest(long nanos) {
+    restNanos = nanos;
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (restNanos > 0) {
+      channel.eventLoop().schedule(() -> setResting(false), restNanos, NANOSECONDS);
+      restNanos = 0;
+      setResting(true);
+      writer.flush();
+    }
+  }
+
+  private void setResting(boolean resting) {
+    isResting = resting;
+    readIfAllowed();
+  }
+
+  private void readIfAllowed() {
+    channel.config().setAutoRead(!isResting && unanswered < MAX_UNANSWERED);
   }
 
   private void answer(String id, Result result) {

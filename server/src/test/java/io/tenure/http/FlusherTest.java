@@ -1,5 +1,6 @@
 package io.tenure.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -22,6 +23,7 @@ class FlusherTest {
 
   @Test
   void whileABigRoomIsFlushed_anotherSocketDoesNotWaitForAllOfIt() {
+    loop.freezeTime();
     for (int i = 0; i < ROOM; i++) {
       writerOf(i).write(Frames.hello(0));
     }
@@ -34,6 +36,20 @@ class FlusherTest {
     assertThat(written).hasSize(ROOM + 1).doesNotHaveDuplicates();
     assertThat(written.indexOf(BYSTANDER)).isBetween(1, ROOM / 4);
     assertThat(flusher.copiedBytes).isZero();
+  }
+
+  @Test
+  void afterTheLoopWasLongBusyElsewhere_oneTurnFlushesEverySocket() {
+    loop.freezeTime();
+    for (int i = 0; i < ROOM; i++) {
+      writerOf(i).write(Frames.hello(0));
+    }
+    loop.advanceTimeBy(1, SECONDS);
+    loop.eventLoop().execute(() -> written.add(BYSTANDER));
+
+    loop.runPendingTasks();
+
+    assertThat(written.indexOf(BYSTANDER)).isEqualTo(ROOM);
   }
 
   private SocketWriter writerOf(int socket) {

@@ -1,0 +1,51 @@
+package io.tenure.edge;
+
+import java.time.Duration;
+
+/**
+ * How many calls a lane keeps open while a flood lasts. What it has not yet read it cannot refuse,
+ * so it takes on less while it is behind with its reading, and more while it is not.
+ *
+ * <p>When calls take longer, fewer get in by that alone. So the size can move slowly, and a lag
+ * that jumps about from one pass to the next does not shake it.
+ */
+final class Window {
+  /** So few calls are not the cause of any delay, and refusing more would be no cure. */
+  static final int LEAST_SIZE = 100;
+
+  private static final double ROOM_FOR_THE_MODEST = 1.5;
+  private static final double MOST_HALVINGS_PER_SECOND = 2;
+  private static final long LINGER_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Shares shares;
+  private double size;
+  private long tickedNanos;
+  private long neededNanos;
+
+  Window(int size, long nowNanos) {
+    this.shares = new Shares(nowNanos);
+    this.size = size;
+    this.tickedNanos = nowNanos;
+    this.neededNanos = nowNanos;
+  }
+
+  boolean hasRoomFor(Client client, int callsOpen, long nowNanos) {
+    double room = shares.asksModestly(client, nowNanos) ? ROOM_FOR_THE_MODEST * size : size;
+    neededNanos = callsOpen < room ? neededNanos : nowNanos;
+    return callsOpen < room;
+  }
+
+  void served() {
+    shares.served();
+  }
+
+  /** Returns false once it is no longer needed. */
+  boolean tick(double lagOverAim, long nowNanos) {
+    double doublingsPerSecond = Math.max(-MOST_HALVINGS_PER_SECOND, 1 - lagOverAim);
+    double seconds = (nowNanos - tickedNanos) / 1e9;
+    size = Math.max(LEAST_SIZE, size * Math.pow(2, doublingsPerSecond * seconds));
+    tickedNanos = nowNanos;
+    shares.tick(nowNanos);
+    return nowNanos - neededNanos < LINGER_NANOS;
+  }
+}
