@@ -3,87 +3,77 @@ package io.tenure.storage;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
 import io.tenure.wire.Lease;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
 final class Leases {
-  /** At about 300 bytes each, a store's six or so shards take a twentieth of the heap. */
-  private static final long MAX_CACHED = Runtime.getRuntime().maxMemory() / 32_000;
+  /** At about 130 bytes each, a store's three shards take at most a fortieth of the heap. */
+  private static final int MOST_CACHED =
+      (int) Math.min(1 << 22, Runtime.getRuntime().maxMemory() / 16_000);
 
-  private static final class Cached {
-    final String object;
+  /** A lease that the entry which is being applied has looked at. */
+  private static final class Open {
+    byte[] row;
     Lease lease;
     boolean isChanged;
-
-    /** Since it last came up for eviction. Moving it to the back at each use costs much more. */
-    boolean wasUsed;
-
-    Cached(String object, Lease lease) {
-      this.object = object;
-      this.lease = lease;
-    }
   }
 
   private final Table table;
-  private final long maxCached;
-  private final SequencedMap<String, Cached> cache = new LinkedHashMap<>();
-  private final List<Cached> changed = new ArrayList<>();
+  private final RowCache cache;
+  private Map<String, Open> open = new HashMap<>();
 
   Leases(Table table) {
-    this(table, MAX_CACHED);
+    this(table, MOST_CACHED);
   }
 
-  Leases(Table table, long maxCached) {
+  Leases(Table table, int mostCached) {
     this.table = table;
-    this.maxCached = maxCached;
+    this.cache = new RowCache(mostCached);
   }
 
+  /** As the entry that is being applied has left it so far. */
   Lease of(String object) {
-    return cached(object).lease;
+    return open(object).lease;
+  }
+
+  /** As of the last commit. */
+  Lease committed(String object) {
+    return read(Rows.lease(object));
   }
 
   void put(String object, Lease lease) {
-    Cached cached = cached(object);
-    cached.lease = lease;
-    if (!cached.isChanged) {
-      cached.isChanged = true;
-      changed.add(cached);
-    }
+    Open held = open(object);
+    held.lease = lease;
+    held.isChanged = true;
   }
 
   /** To be called just before the table commits. */
   void stage() {
-    for (Cached cached : changed) {
-      table.put(Rows.lease(cached.object), cached.lease.toByteArray());
-      cached.isChanged = false;
-    }
-    changed.clear();
-  }
-
-  private Cached cached(String object) {
-    Cached cached = cache.get(object);
-    if (cached != null) {
-      cached.wasUsed = true;
-      return cached;
-    }
-    makeRoom();
-    cached = new Cached(object, Records.parse(Lease.parser(), table.get(Rows.lease(object))));
-    cache.put(object, cached);
-    return cached;
-  }
-
-  /** It gives up after a few tries, which bounds the pause; the next miss carries on. */
-  private void makeRoom() {
-    for (int tries = 0; tries < 16 && cache.size() >= maxCached; tries++) {
-      Cached oldest = cache.pollFirstEntry().getValue();
-      // The table lacks a change until its entry ends.
-      if (oldest.isChanged || oldest.wasUsed) {
-        oldest.wasUsed = false;
-        cache.put(oldest.object, oldest);
+    for (Open held : open.values()) {
+      if (held.isChanged) {
+        byte[] value = held.lease.toByteArray();
+        table.put(held.row, value);
+        cache.put(held.row, value);
       }
     }
+    // A map that is cleared stays as large as it ever was, and takes that long to go through.
+    open = HashMap.newHashMap(open.size());
+  }
+
+  private Open open(String object) {
+    return open.computeIfAbsent(
+        object,
+        _ -> {
+          var held = new Open();
+          held.row = Rows.lease(object);
+          held.lease = read(held.row);
+          return held;
+        });
+  }
+
+  private Lease read(byte[] row) {
+    byte[] cached = cache.get(row);
+    return Records.parse(Lease.parser(), cached != null ? cached : table.get(row));
   }
 }

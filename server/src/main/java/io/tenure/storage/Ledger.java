@@ -132,7 +132,7 @@ final class Ledger {
 
   /** Who holds an object now. */
   ClaimResult.Builder describe(String object) {
-    Lease lease = leases.of(object);
+    Lease lease = leases.committed(object);
     TenancyRecord holder = tenancies.find(lease.getTenancy());
     return ClaimResult.newBuilder()
         .setObject(object)
@@ -141,14 +141,14 @@ final class Ledger {
   }
 
   Page preload(String object) {
-    return contents.preload(object, leases.of(object));
+    return contents.preload(object, leases.committed(object));
   }
 
   Page load(String object, Load load) {
-    return contents.load(object, leases.of(object), load);
+    return contents.load(object, leases.committed(object), load);
   }
 
   long lastEvent(String object) {
-    return leases.of(object).getLastEvent();
+    return leases.committed(object).getLastEvent();
   }
 }

@@ -1,11 +1,17 @@
 package io.tenure.wire;
 
+import java.util.HexFormat;
+
 /** Idempotency keys. A UUIDv7 carries the time at which it was made; any other key is opaque. */
 public final class Keys {
   public static final long NO_TIME = -1;
 
   private static final String SHAPE = "xxxxxxxx-xxxx-7xxx-Vxxx-xxxxxxxxxxxx";
   private static final int END_OF_TIME = 13;
+
+  /** By position and character. Every write's key is read several times, on every replica. */
+  private static final boolean[][] FITS =
+      SHAPE.chars().mapToObj(Keys::charactersFor).toArray(boolean[][]::new);
 
   private Keys() {}
 
@@ -17,20 +23,25 @@ public final class Keys {
     long millis = 0;
     for (int i = 0; i < key.length(); i++) {
       char actual = key.charAt(i);
-      int digit = actual < 128 ? Character.digit(actual, 16) : -1;
-      boolean fits =
-          switch (SHAPE.charAt(i)) {
-            case 'x' -> digit >= 0;
-            case 'V' -> digit >= 8 && digit <= 11;
-            default -> actual == SHAPE.charAt(i);
-          };
-      if (!fits) {
+      if (actual > 127 || !FITS[i][actual]) {
         return NO_TIME;
       }
-      if (i < END_OF_TIME && digit >= 0) {
-        millis = millis << 4 | digit;
+      if (i < END_OF_TIME && actual != '-') {
+        millis = millis << 4 | HexFormat.fromHexDigit(actual);
       }
     }
     return millis;
+  }
+
+  private static boolean[] charactersFor(int symbol) {
+    String allowed =
+        switch (symbol) {
+          case 'x' -> "0123456789abcdefABCDEF";
+          case 'V' -> "89abAB";
+          default -> Character.toString(symbol);
+        };
+    boolean[] fits = new boolean[128];
+    allowed.chars().forEach(character -> fits[character] = true);
+    return fits;
   }
 }

@@ -13,29 +13,15 @@ class LeasesTest {
   @Test
   void anEntryChangesMoreLeasesThanTheCacheHolds_noneIsLost_beforeOrAfterItsCommit() {
     for (int epoch = 1; epoch <= 3; epoch++) {
-      for (int i = 0; i < 50; i++) {
+      for (int i = 0; i < 500; i++) {
         assertThat(leases.of("counter/" + i).getEpoch()).isEqualTo(epoch - 1);
         leases.put("counter/" + i, Lease.newBuilder().setEpoch(epoch).build());
       }
-      for (int i = 0; i < 50; i++) {
+      for (int i = 0; i < 500; i++) {
         assertThat(leases.of("counter/" + i).getEpoch()).isEqualTo(epoch);
       }
       leases.stage();
       table.commit(epoch);
     }
-  }
-
-  @Test
-  void manyOthersAreRead_aLeaseLeavesTheCache() {
-    leases.of("counter/first");
-    table.put(Rows.lease("counter/first"), Lease.newBuilder().setEpoch(7).build().toByteArray());
-    table.commit(1);
-    assertThat(leases.of("counter/first").getEpoch()).isZero();
-
-    for (int i = 0; i < 10; i++) {
-      leases.of("counter/" + i);
-    }
-
-    assertThat(leases.of("counter/first").getEpoch()).isEqualTo(7);
   }
 }

@@ -1,0 +1,121 @@
+package io.tenure.storage;
+
+import io.tenure.wire.Hashes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A bounded cache of rows that are rewritten all the time. A row is one array, which is overwritten
+ * in place, so finding it takes two trips to memory and changing it gives the collector no work.
+ */
+final class RowCache {
+  /** A key may lie in any of so many neighbouring slots. */
+  private static final int WAYS = 8;
+
+  private static final int FIRST_SLOTS = 64;
+
+  // A row is these fields, then its key, then its value, then perhaps spare room.
+  private static final int KEY_BYTES = 0;
+  private static final int VALUE_BYTES = 4;
+  private static final int USED_AT = 8;
+  private static final int KEY = 16;
+  private static final int SPARE_BYTES = 8;
+
+  private final int mostSlots;
+  private int[] hashes = new int[FIRST_SLOTS];
+  private byte[][] rows = new byte[FIRST_SLOTS][];
+  private int size;
+  private long uses;
+
+  RowCache(int mostRows) {
+    this.mostSlots = mostRows;
+  }
+
+  /** Returns null if the row is not here. */
+  byte[] get(byte[] key) {
+    int slot = find(key, hashOf(key));
+    if (slot < 0) {
+      return null;
+    }
+    ByteBuffer row = ByteBuffer.wrap(rows[slot]).putLong(USED_AT, ++uses);
+    int start = KEY + key.length;
+    return Arrays.copyOfRange(rows[slot], start, start + row.getInt(VALUE_BYTES));
+  }
+
+  void put(byte[] key, byte[] value) {
+    int hash = hashOf(key);
+    int slot = find(key, hash);
+    int bytes = KEY + key.length + value.length;
+    if (slot < 0) {
+      if (size > rows.length / 2 && rows.length <= mostSlots / 2) {
+        grow();
+      }
+      slot = take(hash);
+    }
+    if (rows[slot] == null || rows[slot].length < bytes) {
+      rows[slot] = new byte[bytes + SPARE_BYTES];
+    }
+    ByteBuffer.wrap(rows[slot])
+        .putInt(key.length)
+        .putInt(value.length)
+        .putLong(++uses)
+        .put(key)
+        .put(value);
+  }
+
+  private int find(byte[] key, int hash) {
+    for (int first = firstSlotOf(hash), slot = first; slot < first + WAYS; slot++) {
+      if (hashes[slot] == hash && rows[slot] != null) {
+        int end = KEY + ByteBuffer.wrap(rows[slot]).getInt(KEY_BYTES);
+        if (Arrays.equals(rows[slot], KEY, end, key, 0, key.length)) {
+          return slot;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** A free slot for this hash, or else the one that was used longest ago. */
+  private int take(int hash) {
+    int first = firstSlotOf(hash);
+    int slot = first;
+    while (slot < first + WAYS && rows[slot] != null) {
+      slot++;
+    }
+    if (slot < first + WAYS) {
+      size++;
+    } else {
+      slot = first;
+      for (int other = first + 1; other < first + WAYS; other++) {
+        slot = usedAt(other) < usedAt(slot) ? other : slot;
+      }
+    }
+    hashes[slot] = hash;
+    return slot;
+  }
+
+  private void grow() {
+    int[] oldHashes = hashes;
+    byte[][] oldRows = rows;
+    hashes = new int[2 * oldRows.length];
+    rows = new byte[2 * oldRows.length][];
+    size = 0;
+    for (int old = 0; old < oldRows.length; old++) {
+      if (oldRows[old] != null) {
+        rows[take(oldHashes[old])] = oldRows[old];
+      }
+    }
+  }
+
+  private long usedAt(int slot) {
+    return ByteBuffer.wrap(rows[slot]).getLong(USED_AT);
+  }
+
+  private int firstSlotOf(int hash) {
+    return hash & (rows.length - WAYS);
+  }
+
+  private static int hashOf(byte[] key) {
+    return (int) Hashes.mix(Arrays.hashCode(key));
+  }
+}
