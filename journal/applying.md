@@ -29,7 +29,7 @@ look into every level, and took 71 µs at the median. Thirty thousand of those w
 and chats need none (1 µs), and boards still do.
 
 **Leases are cached as bytes**, and overwritten in place. As objects, finding one took seven hops, and each write left three more
-objects to survive the next collection.
+objects to survive the next collection. In the test below, that took applying from 7.1 µs to 4.4, and collecting from 4.1 to under 0.5.
 
 ## Compaction
 
