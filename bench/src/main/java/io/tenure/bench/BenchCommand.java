@@ -148,10 +148,12 @@ final class BenchCommand implements Callable<Integer> {
             ? Processes.neededFor(sockets + plan.workload().allConnections())
             : processes;
     log(
-        "seed %d; %.0f requests/s, %d objects, %d sockets, %.0f deliveries/s, from %d processes"
+        "seed %d; %s, %d objects, %d sockets, %.0f deliveries/s, from %d processes"
             .formatted(
                 seed,
-                plan.workload().rate(),
+                plan.workload().clients() > 0
+                    ? plan.workload().clients() + " clients"
+                    : Math.round(plan.workload().rate()) + " requests/s",
                 plan.workload().census().named(),
                 sockets,
                 plan.seating().deliveriesPerSecond(),
