@@ -17,7 +17,7 @@ asked to let go.
 Only the last was built. A tenancy is 2.5 s long, and an idle host renews it every 350 ms.
 
 The host counts from when it first *sent* the last batch that was applied, and stops a tenth early. Replicas
-count from when they *applied* it. The end is a log entry that names the last batch that the leader saw, and
+count from when it *arrived* ([at first](failover-time.md), from when they applied it). The end is a log entry that names the last batch that the leader saw, and
 is void if another came first. So no entry's outcome depends on a clock, and a broken clock can spoil a read
 from memory but never a write. The simulation runs one seed in seven with clocks between 0.4 and 1.6 times true
 speed, and quorum reads, to hold us to that.

@@ -48,6 +48,7 @@ mtype = { renewal, claim, commit, release, idle, claiming, live };
 typedef Batch {
   mtype operation;
   byte goodFor; /* ticks left of RELIED_ON since it was first sent */
+  byte age;     /* the shard's ticks since then, until it is applied */
   /* Of a commit or release; or, once a claim has won, of the grant. */
   byte epoch, sequence, state
 }
@@ -78,6 +79,7 @@ bool outputIsFresh;
 #define me host[t]
 #define isPrefix(a, b) (a == b || a == b >> 1 || a == b >> 2 || a == b >> 3 || a == b >> 4)
 #define holds(t, e) (holder == t && epoch == e)
+#define countUp(ticks) ticks = (ticks < LENGTH -> ticks + 1 : LENGTH)
 #define countDown(ticks) ticks = (ticks > 0 -> ticks - 1 : 0)
 
 /* ---- Time ---- */
@@ -89,10 +91,15 @@ inline hostTick(t) {
   i = 0
 }
 
-/* Expiry.observe. A replica that applies later, or restarts, only counts for longer. */
+/*
+ * Expiry.observe. A batch is taken to reach the log the moment that it is sent. A replica that gets
+ * it later, or restarts, only counts for longer.
+ */
 inline shardTick(t) {
   printf("the shard's clock ticks\n");
-  tenancy[t].quietFor = (tenancy[t].quietFor < LENGTH -> tenancy[t].quietFor + 1 : LENGTH)
+  countUp(tenancy[t].quietFor);
+  for (i : tenancy[t].lastBatch + 1 .. me.sent) { countUp(me.batch[i].age) }
+  i = 0
 }
 
 active proctype Time() {
@@ -158,8 +165,8 @@ inline apply() {
   :: next.operation != claim -> forget(next)
   :: else
   fi;
-  tenancy[t].lastBatch++;
-  tenancy[t].quietFor = 0
+  tenancy[t].quietFor = next.age; next.age = 0;
+  tenancy[t].lastBatch++
 }
 
 proctype Shard(byte t) {

@@ -10,4 +10,13 @@ public interface Log {
    * proposed, but any may be dropped without a word: whoever needs one asks again.
    */
   void propose(ByteString entry);
+
+  /**
+   * A time, by the machine's loop, at which this replica already had every entry that it has
+   * applied or is applying. The present always qualifies. Leases rest on this never being too
+   * early.
+   */
+  default long lastArrivalNanos(long nowNanos) {
+    return nowNanos;
+  }
 }

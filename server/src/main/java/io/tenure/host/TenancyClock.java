@@ -6,8 +6,8 @@ import java.time.Duration;
  * How long a host may rely on its tenancy.
  *
  * <p>The host counts from when it first sent the last batch that was applied, and replicas count
- * from when they applied it, which is later. So as long as no clock runs a ninth faster than
- * another, the host stops before any replica would end the tenancy.
+ * from when they had it, which is later. So as long as no clock runs a ninth faster than another,
+ * the host stops before any replica would end the tenancy.
  */
 final class TenancyClock {
   static final Duration LENGTH = Duration.ofMillis(2500);

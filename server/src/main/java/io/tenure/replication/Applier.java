@@ -28,7 +28,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
   private final Fuse fuse;
   private final RaftNode raft;
   private final CheckpointSchedule schedule;
-  private final Proposals proposals;
+  final Proposals proposals;
   private final Path tableFolder;
   private volatile RocksTable table;
   private volatile String leader = "";

@@ -90,6 +90,10 @@ final class Engine implements AutoCloseable {
     return applier.appliedIndex();
   }
 
+  void entriesArrive() {
+    applier.proposals.entriesArrive();
+  }
+
   boolean isStuck() {
     return log.isStuck() || seat.runner().isStuck();
   }

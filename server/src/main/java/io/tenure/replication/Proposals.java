@@ -18,6 +18,7 @@ final class Proposals implements Log {
   private final Consumer<Task> raft;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicLong pendingEntries = new AtomicLong();
+  private final AtomicLong lastArrivalNanos = new AtomicLong(System.nanoTime());
   private volatile long leadingTerm;
 
   Proposals(Consumer<Task> raft) {
@@ -30,6 +31,17 @@ final class Proposals implements Log {
 
   void shut() {
     leadingTerm = 0;
+  }
+
+  /** To be called before JRaft is given entries, so that none can be applied first. */
+  void entriesArrive() {
+    long nowNanos = System.nanoTime();
+    lastArrivalNanos.updateAndGet(last -> nowNanos - last > 0 ? nowNanos : last);
+  }
+
+  @Override
+  public long lastArrivalNanos(long nowNanos) {
+    return lastArrivalNanos.get();
   }
 
   @Override
@@ -46,6 +58,7 @@ final class Proposals implements Log {
           pendingBytes.addAndGet(-bytes);
           pendingEntries.decrementAndGet();
         };
+    entriesArrive();
     raft.accept(new Task(ByteBuffer.wrap(entry.toByteArray()), appliedOrDropped, term));
   }
 }

@@ -99,6 +99,9 @@ final class Voter {
             engine.syncs.afterAll(() -> super.sendResponse(written));
           }
         };
+    if (request.getEntriesCount() > 0) {
+      engine.entriesArrive();
+    }
     Message response = raft.handleAppendEntriesRequest(bunched(request), onceSynced);
     if (request.getTerm() == engine.term()) {
       stagger.contented(now());

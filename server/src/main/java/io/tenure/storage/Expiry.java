@@ -14,9 +14,10 @@ import java.util.Map;
 /**
  * One replica's count of how long each tenancy has gone without renewal.
  *
- * <p>The count starts when this replica applied the renewal, or started, which is after the host
- * sent it. So a replica always believes in a tenancy for longer than its host does. Followers count
- * too, so that a new leader need not wait out a whole tenancy again.
+ * <p>The count starts when this replica had the renewal in its log, or started, which is after the
+ * host sent it. So a replica always believes in a tenancy for longer than its host does. Followers
+ * count too, so that a new leader need not wait out a whole tenancy again. It would if it counted
+ * from applying: a busy host's last renewals are applied only after the election.
  */
 final class Expiry {
   /** Time for living hosts to find a new leader and renew, before any is taken for dead. */
@@ -38,22 +39,22 @@ final class Expiry {
   private long graceEndsNanos;
 
   /** Notes renewals. To be called at the start, and after every entry. */
-  void observe(Collection<TenancyRecord> alive, long nowNanos) {
+  void observe(Collection<TenancyRecord> alive, long arrivedNanos) {
     for (TenancyRecord tenancy : alive) {
       Count count = counts.get(tenancy.getId());
       if (count == null) {
         count = new Count();
         count.atHome = tenancy.getTerms().getAtHome();
-        count.steadySinceNanos = nowNanos;
-        count.endProposedNanos = nowNanos - PROPOSE_AGAIN_NANOS;
+        count.steadySinceNanos = arrivedNanos;
+        count.endProposedNanos = arrivedNanos - PROPOSE_AGAIN_NANOS;
         counts.put(tenancy.getId(), count);
       } else if (count.batch == tenancy.getLastBatch()) {
         continue;
-      } else if (nowNanos - count.renewedNanos > STEADY_GAP_NANOS) {
-        count.steadySinceNanos = nowNanos;
+      } else if (arrivedNanos - count.renewedNanos > STEADY_GAP_NANOS) {
+        count.steadySinceNanos = arrivedNanos;
       }
       count.batch = tenancy.getLastBatch();
-      count.renewedNanos = nowNanos;
+      count.renewedNanos = arrivedNanos;
     }
     if (counts.size() > alive.size()) {
       counts.keySet().retainAll(alive.stream().map(TenancyRecord::getId).toList());

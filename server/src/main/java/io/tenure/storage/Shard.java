@@ -48,7 +48,7 @@ public final class Shard implements Machine {
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
     this.intake = new Intake(parts.log(), loop, leadership);
     this.lastTickNanos = loop.nanoTime();
-    observe();
+    observe(loop.nanoTime());
     loop.every(TICK, this::tick);
   }
 
@@ -121,14 +121,14 @@ public final class Shard implements Machine {
     }
     ledger.commit(index);
     intake.applied(entry);
-    observe();
+    observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
       answers.forEach(Runnable::run);
     }
   }
 
-  private void observe() {
-    expiry.observe(ledger.tenancies.alive(), loop.nanoTime());
+  private void observe(long arrivedNanos) {
+    expiry.observe(ledger.tenancies.alive(), arrivedNanos);
     keyClock.observe(ledger.keys.clock());
   }
 

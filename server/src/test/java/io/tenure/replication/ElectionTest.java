@@ -2,6 +2,7 @@ package io.tenure.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.group.Log;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,21 @@ class ElectionTest extends GroupTestBase {
 
     group.write(group.awaitLeader("a"), 3);
     group.awaitAllSavedOn("a", "b", "c");
+  }
+
+  @Test
+  void leaderIsLost_theNextKnowsThatItsEntriesArrivedBeforeTheElection() {
+    group.write("a", 1);
+    long sentNanos = System.nanoTime();
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("a");
+    long stoppedNanos = System.nanoTime();
+
+    Log log = group.notebook(group.awaitLeader("b", "c")).parts.log();
+
+    long margin = Stagger.ELECTION_TIMEOUT.toNanos() / 2;
+    assertThat(log.lastArrivalNanos(System.nanoTime())).isBetween(sentNanos, stoppedNanos + margin);
   }
 
   @Test

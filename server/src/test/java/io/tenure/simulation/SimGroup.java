@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import com.google.protobuf.ByteString;
+import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Address;
@@ -16,12 +17,15 @@ import java.util.function.ObjLongConsumer;
  * dropped; and leaders that go on believing in themselves after they have been replaced.
  */
 final class SimGroup {
-  private record Proposal(ByteString entry, long dueNanos) {}
+  private record Proposal(ByteString entry, long proposedNanos, long dueNanos) {}
 
   private static final class Replica {
     MemoryTable table = new MemoryTable();
     Machine machine;
     long knownTerm;
+
+    /** Of the entry that is being applied, in true time. */
+    long proposedNanos;
   }
 
   private final World world;
@@ -30,7 +34,7 @@ final class SimGroup {
   private final Machine.Factory machines;
   private final ObjLongConsumer<ByteString> onCommit;
   private final Map<SimNode, Replica> replicas = new LinkedHashMap<>();
-  private final List<ByteString> committed = new ArrayList<>();
+  private final List<Proposal> committed = new ArrayList<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private SimNode leader;
   private long term;
@@ -69,10 +73,27 @@ final class SimGroup {
                 id,
                 node.id(),
                 replica.table,
-                entry -> propose(node, replica.knownTerm, entry),
+                logOf(node, replica),
                 node.loop(),
                 network.outbox(address)));
     node.mailboxes.put(address.mailbox(), replica.machine);
+  }
+
+  /**
+   * No replica can have had an entry before it was proposed, so this is the boldest log allowed.
+   */
+  private Log logOf(SimNode node, Replica replica) {
+    return new Log() {
+      @Override
+      public void propose(ByteString entry) {
+        SimGroup.this.propose(node, replica.knownTerm, entry);
+      }
+
+      @Override
+      public long lastArrivalNanos(long nowNanos) {
+        return nowNanos - node.nanosSince(replica.proposedNanos);
+      }
+    };
   }
 
   private void propose(SimNode from, long inTerm, ByteString entry) {
@@ -82,7 +103,7 @@ final class SimGroup {
               .mapToLong(follower -> 2 * network.oneWayNanos(from, follower))
               .min()
               .orElse(0);
-      proposed.add(new Proposal(entry, world.nowNanos() + delayNanos));
+      proposed.add(new Proposal(entry, world.nowNanos(), world.nowNanos() + delayNanos));
       world.after(delayNanos, this::commitDue);
     }
   }
@@ -92,16 +113,16 @@ final class SimGroup {
     while (canLead(leader)
         && !proposed.isEmpty()
         && proposed.element().dueNanos() <= world.nowNanos()) {
-      commit(proposed.remove().entry());
+      commit(proposed.remove());
     }
     if (committed.size() > before) {
       inform(leader, 0);
     }
   }
 
-  private void commit(ByteString entry) {
-    committed.add(entry);
-    onCommit.accept(entry, committed.size());
+  private void commit(Proposal proposal) {
+    committed.add(proposal);
+    onCommit.accept(proposal.entry(), committed.size());
   }
 
   private void tick() {
@@ -123,7 +144,7 @@ final class SimGroup {
       return;
     }
     for (int survivors = world.random.nextInt(proposed.size() + 1); survivors > 0; survivors--) {
-      commit(proposed.remove().entry());
+      commit(proposed.remove());
     }
     proposed.clear();
     leader = world.chance(0.5) ? able.getFirst() : world.pick(able);
@@ -142,7 +163,8 @@ final class SimGroup {
             delayNanos,
             () -> {
               for (int i = (int) replica.table.appliedIndex(); i < count; i++) {
-                replica.machine.apply(i + 1, committed.get(i));
+                replica.proposedNanos = committed.get(i).proposedNanos();
+                replica.machine.apply(i + 1, committed.get(i).entry());
               }
               if (replica.knownTerm < ofTerm) {
                 replica.knownTerm = ofTerm;

@@ -78,6 +78,11 @@ final class SimNode {
     due.forEach(Runnable::run);
   }
 
+  /** By this machine's clock. */
+  long nanosSince(long trueNanos) {
+    return (long) ((world.nowNanos() - trueNanos) * clockRate);
+  }
+
   void setWallError(long millis) {
     wallErrorMillis = millis;
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
@@ -43,10 +44,11 @@ class ShardTest {
   private final MemoryTable table = new MemoryTable();
   private final ArrayDeque<ByteString> proposed = new ArrayDeque<>();
   private final List<Message> sent = new ArrayList<>();
+  private long arrivedNanos;
   private final Shard shard =
       new Shard(
           new Machine.Parts(
-              1, "store", table, proposed::add, loop, (_, message) -> sent.add(message)),
+              1, "store", table, new TestLog(), loop, (_, message) -> sent.add(message)),
           Duration.ofMillis(WINDOW_MILLIS));
 
   ShardTest() {
@@ -104,6 +106,22 @@ class ShardTest {
     pass(10);
 
     assertThat(send(owner, 3).getVerdict()).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void whenALastRenewalIsAppliedOnlyAfterAnElection_theTenancyStillRunsFromItsArrival() {
+    long dead = open();
+    shard.receive(Address.host("host"), batch(dead, 1, claim()));
+    loop.runFor(10);
+    shard.leaderChanged("", 2);
+    loop.runFor(1400);
+    pass(1);
+    shard.leaderChanged("store", 2);
+
+    pass(1050);
+    assertThat(send(open(), 1, claim()).getClaims(0).getLease().getTenancy()).isEqualTo(dead);
+    pass(200);
+    assertThat(send(open(), 1, claim()).getClaims(0).getLease().getEpoch()).isEqualTo(2);
   }
 
   @Test
@@ -273,5 +291,18 @@ class ShardTest {
             .setKey(ByteString.copyFromUtf8("k"))
             .setValue(ByteString.copyFromUtf8(value));
     return Commit.newBuilder().setEpoch(epoch).setSequence(sequence).addWrites(entry);
+  }
+
+  private final class TestLog implements Log {
+    @Override
+    public void propose(ByteString entry) {
+      arrivedNanos = loop.nanoTime();
+      proposed.add(entry);
+    }
+
+    @Override
+    public long lastArrivalNanos(long nowNanos) {
+      return arrivedNanos;
+    }
   }
 }

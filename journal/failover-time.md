@@ -1,0 +1,32 @@
+# Failover time
+
+## The problem
+
+A dead host's objects must be back within 4 s, and a lost region's within 10 s; the aims are 3 and 5. To see where the time goes, we
+read the survivors' counts of claims, commits and redirects four times a second during `bench peak-region-loss` and `peak-host-loss`,
+at `--scale 0.04` with the servers on 5 cores.
+
+## Election and tenancy did not overlap
+
+After a region's loss a new leader was elected within 2 s. But claims were redirected to the dead host until 4.6 s.
+
+Followers count a tenancy too, so that a new leader need not start again. They counted from when they *applied* a renewal. A busy
+host always has batches that the followers hold but do not know to be committed, and those are applied only after the election. So
+the count did start again, in just the case that matters. With an idle host it worked.
+
+| Count from | |
+|---|---|
+| Applying | the above |
+| The host's own stamps on its batches | a host whose clock is slow would lose its tenancy while renewing, so writes would depend on a clock |
+| **The last time that the replica was sent, or proposed, any entry** | one reading of the clock for each message |
+
+That is still after the host sent the renewal, which is all that leases need. The simulation and the Spin model now take the boldest
+case, in which a replica has an entry the moment that it is proposed, or sent.
+
+| 6,667 objects, one run each | First claim won | Half back | Last back |
+|---|---|---|---|
+| From applying | 4.7 s | 5.4 s | 6.2 s |
+| **From arrival** | 3.2 s | 4.0 s | 4.7 s |
+
+What sets the first figure now is the election, the second of grace after it, and two commits at 150 ms. The price is that a living
+host which is busy has only that grace to find a new leader, as an idle one always had.
