@@ -46,7 +46,7 @@ Least / median / most, in ms:
 | Read of an unknown name | 38 / 71 / 172 | 88 / 120 / 191 |
 
 A dormant object costs one more round trip, for the claim. A new name also costs the way to its partition's
-leader and that leader's commit. The three steps still run one after another; overlapping them is open.
+leader and that leader's commit. The three steps ran one after another then; see [cold starts](cold-starts.md).
 
 ## Who claims
 
