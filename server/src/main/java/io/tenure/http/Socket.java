@@ -20,7 +20,8 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -100,8 +101,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   public void joined(long number) {
     ChannelPipeline pipeline = channel.pipeline();
     if (channel.isActive()) {
-      // The handshake needs this for its response, and removes it afterwards.
-      pipeline.addBefore(connection.context().name(), null, new HttpResponseEncoder());
+      // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
+      // frames,
+      // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
+      pipeline.remove(HttpRequestDecoder.class);
+      pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
       new WebSocketServerHandshaker13(upgrade.uri(), null, DECODING).handshake(channel, upgrade);
     }
     if (channel.isActive()) {
