@@ -82,12 +82,14 @@ final class Link {
     while (connection != null && connection.channel().isWritable() && !isEmpty()) {
       long nowNanos = System.nanoTime();
       long dueNanos = nowNanos - delayNanos;
-      long waitNanos = Math.min(waitNanos(urgent, dueNanos), waitNanos(ordinary, dueNanos));
-      waitNanos = Math.max(waitNanos, restUntilNanos - nowNanos);
+      long ordinaryNanos = Math.max(waitNanos(ordinary, dueNanos), restUntilNanos - nowNanos);
+      if (ordinaryNanos > 0 && !ordinary.isEmpty()) {
+        ordinaryNanos = beatFrom(nowNanos + ordinaryNanos) - nowNanos;
+      }
+      long waitNanos = Math.min(waitNanos(urgent, dueNanos), ordinaryNanos);
       if (waitNanos > 0) {
         if (drainScheduled.compareAndSet(false, true)) {
-          loop.schedule(
-              this::scheduledDrain, beatFrom(nowNanos + waitNanos) - nowNanos, NANOSECONDS);
+          loop.schedule(this::scheduledDrain, waitNanos, NANOSECONDS);
         }
         return;
       }
@@ -103,9 +105,10 @@ final class Link {
   }
 
   /**
-   * A packet costs far more than its bytes, so a link to a distant peer writes at most once a beat,
-   * which is under a hundredth of the round trip. All links count their beats from the same moment,
-   * so that one wake-up serves them all.
+   * A packet costs far more than its bytes, so calls and replies for a distant peer go at most once
+   * a beat, which is under a hundredth of the round trip. All links count their beats from the same
+   * moment, so that one wake-up serves them all. Urgent frames are few, and every commit waits for
+   * them, so they keep no beat.
    */
   private long beatFrom(long nanos) {
     long roundTripNanos = 2 * delayNanos + connection.roundTripNanos();
