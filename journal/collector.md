@@ -64,8 +64,9 @@ allocates about 30 kB over all its nodes, and no one place more than 4% of that.
 
 So `HeapSizer` sets ZGC's soft limit each second, to twice what is alive plus ten seconds of garbage. An idle node's limit is 256 MiB.
 
-- **The first version followed that sum all the time.** Each full collection moved it, and the heap crept up by as much as 600 MiB a cycle
-  under a steady load, into new pages. Now it grows only when it has become tight, in one spurt, and then stays put.
+- **The first version followed that sum all the time.** Each full collection moved it, and what was in use when a collection began
+  varied by 600 MiB under a steady load, so new pages could come at any time. (In the log that we read they did not: set-up had gone higher.)
+  Now it grows only when it has become tight, in one spurt, and then stays put.
 - Touching pages in the background was not built. ZGC gives out used memory first, so a thread that reached for new pages would
   leave the others nothing else.
 - Compact object headers are on, for the four bytes that they take off each header. They made no difference to CPU that we could see.
