@@ -10,6 +10,7 @@ package io.tenure.node;
 final class HeapGoal {
   private static final int ROOMY_SECONDS = 10;
   private static final int TIGHT_SECONDS = 3;
+  private static final int FLOODED_SECONDS = 2;
   private static final long SMALLEST_BYTES = 256 << 20;
 
   /** Each second. Slow, because memory that was given back is dear to get again. */
@@ -38,5 +39,15 @@ final class HeapGoal {
     long roomyBytes = liveBytes * 2 + rate * ROOMY_SECONDS;
     long goalBytes = spurtSeconds > 0 ? roomyBytes : Math.min(roomyBytes, heapBytes);
     return Math.clamp(goalBytes, leastBytes, mostBytes);
+  }
+
+  /**
+   * The same after a second in which calls were refused. The node then has no time for a spurt, and
+   * a flood's garbage says nothing of what it will need afterwards.
+   */
+  long afterFloodedSecond(long allocatedBytes, long liveBytes, long heapBytes) {
+    spurtSeconds = 0;
+    long neededBytes = liveBytes * 3 / 2 + allocatedBytes * FLOODED_SECONDS;
+    return Math.clamp(Math.max(heapBytes, neededBytes), leastBytes, mostBytes);
   }
 }

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
 
 /**
  * Has the collector keep the heap near a {@link HeapGoal}, which it may still exceed in need.
@@ -25,14 +26,16 @@ final class HeapSizer {
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final Heap heap;
+  private final DoubleSupplier refusals;
 
-  private HeapSizer(Heap heap) {
+  private HeapSizer(Heap heap, DoubleSupplier refusals) {
+    this.refusals = refusals;
     this.heap = heap;
   }
 
   /** Does nothing if the operator has set the soft limit. */
-  static void start(Heap heap) {
-    var sizer = new HeapSizer(heap);
+  static void start(Heap heap, DoubleSupplier refusals) {
+    var sizer = new HeapSizer(heap, refusals);
     if (NOT_CHOSEN.contains(sizer.jvm.getVMOption(SOFT_LIMIT).getOrigin())) {
       Thread.ofPlatform().name("heap-sizer").daemon().start(sizer::keepSizing);
     }
@@ -42,11 +45,16 @@ final class HeapSizer {
     var goal = new HeapGoal(bytesOf("InitialHeapSize"), bytesOf(SOFT_LIMIT));
     long allocatedBytes = threads.getTotalThreadAllocatedBytes();
     while (true) {
+      double refusedBefore = refusals.getAsDouble();
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
       long beforeBytes = allocatedBytes;
       allocatedBytes = threads.getTotalThreadAllocatedBytes();
       long heapBytes = Runtime.getRuntime().totalMemory();
-      long goalBytes = goal.afterSecond(allocatedBytes - beforeBytes, heap.liveBytes(), heapBytes);
+      long garbageBytes = allocatedBytes - beforeBytes;
+      long goalBytes =
+          refusals.getAsDouble() > refusedBefore
+              ? goal.afterFloodedSecond(garbageBytes, heap.liveBytes(), heapBytes)
+              : goal.afterSecond(garbageBytes, heap.liveBytes(), heapBytes);
       jvm.setVMOption(SOFT_LIMIT, Long.toString(goalBytes));
     }
   }

@@ -88,7 +88,7 @@ final class Node implements Member.Owner, NodeControls {
 
   /** Returns only if the cluster refuses this node, with the reason. */
   String run() {
-    HeapSizer.start(heap);
+    HeapSizer.start(heap, meters.counter("tenure.edge.shed")::count);
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     ClusterMap saved = folder.savedMap();

@@ -37,6 +37,15 @@ class HeapGoalTest {
   }
 
   @Test
+  void flood_growsTheHeapOnlyAsFarAsItMustAndLeavesNoSpurtBehind() {
+    after(10, 100, 200, 1_000);
+
+    assertThat(goal.afterFloodedSecond(300 * MIB, 200 * MIB, 1_000 * MIB)).isEqualTo(1_000 * MIB);
+    assertThat(goal.afterFloodedSecond(500 * MIB, 200 * MIB, 1_000 * MIB)).isEqualTo(1_300 * MIB);
+    assertThat(after(1, 100, 200, 1_300)).isEqualTo(1_300);
+  }
+
+  @Test
   void somewhatMoreLoad_growsNothing() {
     assertThat(after(60, 200, 600, 1_600)).isEqualTo(1_600);
   }
