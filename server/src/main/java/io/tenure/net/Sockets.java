@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -26,6 +27,7 @@ import java.util.function.ToLongFunction;
 /** Netty's set-up: epoll where there is one, and NIO elsewhere. */
 public final class Sockets {
   private static final int BACKLOG = 4096;
+  private static final int ACCEPTS_PER_PASS = 512;
 
   private Sockets() {}
 
@@ -66,6 +68,10 @@ public final class Sockets {
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            // With Netty's 16 a pass, a busy loop would leave new clients to time out.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_PASS))
             .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
