@@ -16,6 +16,7 @@ final class Backlog {
 
   private static final double AIM_SECONDS = 0.2;
   private static final int LEAST_AIMED_LENGTH = 2;
+  private static final int MOST_AIMED_LENGTH = CallQueue.MAX_WAITING / 2;
 
   private static final int BURST_CALLS = 2500;
   private static final double BURST_SECONDS = 2.5;
@@ -23,7 +24,7 @@ final class Backlog {
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
   private static final double ALLOWANCE_KEPT_PER_WINDOW = 0.9;
 
-  private final Pressure pressure = new Pressure(Duration.ofMillis(300));
+  private final Pressure pressure = new Pressure(Duration.ofMillis(200));
   private double allowance = BURST_CALLS;
   private long windowStartNanos;
   private int served;
@@ -62,7 +63,11 @@ final class Backlog {
     return percent() == 0 ? 0 : (int) (waiting / aimedLength() * Pressure.FULL);
   }
 
+  double secondsFor(int waiting) {
+    return waiting / perSecond;
+  }
+
   private double aimedLength() {
-    return Math.max(LEAST_AIMED_LENGTH, perSecond * AIM_SECONDS);
+    return Math.clamp(perSecond * AIM_SECONDS, LEAST_AIMED_LENGTH, MOST_AIMED_LENGTH);
   }
 }

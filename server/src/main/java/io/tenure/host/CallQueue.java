@@ -11,16 +11,16 @@ import java.util.function.Predicate;
 
 /** The calls that wait for one object. The first is the one that is running, if any is. */
 final class CallQueue {
-  private static final int MAX_WAITING = 20_000;
+  static final int MAX_WAITING = 20_000;
 
   /** Edges hold back at {@link Pressure#FULL}, so these are for calls already on their way. */
   private static final int REFUSE_AT = 3 * Pressure.FULL;
 
   /** A refusal is to be quick, so a call that has waited this long is served instead... */
-  private static final long LATEST_REFUSAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long LATEST_REFUSAL_NANOS = Duration.ofMillis(400).toNanos();
 
   /** ...unless it would be given up for lost first. */
-  private static final int HOPELESS_AT = 15 * Pressure.FULL;
+  private static final double HOPELESS_SECONDS = 4;
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
   private Backlog backlog;
@@ -55,7 +55,7 @@ final class CallQueue {
 
   private boolean mayRefuseLast(long nowNanos) {
     return nowNanos - waiting.getLast().queuedNanos < LATEST_REFUSAL_NANOS
-        || backlog.percentWith(waiting.size()) > HOPELESS_AT;
+        || backlog.secondsFor(waiting.size()) > HOPELESS_SECONDS;
   }
 
   int pressure() {

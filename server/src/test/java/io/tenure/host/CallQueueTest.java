@@ -1,0 +1,54 @@
+package io.tenure.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.app.Application;
+import io.tenure.app.ObjectType;
+import io.tenure.quillroom.Counter;
+import io.tenure.wire.Call;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An object is offered five times what it serves, and no edge holds anything back. */
+class CallQueueTest {
+  private static final long MILLI = 1_000_000;
+  private static final ObjectType COUNTER =
+      Application.of(Counter.class).type("counter").orElseThrow();
+
+  private final CallQueue queue = new CallQueue();
+  private final List<Long> millisBeforeRefusal = new ArrayList<>();
+  private long longestWaitMillis;
+
+  @Test
+  void whenTheQueueCanBeServedInTime_onlyCallsThatHaveJustComeAreRefused() {
+    flood(1);
+
+    assertThat(millisBeforeRefusal).isNotEmpty().allMatch(millis -> millis < 400);
+  }
+
+  @Test
+  void whenTheObjectIsSoSlowThatCallsWouldTimeOut_olderOnesAreRefusedToo() {
+    flood(100);
+
+    assertThat(millisBeforeRefusal).anyMatch(millis -> millis > 400);
+    assertThat(longestWaitMillis).isLessThan(10_000);
+  }
+
+  private void flood(int millisPerTurn) {
+    var call = Call.newBuilder().setMethod("add").build();
+    for (long nowNanos = 0; nowNanos < 30_000 * MILLI; nowNanos += millisPerTurn * MILLI) {
+      for (int i = 0; i < 5; i++) {
+        var request = new Request(null, call, "counter", COUNTER, (_, _, _) -> {});
+        if (queue.hasRoomFor(request)) {
+          queue.add(request, nowNanos);
+        }
+      }
+      long waitNanos = nowNanos - queue.served(nowNanos).queuedNanos;
+      longestWaitMillis = Math.max(longestWaitMillis, waitNanos / MILLI);
+      for (Request refused : queue.takeExcess(nowNanos)) {
+        millisBeforeRefusal.add((nowNanos - refused.queuedNanos) / MILLI);
+      }
+    }
+  }
+}
