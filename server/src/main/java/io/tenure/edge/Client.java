@@ -30,8 +30,8 @@ public final class Client {
     restEndNanos = endNanos;
   }
 
-  boolean isResting(long nowNanos) {
-    return hasRested && restEndNanos - nowNanos > 0;
+  long restLeftNanos(long nowNanos) {
+    return hasRested ? Math.max(0, restEndNanos - nowNanos) : 0;
   }
 
   private double scoreAt(long nowNanos) {

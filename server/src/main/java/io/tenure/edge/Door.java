@@ -112,8 +112,8 @@ final class Door {
     refusals.increment();
   }
 
-  /** How long to hear nothing from a client that has just been refused; mostly 0. */
-  long restFor(Client client) {
+  /** How long to hear nothing from a client that has just been refused. */
+  long beginRest(Client client) {
     return rests.begin(client, context.nanoTime());
   }
 

@@ -56,12 +56,16 @@ public final class Lane implements Receiver {
     }
   }
 
-  /** A connection carries one call at a time, so it rests while it waits for the refusal. */
+  /**
+   * A connection carries one call at a time, so it rests by waiting for its next refusal. The rest
+   * counts from the last one, and so includes however long this call lay unread.
+   */
   private void refuse(Client client, Consumer<Result> then) {
-    long restNanos = calls.door.restFor(client);
-    if (restNanos > 0) {
-      context.loop().after(restNanos, () -> then.accept(Result.SHED));
+    long leftNanos = client.restLeftNanos(context.nanoTime());
+    if (leftNanos > 0) {
+      context.loop().after(leftNanos, () -> refuse(client, then));
     } else {
+      calls.door.beginRest(client);
       then.accept(Result.SHED);
     }
   }

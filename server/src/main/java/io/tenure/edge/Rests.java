@@ -23,12 +23,12 @@ final class Rests {
     this.lastTurnNanos = nowNanos;
   }
 
-  /** How long a client that was just refused is to rest. 0 if it need not, or already does. */
+  /** How long a client that was just refused is to rest. 0 if it already does. */
   long begin(Client client, long nowNanos) {
-    if (!client.isPushy(nowNanos) || client.isResting(nowNanos)) {
+    if (client.restLeftNanos(nowNanos) > 0) {
       return 0;
     }
-    long lineNanos = Math.clamp(lastTurnNanos - nowNanos + NANOS_PER_TURN, 0, MOST_LIMIT_NANOS);
+    long lineNanos = Math.clamp(lastTurnNanos - nowNanos, 0, MOST_LIMIT_NANOS) + NANOS_PER_TURN;
     lastTurnNanos = nowNanos + lineNanos;
     long restNanos = Math.min(lineNanos, random.nextLong(LEAST_LIMIT_NANOS, MOST_LIMIT_NANOS));
     client.restUntil(nowNanos + restNanos);

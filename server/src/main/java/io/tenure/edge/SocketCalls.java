@@ -59,7 +59,8 @@ final class SocketCalls {
   void call(Seat seat, Invocation invocation, Consumer<Result> then) {
     if (!router.calls.letsIn(seat.client, room.object)) {
       then.accept(Result.SHED);
-      long restNanos = router.calls.door.restFor(seat.client);
+      boolean isPushy = seat.client.isPushy(router.context.nanoTime());
+      long restNanos = isPushy ? router.calls.door.beginRest(seat.client) : 0;
       if (restNanos > 0) {
         seat.subscriber.rest(restNanos);
       }

@@ -7,14 +7,14 @@ import java.time.Duration;
  * so it takes on less while it is behind with its reading, and more while it is not.
  *
  * <p>When calls take longer, fewer get in by that alone. So the size can move slowly, and a lag
- * that jumps about from one pass to the next does not shake it.
+ * that jumps about from one pass to the next does not shake it: in a second it at most doubles, or
+ * halves.
  */
 final class Window {
   /** So few calls are not the cause of any delay, and refusing more would be no cure. */
   static final int LEAST_SIZE = 100;
 
   private static final double ROOM_FOR_THE_MODEST = 1.5;
-  private static final double MOST_HALVINGS_PER_SECOND = 2;
   private static final long LINGER_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Shares shares;
@@ -41,7 +41,7 @@ final class Window {
 
   /** Returns false once it is no longer needed. */
   boolean tick(double lagOverAim, long nowNanos) {
-    double doublingsPerSecond = Math.max(-MOST_HALVINGS_PER_SECOND, 1 - lagOverAim);
+    double doublingsPerSecond = Math.max(-1, 1 - lagOverAim);
     double seconds = (nowNanos - tickedNanos) / 1e9;
     size = Math.max(LEAST_SIZE, size * Math.pow(2, doublingsPerSecond * seconds));
     tickedNanos = nowNanos;

@@ -47,7 +47,7 @@ class DoorTest {
 
   @Test
   void whileAFloodKeepsPassesSlow_fewerAreLetInThanOfABurst() {
-    passes(6, 500, 5000);
+    passes(10, 500, 5000);
 
     assertThat(door.admits(hog, OBJECT, 500)).isFalse();
     assertThat(door.admits(hog, OBJECT, 50)).isTrue();

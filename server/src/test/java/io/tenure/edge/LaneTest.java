@@ -96,6 +96,25 @@ class LaneTest {
     assertThat(calls()).hasSize(2);
   }
 
+  @Test
+  void aConnectionThatRetriesAtOnce_getsItsFirstRefusalAtOnceAndWaitsForTheNext() {
+    write();
+    reply(
+        calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(900));
+    results.clear();
+    var client = new Client();
+    var post = new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false);
+    while (results.isEmpty()) {
+      lane.call(client, post, results::add);
+    }
+
+    lane.call(client, post, results::add);
+
+    assertThat(results).containsExactly(Result.SHED);
+    loop.runFor(2);
+    assertThat(results).containsExactly(Result.SHED, Result.SHED);
+  }
+
   private void write() {
     hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
     lane.call(

@@ -13,22 +13,12 @@ class RestsTest {
   private final Rests rests = new Rests(new SplittableRandom(1), 0);
 
   @Test
-  void aClientThatIsRefusedEveryFewSeconds_neverRests() {
-    var client = new Client();
-    for (long nowNanos = 0; nowNanos < 60_000 * MILLI; nowNanos += 2000 * MILLI) {
-      rests.begin(pushy(nowNanos), nowNanos);
-      client.refused(nowNanos);
-      assertThat(rests.begin(client, nowNanos)).isZero();
-    }
-  }
-
-  @Test
-  void aFewPushyClients_hardlyWait() {
+  void aFewClients_hardlyWait() {
     assertThat(restsOf(10)).allMatch(nanos -> nanos > 0 && nanos <= 10 * MILLI);
   }
 
   @Test
-  void thousandsOfPushyClients_areSpreadOutWithinHalfASecond() {
+  void thousandsOfClients_areSpreadOutWithinHalfASecond() {
     List<Long> last = restsOf(5000).subList(1000, 5000);
 
     assertThat(last).allMatch(nanos -> nanos >= 350 * MILLI && nanos <= 500 * MILLI);
@@ -37,7 +27,7 @@ class RestsTest {
 
   @Test
   void aClientThatIsResting_takesNoSecondTurn() {
-    Client client = pushy(0);
+    Client client = new Client();
     long restNanos = rests.begin(client, 0);
 
     assertThat(rests.begin(client, restNanos - 1)).isZero();
@@ -45,14 +35,6 @@ class RestsTest {
   }
 
   private List<Long> restsOf(int clients) {
-    return Stream.generate(() -> rests.begin(pushy(0), 0)).limit(clients).toList();
-  }
-
-  private static Client pushy(long nowNanos) {
-    var client = new Client();
-    while (!client.isPushy(nowNanos)) {
-      client.refused(nowNanos);
-    }
-    return client;
+    return Stream.generate(() -> rests.begin(new Client(), 0)).limit(clients).toList();
   }
 }
