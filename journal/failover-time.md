@@ -30,3 +30,23 @@ case, in which a replica has an entry the moment that it is proposed, or sent.
 
 What sets the first figure now is the election, the second of grace after it, and two commits at 150 ms. The price is that a living
 host which is busy has only that grace to find a new leader, as an idle one always had.
+
+## A host's loss
+
+With 30,000 objects, and the whole cluster and its clients on 8 cores (`peak-host-loss --scale 0.04 --set objects.active=180000`):
+
+| One run each | Half back | Last back |
+|---|---|---|
+| The end waits for a tick of 100 ms, and edges ask every 100 to 150 | 3.7 s | 4.3 s |
+| **The end has a timer, and edges ask every 50 ms** | 3.9 s | 4.4 s |
+
+On paper that saves about 0.1 s, which these runs are too noisy to show. **Both miss the 4 s.** The first claims are won between 2.6
+and 2.9 s, and from then on about 20,000 objects come back each second. No call was shed, and back-off played no part: calls wait at
+the edge, and go as soon as it hears of the end. Claims already share batches. The generator was late in both runs, and most of its
+calls waited for a connection, so the rate is partly its own.
+
+## The tenancy's length
+
+2 s would save half a second of every host's failover, and nothing of a region's, where the election and its grace take longer. We
+kept 2.5 s, without building the other. Elections take up to 1.9 s, so each would suspend the shard's hosts, and a pause of 1.7 s
+would cost an idle host its objects. So the aim of 3 s leaves a third of a second for 30,000 objects, and is out of reach.

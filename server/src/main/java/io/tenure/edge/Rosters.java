@@ -15,7 +15,8 @@ import java.util.Set;
  * objects, so that they need not be discovered one by one. Asked for only when something is amiss.
  */
 final class Rosters {
-  private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  /** Just under a lane's tick, since a failover waits for the next answer. */
+  private static final long INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
 
   private static final class Known {
     Roster roster = Roster.getDefaultInstance();

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * One replica's count of how long each tenancy has gone without renewal.
@@ -70,9 +71,7 @@ final class Expiry {
     List<Command.End> ends = new ArrayList<>();
     for (TenancyRecord tenancy : alive) {
       Count count = counts.get(tenancy.getId());
-      long lengthNanos = MILLISECONDS.toNanos(tenancy.getTerms().getLengthMillis());
-      if (nowNanos - graceEndsNanos >= 0
-          && nowNanos - count.renewedNanos >= lengthNanos
+      if (leftNanos(tenancy, nowNanos) <= 0
           && nowNanos - count.endProposedNanos >= PROPOSE_AGAIN_NANOS) {
         count.endProposedNanos = nowNanos;
         ends.add(
@@ -80,6 +79,20 @@ final class Expiry {
       }
     }
     return ends;
+  }
+
+  /** How long until the next tenancy is overdue, if one is yet to be. */
+  OptionalLong nanosUntilNext(Collection<TenancyRecord> alive, long nowNanos) {
+    return alive.stream()
+        .mapToLong(tenancy -> leftNanos(tenancy, nowNanos))
+        .filter(nanos -> nanos > 0)
+        .min();
+  }
+
+  private long leftNanos(TenancyRecord tenancy, long nowNanos) {
+    long lengthNanos = MILLISECONDS.toNanos(tenancy.getTerms().getLengthMillis());
+    long quietNanos = nowNanos - counts.get(tenancy.getId()).renewedNanos;
+    return Math.max(lengthNanos - quietNanos, graceEndsNanos - nowNanos);
   }
 
   boolean isServedAtHome(long nowNanos) {

@@ -189,9 +189,17 @@ public final class Shard implements Machine {
       expiry
           .overdue(ledger.tenancies.alive(), nowNanos)
           .forEach(end -> intake.add(Command.newBuilder().setEnd(end)));
+      expiry.nanosUntilNext(ledger.tenancies.alive(), nowNanos).ifPresent(this::tickEarlyIfNeeded);
       keyClock
           .due(ledger.keys.clock())
           .ifPresent(next -> intake.add(Command.newBuilder().setKeyClock(next)));
+    }
+  }
+
+  /** A whole failover is waiting for that moment. */
+  private void tickEarlyIfNeeded(long dueInNanos) {
+    if (dueInNanos < TICK.toNanos()) {
+      loop.after(dueInNanos, this::tick);
     }
   }
 }

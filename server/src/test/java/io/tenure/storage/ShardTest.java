@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.group.Log;
 import io.tenure.group.Machine;
+import io.tenure.group.Records;
 import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
@@ -17,6 +18,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
+import io.tenure.wire.Command;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
@@ -27,6 +29,7 @@ import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
+import io.tenure.wire.ShardEntry;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -122,6 +125,24 @@ class ShardTest {
     assertThat(send(open(), 1, claim()).getClaims(0).getLease().getTenancy()).isEqualTo(dead);
     pass(200);
     assertThat(send(open(), 1, claim()).getClaims(0).getLease().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void whenATenancyRunsOutBetweenTwoTicks_itsEndIsProposedAtOnce() {
+    send(open(), 1, claim());
+    long renewedNanos = arrivedNanos;
+
+    for (int millis = 0; millis < 3000 && !hasProposedAnEnd(); millis++) {
+      loop.runFor(1);
+    }
+
+    assertThat(Duration.ofNanos(arrivedNanos - renewedNanos).toMillis()).isBetween(2500L, 2510L);
+  }
+
+  private boolean hasProposedAnEnd() {
+    return proposed.stream()
+        .flatMap(entry -> Records.parse(ShardEntry.parser(), entry).getCommandsList().stream())
+        .anyMatch(Command::hasEnd);
   }
 
   @Test
