@@ -21,7 +21,9 @@ Earlier probes, on three one-core JVMs 30, 80 and 150 ms apart, with fsync on an
 So JRaft. Its own transport failed to reconnect in 6 of 9 restarts, so its messages travel on ours. That also gave us one place,
 `Voter`, through which every Raft message passes, for the [restart gate](old-and-empty-disks.md) and for elections.
 
-## What it costs now
+## What it cost at first
+
+[log.md](log.md) tells how this was halved, and has the present figures.
 
 Three nodes in one JVM over the tests' in-memory network, 30/80/150 ms, real disks, ten groups, entries of 2 KB, open loop, ten
 seconds a rate. One run, on a shared 32-core machine with a load average near 30, so the tail is not ours alone.
@@ -86,16 +88,17 @@ These come from reading JRaft's source; we did not reproduce them.
 
 | Part of JRaft | Trouble | Instead |
 |---|---|---|
-| RocksDB log storage | truncates entries and voters in two writes, so a crash can leave voters that are not in the log; a reset stores an entry of term 0; a full disk and a corrupt one both come back as `false` | `RaftLog`: one batch for each change, and errors that say which |
+| RocksDB log storage | truncates entries and voters in two writes, so a crash can leave voters that are not in the log; a reset stores an entry of term 0; a full disk and a corrupt one both come back as `false` | `RaftLog`: [plain files](log.md) with the voters in them, and errors that say which |
 | A failed append | the log thread then throws, and whoever asked for the last log id waits for ever | the failure blows a `Fuse` that silences the replica, and JRaft is not told |
 | The vote file, and a snapshot's list of files | no checksum, and a damaged length is passed to `new byte[]` | `VoteFile`; a seal in each checkpoint; lengths checked first |
 | Serving snapshot files | grows its buffer 1 KB at a time, copying all of it | `CheckpointSender`, which also paces |
 | Flow control | counts messages, not bytes: 128 MiB in flight to each follower | smaller messages, and a window in bytes for each peer |
 | Offering a snapshot | one lost message stalls the follower for five minutes | six seconds, renewed by each piece fetched |
+| Stepping down | a long queue looks like a lost quorum (this one we did reproduce) | `Contact` |
 | Heartbeats | their delay comes from two readings of the wall clock | the delay is capped |
 
 The price is a few private members reached by reflection, all through `Internals`.
 
-The log recovers up to its first bad record, wherever that is. Refusing a log with a bad record would be stricter, but one power
+The log recovers up to the first bad record in its newest file. Refusing such a log would be stricter, but one power
 loss can tear the last record on all three replicas, and none may then be thrown away. A log that has lost its end is an old disk,
 which the gate already handles.

@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 @FunctionalInterface
 public interface Log {
   /**
-   * Asks for an entry to be appended, and never blocks. Entries that commit do so in the order
-   * proposed, but any may be dropped without a word: whoever needs one asks again.
+   * Asks for an entry to be appended, without waiting for it. Entries that commit do so in the
+   * order proposed, but any may be dropped without a word: whoever needs one asks again.
    */
   void propose(ByteString entry);
 

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a leader does besides leading, for one term: it hands over to home, makes way when it is
- * stuck or on its way out, and brings the voters into line with the map. Only the raft loop runs
- * it.
+ * stuck, cut off or on its way out, and brings the voters into line with the map. Only the raft
+ * loop runs it.
  */
 final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
@@ -32,6 +32,7 @@ final class Leadership {
   private final String self;
   private final long term;
   private final Map<String, Peer> peers = new HashMap<>();
+  private final Contact contact;
   private long idleUntilNanos;
   private long stuckSinceNanos;
   private volatile boolean changingVoters;
@@ -48,6 +49,7 @@ final class Leadership {
     this.engine = engine;
     this.self = engine.seat.shared().node();
     this.term = engine.term();
+    this.contact = new Contact(self, nowNanos);
     oldMark = engine.raft.lastApplied();
     newMark = oldMark;
     markedNanos = nowNanos;
@@ -65,8 +67,19 @@ final class Leadership {
     peers.put(peer, new Peer(answer, nowNanos, fit, since));
   }
 
+  /** However late the reply is, the peer is there. */
+  void replied(String peer, long nowNanos) {
+    contact.heard(peer, nowNanos);
+  }
+
   /** Returns whom to probe. When all is as it should be, that is nobody. */
   Set<String> tick(Placement placement, long nowNanos) {
+    RestartGate.Standing own = engine.raft.standing(term, placement.members());
+    if (contact.hasLost(own.voters(), nowNanos) || contact.hasLost(own.oldVoters(), nowNanos)) {
+      LOG.warn("Group {}: {} steps down, because it hears no quorum", placement.group(), self);
+      engine.raft.stepDown(term, "no quorum");
+      return Set.of();
+    }
     if (nowNanos - markedNanos >= FRESH_NANOS) {
       oldMark = newMark;
       newMark = engine.raft.lastApplied();

@@ -56,6 +56,9 @@ final class Member {
         if (voter != null) {
           voter.replied(peer, message.getReply());
         }
+        if (leadership != null && !message.getReply().hasError()) {
+          leadership.replied(peer, seat.loop().nanoTime());
+        }
       }
       case CONTENT_NOT_SET -> {}
     }

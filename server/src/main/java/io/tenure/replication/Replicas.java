@@ -25,6 +25,7 @@ public final class Replicas implements Receiver, AutoCloseable {
 
   static {
     Tuning.setProperties();
+    Signals.loadJRaftWithoutThem();
   }
 
   /**

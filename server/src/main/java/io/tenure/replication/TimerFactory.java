@@ -22,6 +22,12 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
     return new Never();
   }
 
+  /** {@link Contact} says when to step down. */
+  @Override
+  public Timer getStepDownTimer(boolean shared, String name) {
+    return new Never();
+  }
+
   @Override
   public Scheduler getRaftScheduler(boolean shared, int workers, String name) {
     return scheduler;

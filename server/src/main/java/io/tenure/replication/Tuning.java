@@ -22,7 +22,6 @@ final class Tuning extends NodeOptions {
     setSnapshotIntervalSecs(0);
     setSharedTimerPool(true);
     setSharedVoteTimer(true);
-    setSharedStepDownTimer(true);
     setSharedSnapshotTimer(true);
 
     RaftOptions raft = getRaftOptions();

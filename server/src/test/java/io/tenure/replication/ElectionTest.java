@@ -3,6 +3,7 @@ package io.tenure.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.group.Log;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,28 @@ class ElectionTest extends GroupTestBase {
     group.network.cutOneWay("c", "a");
 
     group.write(group.awaitLeader("b", "c"), 1);
+  }
+
+  @Test
+  void queuesGrowLongerThanTheElectionTimeOut_butAnswersKeepComing_theLeaderStays() {
+    long term = Group.await().until(() -> group.status("a"), it -> it.leader().equals("a")).term();
+    for (int millis = 200; millis <= 1400; millis += 200) {
+      group.network.roundTrip("a", "b", millis);
+      group.network.roundTrip("a", "c", millis);
+      int lines = group.saved.size();
+      // A steady stream, as under load.
+      Group.await()
+          .pollInterval(Duration.ofMillis(50))
+          .until(
+              () -> {
+                group.notebook("a").propose("line");
+                group.saved.add("line");
+                return group.notebook("a").lines.size() > lines;
+              });
+    }
+
+    group.awaitAllSavedOn("a");
+    assertThat(group.status("a").term()).isEqualTo(term);
   }
 
   @Test

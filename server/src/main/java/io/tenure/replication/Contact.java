@@ -1,0 +1,40 @@
+package io.tenure.replication;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Whether a leader still hears from a quorum. JRaft counts from when the last answered request was
+ * sent, as a lease must, and so deposes a leader whose queues are merely long. We hold no lease,
+ * and count from when the answer came.
+ *
+ * <p>Only speed depends on this, never safety. It reads no clock.
+ */
+final class Contact {
+  private static final long TIMEOUT_NANOS = Stagger.ELECTION_TIMEOUT.toNanos();
+
+  private final String self;
+  private final long electedNanos;
+  private final Map<String, Long> heardNanos = new HashMap<>();
+
+  Contact(String self, long electedNanos) {
+    this.self = self;
+    this.electedNanos = electedNanos;
+  }
+
+  void heard(String peer, long nowNanos) {
+    heardNanos.put(peer, nowNanos);
+  }
+
+  /** False for no voters, which is what the old ones are while the voters are not changing. */
+  boolean hasLost(List<String> voters, long nowNanos) {
+    long silent =
+        voters.stream()
+            .filter(voter -> !voter.equals(self))
+            .filter(
+                voter -> nowNanos - heardNanos.getOrDefault(voter, electedNanos) > TIMEOUT_NANOS)
+            .count();
+    return silent > 0 && 2 * silent >= voters.size();
+  }
+}
