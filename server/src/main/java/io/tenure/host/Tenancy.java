@@ -4,7 +4,6 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
-import io.tenure.wire.Commit;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
@@ -122,9 +121,9 @@ final class Tenancy {
   }
 
   /** Returns the number of the batch that carries the commit. */
-  long commit(String object, Commit commit) {
+  long commit(Operation commit) {
     shared.commits().increment();
-    return stream.add(Operation.newBuilder().setObject(object).setCommit(commit).build());
+    return stream.add(commit);
   }
 
   void hold(long batch, OutputGate.Output output) {

@@ -3,6 +3,7 @@ package io.tenure.net;
 import com.google.protobuf.Message;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
+import io.tenure.wire.Batch;
 import io.tenure.wire.Outbox;
 import java.util.ArrayDeque;
 
@@ -29,6 +30,11 @@ public final class GatheringOutbox implements Outbox {
 
   @Override
   public void send(Address to, Message message) {
+    // A batch has done its gathering already, and every write in it is waiting.
+    if (message instanceof Batch) {
+      outbox.send(to, message);
+      return;
+    }
     gathered.add(new Letter(to, message));
     if (gathered.size() >= MOST_GATHERED) {
       sendAll();
@@ -40,6 +46,7 @@ public final class GatheringOutbox implements Outbox {
 
   @Override
   public boolean isBackedUp(Address to) {
+    sendAll();
     return outbox.isBackedUp(to);
   }
 

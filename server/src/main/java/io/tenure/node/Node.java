@@ -132,7 +132,9 @@ final class Node implements Member.Owner, NodeControls {
     var memory = new MemoryBudget(options::objectBytes, heap::wasCrowded);
     Function<Context, Host> create =
         context -> new Host(context, types::type, turns, options.idleRelease, memory);
-    Host started = start(Address.host(self.getId()), loop, create);
+    Address address = Address.host(self.getId());
+    Host started =
+        start(address, loop, new GatheringOutbox(loop, transport.outbox(address)), create);
     host = Optional.of(started);
     heap.asLastResort(
         () -> {
