@@ -15,7 +15,9 @@ and its cached state. Recent keys and loads in flight count too. Over 20,000 act
 | a counter | 1,247 | 1,181 |
 | a chat with one message | 1,410 | 1,395 |
 
-Over budget, the object that was called longest ago goes. If it has sockets, or was called in the last 2 s, it loses its state
+[Since then](host-speed.md) a counter has shrunk to half that, and the charge to 440 bytes.
+
+Over budget, the object that was called longest ago goes (now: of a sample of eight). If it has sockets, or was called in the last 2 s, it loses its state
 and keeps its lease, so a busy object keeps its epoch. A claim takes even such leases if that would be enough, which is what lets a
 failover into a full host succeed. Only when all that is left has calls waiting is a claim or a load refused.
 

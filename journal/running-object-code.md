@@ -25,13 +25,33 @@ on one core an endless loop keeps the only carrier.
 
 **On the loop, and move the loop when a turn stays** is what we do. The usual turn pays for two atomic operations.
 
+## In the whole system
+
+Those figures are of turns alone, on a few objects. So we also put a virtual thread for each turn behind the host's `Turns` port
+(commit `3e52dc4`, with `-Dtenure.virtual.turns=true`; it has no time limit, which flatters it). CPU of the host's loop, its watchdog and
+the carriers, in µs a call. One run each, on a busy machine:
+
+| | On the loop | Virtual threads |
+|---|---|---|
+| `counters`, 20,000/s, three nodes on 5 cores | 16 | 40 |
+| &emsp;write p99 above the floor, ms | 22 | 113 |
+| `peak`'s mix, 10,000/s, the same nodes | 41 | 91 |
+| &emsp;write p99 above the floor, ms | 12.6 | 12.4 |
+| One host alone, the mix at 36,000/s, 4 cores | 24–25 | 34–40 |
+| &emsp;its loop is busy | 79–82% | 48–54% |
+
+Each turn wakes a carrier and then the loop: 21,000 sleeps a second against 3,600 for the counters. So they lose, and were removed. But the
+last line is in their favour: they use more cores, and one loop is not enough for a large machine. We got that without a wake-up for each turn,
+by letting turns [overflow to spare loops](host-speed.md#more-cores).
+
 ## How it works
 
 1. The loop shows the running turn in an atomic reference. A watchdog looks every 10 ms, and sleeps while no turns run. If it
    sees the same turn twice, it takes the turn out of the reference and starts a new thread for the loop. The old thread,
    finding the reference empty, posts its outcome like any outsider and ends.
-2. That type and method then goes straight to side threads for 250 ms, doubling up to 16 s while it goes on stalling the loop.
-   A false alarm (the first turn of a process loads classes, and usually raises one) costs thread switches for a moment. Each
+2. If that type and method stalls the loop again within half a second, it goes straight to side threads for 250 ms, doubling up to
+   16 s while that goes on. One stall is forgiven, since the first turn of a process loads classes, and usually causes one. A turn
+   that neither computed, nor waited, nor was in native code only lacked a core, and is not counted. Each
    method gets at most 64 threads, of 256 in all, and 8 whatever the others have taken.
 3. Once a method's slow turns have used 200 ms of CPU between them, their threads get a lower priority from the OS.
 4. After 5 s the turn is interrupted, and the checks that were woven into its loops and method entries throw. Time is counted in
@@ -72,6 +92,8 @@ What others wait on one core, with a counter's turn due every millisecond for 6 
 - **A benchmark that blamed the loop.** Whichever case ran first cost 4–15 µs a turn, and we suspected the watchdog of false
   alarms. It raised one. The cost went away with a pre-touched heap: on this virtual machine, memory is dear the first time that it
   is used, and ZGC grows into all that it is allowed.
+- **False alarms were not harmless.** At first one stall sent a method aside. On crowded cores the loop's thread is now and then
+  descheduled for 40 ms in mid-turn, the spells doubled, and `counter.add` spent most of a benchmark on side threads.
 - **Jackson is lenient in more places than its switches suggest.** It takes 200 for a `byte` and `"NaN"` for a `double`, and gives
   a record's missing `int` a zero even when told to fail on nulls for primitives.
 

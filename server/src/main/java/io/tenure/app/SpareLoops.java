@@ -8,18 +8,23 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Gives a busy host more cores. Its own loop runs the turns for as long as few are waiting, since
- * waking another thread costs more than a turn. The rest overflow to spare loops.
+ * Gives a busy host more cores. Waking another thread costs as much as a turn, so turns go to a
+ * spare loop only by the handful. Those that make up no handful run on the host's own loop.
  *
- * <p>What those have no room for stays after all, so a host that is overloaded still shows it in
- * its own loop's delay.
+ * <p>What the spare loops have no room for stays after all, so a host that is overloaded still
+ * shows it in its own loop's delay.
  */
 public final class SpareLoops implements Turns, AutoCloseable {
-  private static final long OWN_BACKLOG_NANOS = Duration.ofMillis(1).toNanos() / 4;
+  private static final long HANDFUL_NANOS = Duration.ofMillis(1).toNanos() / 5;
   private static final long SPARE_BACKLOG_NANOS = Duration.ofMillis(1).toNanos();
 
   private final HostLoop own;
   private final List<Spare> spares;
+
+  /** Each starts one turn on the loop that it is given. */
+  private final List<Consumer<Turns>> gathered = new ArrayList<>();
+
+  private boolean restIsScheduled;
 
   /** Only the host's own loop may then ask for turns. */
   public SpareLoops(HostLoop own, int count) {
@@ -30,7 +35,17 @@ public final class SpareLoops implements Turns, AutoCloseable {
   @Override
   public void run(
       String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
-    choose().run(kind, code, finished, abandoned);
+    if (spares.isEmpty() || own.waitingTurns() == 0) {
+      own.run(kind, code, finished, abandoned);
+      return;
+    }
+    gathered.add(loop -> loop.run(kind, code, finished, abandoned));
+    if (gathered.size() * own.usualTurnNanos() >= HANDFUL_NANOS) {
+      startGatheredOn(choose());
+    } else if (!restIsScheduled) {
+      restIsScheduled = true;
+      own.execute(this::startRest);
+    }
   }
 
   @Override
@@ -38,14 +53,21 @@ public final class SpareLoops implements Turns, AutoCloseable {
     spares.forEach(spare -> spare.loop.close());
   }
 
+  private void startRest() {
+    restIsScheduled = false;
+    startGatheredOn(own);
+  }
+
+  private void startGatheredOn(Turns loop) {
+    gathered.forEach(turn -> turn.accept(loop));
+    gathered.clear();
+  }
+
   /** The first that has room, so that as few threads are woken as will do. */
   private Turns choose() {
-    long turnNanos = own.usualTurnNanos();
-    if (own.waitingTurns() * turnNanos > OWN_BACKLOG_NANOS) {
-      for (Spare spare : spares) {
-        if (spare.loop.waitingTurns() * turnNanos < SPARE_BACKLOG_NANOS) {
-          return spare;
-        }
+    for (Spare spare : spares) {
+      if (spare.loop.waitingTurns() * own.usualTurnNanos() < SPARE_BACKLOG_NANOS) {
+        return spare;
       }
     }
     return own;

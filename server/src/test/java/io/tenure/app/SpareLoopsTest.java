@@ -10,7 +10,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -21,25 +20,22 @@ class SpareLoopsTest {
   @AutoClose private final HostLoop own = new HostLoop("host");
   @AutoClose private final SpareLoops turns = new SpareLoops(own, 1);
 
-  @BeforeEach
-  void makeTurnsSeemLong() {
-    Supplier<Outcome> slow =
-        () -> {
-          LockSupport.parkNanos(1_000_000);
-          return where();
-        };
-    for (int i = 0; i < 100; i++) {
-      start(List.of(slow)).getFirst().join();
-    }
+  @Test
+  void turnsThatMakeNoHandful_allRunOnTheOwnLoop() {
+    assertThat(start(quickTurns(3)))
+        .extracting(each -> each.join().outcome())
+        .containsOnly(returned("own"));
   }
 
   @Test
   void loneTurn_staysOnTheOwnLoop() {
+    makeTurnsSeemLong();
     assertThat(start(quickTurns(1)).getFirst().join().outcome()).isEqualTo(returned("own"));
   }
 
   @Test
   void manyTurnsAtOnce_areSharedAndAllFinishOnTheOwnLoop() {
+    makeTurnsSeemLong();
     List<Ran> all = start(quickTurns(100)).stream().map(CompletableFuture::join).toList();
     assertThat(all).extracting(Ran::outcome).contains(returned("own"), returned("spare"));
     assertThat(all).extracting(Ran::finishedOn).containsOnly("host");
@@ -47,6 +43,7 @@ class SpareLoopsTest {
 
   @Test
   void turnsThatBlock_holdUpNoOthersOnEitherLoop() {
+    makeTurnsSeemLong();
     var release = new Semaphore(0);
     Supplier<Outcome> blocks =
         () -> {
@@ -58,6 +55,17 @@ class SpareLoopsTest {
     assertThat(blocked).noneMatch(CompletableFuture::isDone);
     release.release(3);
     assertThat(blocked).extracting(each -> each.join().outcome()).contains(returned("spare"));
+  }
+
+  private void makeTurnsSeemLong() {
+    Supplier<Outcome> slow =
+        () -> {
+          LockSupport.parkNanos(1_000_000);
+          return where();
+        };
+    for (int i = 0; i < 100; i++) {
+      start(List.of(slow)).getFirst().join();
+    }
   }
 
   private static Outcome where() {
