@@ -17,14 +17,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUring;
-import io.netty.channel.uring.IoUringBufferRingConfig;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +28,6 @@ import java.util.function.ToLongFunction;
 public final class Sockets {
   private static final int BACKLOG = 4096;
   private static final int ACCEPTS_PER_PASS = 512;
-  private static final short BUFFER_GROUP = 1;
 
   private Sockets() {}
 
@@ -57,26 +48,10 @@ public final class Sockets {
   }
 
   private static IoHandlerFactory polling() {
-    if (IoUring.isAvailable()) {
-      var buffers =
-          IoUringBufferRingConfig.builder()
-              .bufferGroupId(BUFFER_GROUP)
-              .bufferRingSize((short) 2048)
-              .batchSize(256)
-              .allocator(new IoUringFixedBufferRingAllocator(4096))
-              .build();
-      return IoUringIoHandler.newFactory(
-          new IoUringIoHandlerConfig().setRingSize(4096).setBufferRingConfig(buffers));
-    }
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   static Channel newChannel() {
-    if (IoUring.isAvailable()) {
-      var channel = new IoUringSocketChannel();
-      channel.setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, BUFFER_GROUP);
-      return channel;
-    }
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
@@ -87,17 +62,10 @@ public final class Sockets {
   }
 
   public static void bind(ServerBootstrap server, InetSocketAddress address) {
-    if (IoUring.isAvailable()) {
-      server.childOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, BUFFER_GROUP);
-    }
     ChannelFuture bound =
         server
             .channel(
-                IoUring.isAvailable()
-                    ? IoUringServerSocketChannel.class
-                    : Epoll.isAvailable()
-                        ? EpollServerSocketChannel.class
-                        : NioServerSocketChannel.class)
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             // With Netty's 16 a pass, a busy loop would leave new clients to time out.
