@@ -1,0 +1,98 @@
+# The edge's speed
+
+## The problem
+
+At 20,000 counter writes a second, an edge's threads took about 70 µs for each, and the links 29. The whole write is to cost 90.
+
+The profile had no peak of our own. A third was `send`, including the waking of the client. The rest was spread thinly over
+everything that a request touches, and all of it was slow for one reason: the thread had just woken, with cold caches. A
+wake-up costs about 20 µs on these machines, and the thread that causes it nearly as much.
+
+All figures are from three nodes on six cores, 30, 80 and 150 ms apart, on a machine that others were using. They are µs of CPU for
+a request, by kind of thread. Runs of the same code differ by a tenth. `counters` had 5,000 objects and 20,000 writes/s; `peak` had
+8,000 objects, none dormant, and 15,000 requests/s. Other parts got faster meanwhile, so **compare only within a table**.
+
+## Where it ended
+
+The same commit, with the changes under the next three headings switched off and on. The data was in memory, to keep other people's
+disk out of the tails.
+
+| | Edge | Host | Links | Edge's sleeps/s | Write above the floor, p50 / p99 ms |
+|---|---|---|---|---|---|
+| `counters`, 4 loops, off | 65, 63 | 32, 31 | 10, 10 | 17,400 | 4.0 / 8.0, 3.9 / 8.3 |
+| `counters`, 4 loops, **on** | 40, 43 | 19, 21 | 11, 12 | 3,300 | 4.7 / 7.9, 4.8 / 9.3 |
+| `peak`, 1 loop, off | 75 | 55 | 30 | 10,200 | 4.1 / 8.3 |
+| `peak`, 1 loop, **on** | 70 | 47 | 30 | 6,000 | 4.7 / 8.7 |
+
+So a counter write saves about 30 µs and waits 0.8 ms longer; so does a read in a busy lane. **We wanted 25 µs for edge and links
+together, and missed it.** Of the edge's 42, `send` and `recv` are 16, and sleeping, polling and waking the host are 8.
+
+## Naps
+
+A busy loop looks at its sockets once a millisecond, and gives the host all that it found at once. Tasks and timers still wake it, so an answer never waits.
+
+The danger is a client that waits for each answer: it wakes the loop very often too, and a nap would be most of its time. The
+rate of wake-ups cannot tell the two apart, but the calls' own duration can. A period is at most an eighth of that, and there is none
+unless it would gather more than one request.
+
+| Longest period, `counters` | Edge | Host | p50 above the floor |
+|---|---|---|---|
+| none | 46 | 25 | 5.4 |
+| **1 ms** | 36 | 16 | 5.9 |
+| 2 ms | 34 | 15 | 6.4 |
+
+Closed loops with no distance, in answers a second. These are single runs of 2 s, good only to show that nothing collapsed:
+
+| Clients | 1 | 8 | 64 | 256 |
+|---|---|---|---|---|
+| writes, before | 469 | 2,852 | 16,007 | 43,761 |
+| writes, after | 468 | 2,930 | 19,839 | 50,808 |
+| reads, before | 3,381 | 36,057 | 67,022 | 60,897 |
+| reads, after | 4,204 | 36,448 | 76,601 | 84,633 |
+
+## How many loops
+
+The first naps gained nothing: 67 µs with and without. Nine loops shared 12,000 requests a second, so a nap gathered about one. With
+a single loop a node the cost was 48, before any nap. But `peak` at 100,000 would need about two cores in each edge.
+
+| | Price |
+|---|---|
+| Fewer loops | no room for `peak`, a flood or a big room |
+| Fill one loop with connections before using the next | connections are opened before their load is known, and then stay |
+| **Move connections between requests** | a small controller, and a tenth of a second on one loop when load jumps |
+
+Between two requests no lane knows of an HTTP connection, so it can move. WebSockets cannot, and stay where they were accepted. With
+naps, four loops cost 51 µs when all were used and 41 when gathered. `peak` at 15,000 costs 94 on four loops and about 70 on one,
+since its sockets keep all four awake. The default is now a loop for every six cores, not eight.
+
+## Links
+
+Frames for a distant peer first all went on a beat of 0.26 or 0.52 ms (`70a419b`). That added 0.8 to 1.1 ms to a write's p50, and
+once batches were spaced it saved nothing on `counters`: the links' cost is a wake-up for each Raft message. Now only calls and
+replies keep the beat. On `peak` it removes 8% of the links' wake-ups, and no CPU that we could measure. It is kept for one-core
+machines, where packets are dear, but has not been measured there.
+
+## What did not help
+
+| `counters`, 1 loop, one run each | Edge: user | Edge: kernel | Links |
+|---|---|---|---|
+| **epoll**, Netty's adaptive allocator | 19.9 | 20.9 | 11.8 |
+| io_uring with a buffer ring (`8fef7d4`) | 24.3 | 20.3 | 13.9 |
+| epoll, the pooled allocator | 22.7 | 22.3 | 11.9 |
+
+The kernel's time is in TCP and in waking the reader, not in entering it, so fewer system calls gain nothing.
+
+We expected much of Caffeine, Micrometer and the maps of calls. Together they are about 2 µs. Netty's decoder and aggregator are about
+4, which does not pay for a second HTTP parser.
+
+## Responses as bytes
+
+Headers, their checks and Netty's encoder were 7% of the edge, and writing the bytes ourselves is 3%. A refusal is made once, head and all.
+
+That change let any client halt a node, for 45 minutes. With a bare decoder in place of its codec, Netty's WebSocket handshake reads bytes
+that came ahead of it as frames. Bad ones closed the channel halfway, and it threw. The corpus passed; half a minute of fuzzing found it.
+Run the fuzzer after any change to a pipeline.
+
+## Hints
+
+They were bounded by count, at an assumed 250 bytes each, but a name can be longer than that alone. A long name now counts as several hints.
