@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A tenancy's activations by name.
  *
- * <p>It is many small hash tables, because one large table holds up the loop for tens of
+ * <p>It is many small hash tables, because one large table holds up the loop for over ten
  * milliseconds when it grows, and cannot be gone through a little at a time. Activations are their
  * own links, which saves each call two waits for memory.
  */
