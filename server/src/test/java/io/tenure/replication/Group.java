@@ -3,6 +3,7 @@ package io.tenure.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.Folders;
+import io.tenure.kv.RocksTable;
 import io.tenure.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -165,6 +166,11 @@ final class Group implements AutoCloseable {
 
   Path folder(String node) {
     return root.resolve(node).resolve(Integer.toString(id));
+  }
+
+  /** Otherwise a table that stops forgets what was applied since its last checkpoint. */
+  void flushTable(String node) {
+    ((RocksTable) notebook(node).parts.table()).checkpoint(root.resolve(node + ".flushed"));
   }
 
   void wipe(String node) throws IOException {

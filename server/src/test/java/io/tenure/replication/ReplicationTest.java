@@ -94,6 +94,8 @@ class ReplicationTest extends GroupTestBase {
     group.writePastCheckpoints("a", 2);
     group.write("a", 3);
     group.awaitAllSavedOn("b", "c");
+    group.flushTable("a");
+    group.flushTable("b");
     group.stop("a", "b", "c");
 
     group.start("a", "b", "c");

@@ -115,9 +115,13 @@ ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
 static void note_synced(int fd, int64_t size) {
   static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
   int64_t noted = 0;
+  struct stat now;
   pthread_mutex_lock(&lock);
   fgetxattr(fd, "user.synced", &noted, sizeof noted);
-  if (size > noted) fsetxattr(fd, "user.synced", &size, sizeof size, 0);
+  if (size > noted) noted = size;
+  /* A log that was cut back will be written again below the old mark. */
+  if (fstat(fd, &now) == 0 && now.st_size < noted) noted = now.st_size;
+  fsetxattr(fd, "user.synced", &noted, sizeof noted, 0);
   pthread_mutex_unlock(&lock);
 }
 

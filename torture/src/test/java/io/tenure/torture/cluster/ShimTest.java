@@ -23,11 +23,14 @@ class ShimTest {
   private Shim shim;
   private Disk disk;
 
-  /** Stands in for a node: it syncs 1,000 bytes, writes 1,000 more, and tells the time. */
+  /**
+   * Stands in for a node: it empties a file, syncs some bytes, writes 1,000 more, and tells the
+   * time.
+   */
   static final class Guest {
     public static void main(String[] arguments) {
       try (var file = new FileOutputStream(arguments[0])) {
-        file.write(new byte[1000]);
+        file.write(new byte[Integer.parseInt(arguments[1])]);
         file.getChannel().force(false);
         file.write(new byte[1000]);
         System.out.print(Instant.now());
@@ -79,11 +82,25 @@ class ShimTest {
     assertThat(Files.size(disk.folder().resolve("file"))).isBetween(1000L, 1999L);
   }
 
+  @Test
+  void powerLoss_takesUnsyncedBytesThatReplacedSyncedOnes() throws IOException {
+    runGuest(5000);
+    runGuest();
+    disk.dropUnsynced(new SplittableRandom(1));
+
+    assertThat(Files.size(disk.folder().resolve("file"))).isBetween(1000L, 1999L);
+  }
+
   private String runGuest() throws IOException {
+    return runGuest(1000);
+  }
+
+  private String runGuest(int syncedBytes) throws IOException {
     var command = new ArrayList<>(shim.launcher(disk.folder()));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-cp", "target/test-classes", Guest.class.getName()));
     command.add(disk.folder().resolve("file").toString());
+    command.add(Integer.toString(syncedBytes));
     return new String(new ProcessBuilder(command).start().getInputStream().readAllBytes(), UTF_8);
   }
 }
