@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Machine;
+import io.tenure.kv.DiskException;
 import io.tenure.kv.RocksTable;
 import io.tenure.wire.Address;
 import java.io.IOException;
@@ -30,6 +31,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
   private final CheckpointSchedule schedule;
   final Proposals proposals;
   private final Path tableFolder;
+  private final long firstLogIndex;
   private volatile RocksTable table;
   private volatile String leader = "";
   private volatile long appliedIndex;
@@ -37,11 +39,12 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
   private boolean hasMachine;
   private long term;
 
-  Applier(Seat seat, Fuse fuse, RaftNode raft, CheckpointSchedule schedule) {
+  Applier(Seat seat, Fuse fuse, RaftNode raft, CheckpointSchedule schedule, long firstLogIndex) {
     this.seat = seat;
     this.fuse = fuse;
     this.raft = raft;
     this.schedule = schedule;
+    this.firstLogIndex = firstLogIndex;
     this.proposals = new Proposals(raft::propose);
     this.tableFolder = seat.folder().resolve("table");
     openTable();
@@ -129,7 +132,12 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
     schedule.covered();
     attempt(
         () -> {
-          if (appliedIndex < CheckpointFiles.sealedIndex(reader)) {
+          long index = CheckpointFiles.sealedIndex(reader);
+          if (index + 1 < firstLogIndex) {
+            // JRaft would throw on a thread of its own, and leave the start waiting for ever.
+            throw DiskException.damaged("entries are missing between the checkpoint and the log");
+          }
+          if (appliedIndex < index) {
             install(reader);
           }
         });

@@ -67,7 +67,7 @@ final class Engine implements AutoCloseable {
             seat.shared().background(),
             syncs);
     schedule.stagger(seat.group(), members.indexOf(seat.shared().node()));
-    applier = new Applier(seat, fuse, raft, schedule);
+    applier = new Applier(seat, fuse, raft, schedule, log.getFirstLogIndex());
 
     Tuning tuning = new Tuning(calls);
     tuning.setFsm(applier);

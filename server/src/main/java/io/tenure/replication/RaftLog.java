@@ -37,8 +37,15 @@ final class RaftLog implements LogStorage, AutoCloseable {
   private final Stopwatch writing = new Stopwatch();
   private final List<ConfigurationEntry> configurationsAtOpen = new ArrayList<>();
 
+  /** The index is copied, because JRaft changes the last entry's id when it truncates the log. */
+  private record Last(long index, LogEntry entry) {
+    Last(LogEntry entry) {
+      this(entry.getId().getIndex(), entry);
+    }
+  }
+
   /** JRaft reads a whole entry to learn its term, and asks for this one's at every heartbeat. */
-  private volatile LogEntry last;
+  private volatile Last last;
 
   RaftLog(Path folder, long segmentBytes, Fuse fuse, Executor background, Syncs syncs) {
     this.segments = new Segments(folder, segmentBytes);
@@ -75,9 +82,9 @@ final class RaftLog implements LogStorage, AutoCloseable {
 
   @Override
   public LogEntry getEntry(long index) {
-    LogEntry known = last;
+    Last known = last;
     try {
-      return known != null && known.getId().getIndex() == index ? known : segments.read(index);
+      return known != null && known.index() == index ? known.entry() : segments.read(index);
     } catch (IOException | DiskException e) {
       fuse.blow(failure(e));
       return null;
@@ -101,7 +108,7 @@ final class RaftLog implements LogStorage, AutoCloseable {
     if (!entries.isEmpty()) {
       syncs.awaitTurn(entries.stream().mapToLong(entry -> entry.getData().remaining()).sum());
       change(() -> segments.append(entries, syncs));
-      last = entries.getLast();
+      last = new Last(entries.getLast());
     }
     return entries.size();
   }
@@ -187,7 +194,7 @@ final class RaftLog implements LogStorage, AutoCloseable {
   }
 
   private void loaded(LogEntry entry) {
-    last = entry;
+    last = new Last(entry);
     if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
       List<PeerId> old = entry.getOldPeers();
       configurationsAtOpen.add(

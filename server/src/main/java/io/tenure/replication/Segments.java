@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A log's folder: one or more {@link Segment}s, each named after its first entry.
@@ -25,6 +27,7 @@ import java.util.regex.Pattern;
  * <p>One thread changes the log. Any other may read it, or delete from its old end.
  */
 final class Segments implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
   private static final Pattern NAME = Pattern.compile("(0\\d{19})\\.log");
 
   private final Path folder;
@@ -54,6 +57,10 @@ final class Segments implements Closeable {
     }
     if (segments.isEmpty()) {
       open(1);
+    }
+    long unsoundBytes = Files.size(newest().path) - newest().sizeBytes();
+    if (unsoundBytes > 0) {
+      LOG.warn("Dropping {} torn or damaged bytes at the end of {}", unsoundBytes, newest().path);
     }
     // The last process may have died before it synced these, and we are about to vouch for them.
     newest().truncateFrom(nextIndex());

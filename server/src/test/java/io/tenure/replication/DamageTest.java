@@ -20,12 +20,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamageTest extends GroupTestBase {
-  @Test
-  void logsTailIsTorn_theRestIsKept_andTheTailIsFetchedAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logsTailIsTorn_theRestIsKept_andTheTailIsFetchedAgain(boolean tableIsAhead)
+      throws IOException {
     group.write("a", 5);
     group.awaitAllSavedOn("b");
+    if (tableIsAhead) {
+      group.flushTable("b");
+    }
     group.stop("b");
     try (FileChannel log = FileChannel.open(files("b", "log", ".log").getLast(), WRITE)) {
       assertThat(log.size()).isGreaterThan(5000);
@@ -71,6 +77,27 @@ class DamageTest extends GroupTestBase {
     await().until(() -> files("b", "log", ".log").size() > 1);
     group.stop("b");
     scribbleOn(files("b", "log", ".log").subList(0, 1));
+
+    group.start("b");
+
+    await().until(() -> Files.exists(setAside("b")) && group.status("b").admitted());
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+  }
+
+  @Test
+  void logBeginsBeyondTheCheckpoint_theReplicaIsSetAsideAndRebuilt() throws IOException {
+    group.write("a", 40);
+    await().until(() -> group.status("b").checkpoints() > 0);
+    for (int lines : List.of(9, 1)) {
+      group.write("a", lines);
+      group.awaitAllSavedOn("b");
+    }
+    group.stop("b");
+    List<Path> files = files("b", "log", ".log");
+    for (Path file : files.subList(0, files.size() - 1)) {
+      Files.delete(file);
+    }
 
     group.start("b");
 

@@ -85,6 +85,13 @@ class RaftLogTest {
   }
 
   @Test
+  void jraftRenumbersTheLastEntryAsItTruncates_aReadUnderWayDoesNotTakeItForAnother() {
+    log.getEntry(6).getId().setIndex(3);
+
+    assertThat(log.getEntry(3)).isEqualTo(data(3, 1));
+  }
+
+  @Test
   void prefixIsTruncated_filesWhollyWithinItGo_andTheRestStays() {
     log.truncatePrefix(4);
     background.forEach(Runnable::run);
