@@ -2,11 +2,11 @@ package io.tenure.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 
 /** Counts one connection's part of the {@link Holdings}. It comes before any decoder. */
-final class Holding extends ChannelInboundHandlerAdapter implements Holdings.Holder {
+final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   /** Tells the handlers behind it to drop what they have gathered, and to refuse the client. */
   record Shed() {}
 
@@ -44,6 +44,17 @@ final class Holding extends ChannelInboundHandlerAdapter implements Holdings.Hol
     report();
   }
 
+  /**
+   * A decoder asks for more whenever it has half a message, though reading has been stopped. Large
+   * requests that are sent ahead leave it with one after nearly every read, and would pile up.
+   */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (channel.config().isAutoRead()) {
+      context.read();
+    }
+  }
+
   /** What was read has become a call, and is counted among the lane's from here on. */
   void taken() {
     readBytes = 0;
@@ -72,7 +83,7 @@ final class Holding extends ChannelInboundHandlerAdapter implements Holdings.Hol
     holdings.release(this);
   }
 
-  /** Call it on the loop that the connection is leaving. The next read or write is counted anew. */
+  /** Call it on the loop that the connection is leaving, and {@link #report} on the next. */
   void moveTo(Holdings next) {
     holdings.release(this);
     isHolding = false;
@@ -94,7 +105,7 @@ final class Holding extends ChannelInboundHandlerAdapter implements Holdings.Hol
     }
   }
 
-  private void report() {
+  void report() {
     if (readBytes + unsentBytes > 0 && channel.isActive()) {
       isHolding = true;
       holdings.hold(this, readBytes + unsentBytes);

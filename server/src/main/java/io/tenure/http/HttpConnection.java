@@ -139,7 +139,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       busy = false;
       serveWaiting();
     } else {
-      context.deregister().addListener(_ -> arriveAt(next));
+      context.deregister().addListener(_ -> moveTo(next));
     }
   }
 
@@ -148,12 +148,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
   }
 
-  private void arriveAt(Routes next) {
+  private void moveTo(Routes next) {
     if (context.channel().isOpen()) {
       holding.moveTo(next.holdings);
       routes = next;
-      next.loop.register(context.channel()).addListener(_ -> carryOn());
+      next.loop.register(context.channel()).addListener(_ -> arrived());
     }
+  }
+
+  private void arrived() {
+    holding.report();
+    carryOn();
   }
 
   /**

@@ -70,6 +70,20 @@ class MovingConnectionTest {
     assertThat(routes).allMatch(each -> each.holdings.bytes() == 0);
   }
 
+  @Test
+  void whenAConnectionMovesWithARequestHalfRead_itsNewLoopCountsThoseBytes() throws IOException {
+    try (var client = new java.net.Socket(InetAddress.getLoopbackAddress(), listen())) {
+      // It takes a second read, which comes after the last answer and before the move.
+      String halfRead = "POST /metrics HTTP/1.1\r\nContent-Length: 9000\r\n\r\n" + "x".repeat(8000);
+      client.getOutputStream().write((REQUEST.repeat(5) + halfRead).getBytes(US_ASCII));
+
+      EventLoop next = routes.getLast().loop;
+      while (next.submit(routes.getLast().holdings::bytes).syncUninterruptibly().getNow() == 0) {
+        assertThat(Thread.interrupted()).as("time is up, and nothing was counted").isFalse();
+      }
+    }
+  }
+
   private int listen() throws IOException {
     int port;
     try (var probe = new ServerSocket(0)) {
