@@ -64,6 +64,13 @@ public final class Glutton extends DurableObject {
     return lastScrap.get();
   }
 
+  /** The JDK keeps these, so loading this class afresh frees nothing. */
+  public void leakForGood() {
+    for (int i = 0; i < 20; i++) {
+      System.setProperty("scrap-" + System.nanoTime(), "x".repeat(100_000));
+    }
+  }
+
   public void leakAside() {
     Thread.ofPlatform().start(Glutton::leakForEver);
   }

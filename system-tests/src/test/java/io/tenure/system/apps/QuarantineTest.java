@@ -16,6 +16,7 @@ import io.tenure.testkit.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -114,6 +115,25 @@ class QuarantineTest {
 
     assertThat(cluster.nodes()).allMatch(Node::isAlive);
     assertThat(edge.insist(eat(neighbour)).epoch()).isEqualTo(epoch);
+    assertThat(harmBy(neighbour).isNull()).isTrue();
+  }
+
+  @Test
+  void leakOutlivesTheReload_theNodeHaltsAndItsOtherObjectsAreNotBlamed() {
+    Name leaky = Name.fresh("glutton");
+    Name neighbour = Name.fresh("glutton");
+    Node host = cluster.node(edge.insist(eat(neighbour)).owner());
+
+    Patience.await("the host's end")
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () -> {
+              edge.insist(call(leaky, "leakForGood"));
+              edge.insist(eat(neighbour));
+              return !host.isAlive();
+            });
+
+    assertThat(edge.insist(eat(neighbour)).isOk()).isTrue();
     assertThat(harmBy(neighbour).isNull()).isTrue();
   }
 
