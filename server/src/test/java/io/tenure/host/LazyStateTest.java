@@ -8,6 +8,7 @@ import io.tenure.storage.StoredObject;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
+import io.tenure.wire.StateKeys;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,7 +34,7 @@ class LazyStateTest {
   private int loads;
 
   static LongStream seeds() {
-    return LongStream.range(0, 20);
+    return LongStream.range(0, 40);
   }
 
   @ParameterizedTest
@@ -42,7 +43,8 @@ class LazyStateTest {
     var random = new SplittableRandom(seed);
     for (int call = 0; call < 1000; call++) {
       runCall(random.nextLong(), random.nextInt(10) > 0);
-      while (!onTheirWay.isEmpty() && random.nextInt(5) < 3) {
+      boolean storageStalls = seed % 2 == 1 && call % 500 < 100;
+      while (!storageStalls && !onTheirWay.isEmpty() && random.nextInt(5) < 3) {
         storage.write(onTheirWay.element());
         applied = onTheirWay.remove().getSequence();
       }
@@ -91,6 +93,18 @@ class LazyStateTest {
       assertThat(live.bytes()).isLessThan(25_000);
     }
     assertThat(loads).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void writeThatStorageLacks_outlivesTrimmingHoweverLongAgoItWasUsed() {
+    for (int batch = 1; batch <= 100; batch++) {
+      Turn write = live.newTurn();
+      write.put(key(batch), filler(1000));
+      live.committed(live.nextCommit().addAllWrites(write.writes()).build(), batch);
+      live.trimCache(0, () -> true);
+    }
+
+    assertThat((Object) live.newTurn().get(key(1))).isEqualTo(filler(1000));
   }
 
   private void runCall(long seed, boolean commits) {
@@ -148,7 +162,9 @@ class LazyStateTest {
     return ByteString.copyFrom(new byte[bytes]);
   }
 
+  /** The upper half lies where logs' entries do, since stretches are split at that border. */
   private static ByteString key(int number) {
-    return ByteString.copyFromUtf8("%04d".formatted(number));
+    ByteString digits = ByteString.copyFromUtf8("%04d".formatted(number));
+    return number < KEYS / 2 ? digits : StateKeys.LAZY.concat(digits);
   }
 }
