@@ -45,6 +45,9 @@ and 2.9 s, and from then on about 20,000 objects come back each second. No call 
 the edge, and go as soon as it hears of the end. Claims already share batches. The generator was late in both runs, and most of its
 calls waited for a connection, so the rate is partly its own.
 
+`torture storm`, on 8 cores, ended after 4.2 s in both of two runs, with the first write back after 2.4 s. It had taken 4.6 to 6.5 s,
+but most of that gain is from work on speed elsewhere. Its rehearsal, the same writes with no failover, takes 2.8 to 2.9 s.
+
 ## The tenancy's length
 
 2 s would save half a second of every host's failover, and nothing of a region's, where the election and its grace take longer. We

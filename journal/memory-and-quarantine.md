@@ -80,8 +80,9 @@ and clears Jackson's caches. Threads of the old code fail at their next stop che
 found room. What can crash outright is taken away: the loader hides `Unsafe` and `java.lang.foreign`, and native libraries do not load.
 
 With a heap of 384 MiB the collection after a reload went from 350 MiB to 26 to 38, in 0.1 to 0.2 s. At 120 MB/s of leak, a heap
-every 2.5 s, that was a race which the node sometimes lost: ZGC collects only just in time, so the first news comes at 90% and more.
-`QuarantineTest` leaked that fast at first, and failed in two runs of four. It now leaks a quarter as much in each call.
+every 2.5 s, that was a close race: ZGC collects only just in time, so the first news comes at 90% and more.
+`QuarantineTest` leaked that fast at first, and failed in two runs of four. We never caught a failure with the collector's log
+on, so a reference that kept the old classes is not ruled out. It now leaks a quarter as much in each call.
 
 One reference is enough to keep all of the old classes. A heap dump showed the first: a thread that takes over the loop
 remembers the slow turn that it took over from, for life.
