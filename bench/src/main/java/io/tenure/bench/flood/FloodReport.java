@@ -119,6 +119,7 @@ final class FloodReport {
           .put("refused", span.refusals.count())
           .put("otherErrors", span.otherErrors)
           .put("longestRefusalMillis", span.refusals.percentileMillis(100))
+          .put("generatorLateMillis", span.lateness.percentileMillis(100))
           .put("p99Millis", p99Millis(span))
           .put("sameHostP99Millis", p99Millis(scores.get(Role.NEIGHBOURS).second(second)));
     }
