@@ -46,6 +46,13 @@ class HeapGoalTest {
   }
 
   @Test
+  void loadThatHasPassed_beginsNoSpurt() {
+    after(10, 400, 200, 1_000);
+
+    assertThat(after(10, 100, 200, 1_000)).isEqualTo(1_000);
+  }
+
+  @Test
   void somewhatMoreLoad_growsNothing() {
     assertThat(after(60, 200, 600, 1_600)).isEqualTo(1_600);
   }
