@@ -85,7 +85,13 @@ final class FloodReport {
   }
 
   private void addRecovery(Findings findings) {
-    double beforeMillis = p99Millis(calm(everyone));
+    // The median second's, so that one stall before the flood does not make anything pass for
+    // normal.
+    double beforeMillis =
+        IntStream.range(0, settings.calmSeconds())
+            .mapToDouble(second -> p99Millis(everyone.second(second)))
+            .sorted()
+            .toArray()[(settings.calmSeconds() - 1) / 2];
     double normalMillis = Math.max(2 * beforeMillis, beforeMillis + NORMAL_SLACK_MILLIS);
     OptionalInt normalFrom =
         IntStream.rangeClosed(settings.floodEndSecond(), settings.totalSeconds() - NORMAL_SECONDS)
