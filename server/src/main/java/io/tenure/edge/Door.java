@@ -27,6 +27,9 @@ final class Door {
   /** With so many, a lag need not stand: one pass over the sockets can take in seconds of work. */
   private static final int SURGE_CALLS = 10_000;
 
+  /** A host may have several loops, each with tenancies and a pressure of its own. */
+  private record Holder(String host, long tenancy) {}
+
   final Lag lag;
 
   private final Context context;
@@ -35,8 +38,8 @@ final class Door {
   private final Counter refusals;
   private final Pressure pressure = new Pressure(Duration.ofMillis(400));
 
-  /** By object or by host. Only an object's name has a slash. */
-  private final Map<String, Throttle> throttles = new HashMap<>();
+  /** By an object's name, or by {@link Holder}. */
+  private final Map<Object, Throttle> throttles = new HashMap<>();
 
   /** Null unless the lane is flooded. */
   private Window window;
@@ -89,7 +92,7 @@ final class Door {
 
   private Throttle hostThrottleOf(String object) {
     Hint hint = throttles.isEmpty() ? null : hints.of(object);
-    return hint != null && hint.namesHost() ? throttles.get(hint.host()) : null;
+    return hint == null ? null : throttles.get(new Holder(hint.host(), hint.tenancy()));
   }
 
   private static boolean hasRoom(Throttle throttle, Client client, long nowNanos) {
@@ -136,12 +139,12 @@ final class Door {
     }
     boolean wasServed = reply.getStatus() != Status.OVERLOADED;
     note(object, reply.getObjectPressure(), wasServed);
-    if (!host.isEmpty()) {
-      note(host, reply.getHostPressure(), wasServed);
+    if (reply.getTenancy() != 0) {
+      note(new Holder(host, reply.getTenancy()), reply.getHostPressure(), wasServed);
     }
   }
 
-  private void note(String what, int percent, boolean wasServed) {
+  private void note(Object what, int percent, boolean wasServed) {
     long nowNanos = context.nanoTime();
     Throttle throttle =
         percent > 0

@@ -9,17 +9,19 @@ import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Reply;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A lane that is itself too slow. No object or host reports any pressure. */
 class DoorTest {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final String OBJECT = "counter/x";
 
   private final ManualLoop loop = new ManualLoop();
-  private final Door door = new Door(context(), new Hints(10));
+  private final Hints hints = new Hints(10);
+  private final Door door = new Door(context(), hints);
   private final Client hog = new Client();
 
   @Test
@@ -69,6 +71,23 @@ class DoorTest {
     passes(21, 50, 10);
 
     assertThat(door.admits(hog, OBJECT, 2000)).isTrue();
+  }
+
+  @Test
+  void whenOneLoopOfAHostIsCrowded_onlyItsObjectsAreHeldBack() {
+    hints.learn(OBJECT, new Hint(2, "host", 7, 1));
+    hints.learn("counter/calm", new Hint(2, "host", 8, 1));
+    for (int answer = 0; answer < 100; answer++) {
+      door.answered(OBJECT, "host", Reply.newBuilder().setTenancy(7).setHostPressure(900).build());
+      door.answered("counter/calm", "host", Reply.newBuilder().setTenancy(8).build());
+    }
+
+    assertThat(admittedOf100(OBJECT)).isLessThan(20);
+    assertThat(admittedOf100("counter/calm")).isEqualTo(100);
+  }
+
+  private long admittedOf100(String object) {
+    return IntStream.range(0, 100).filter(_ -> door.admits(hog, object, 5000)).count();
   }
 
   private void passes(int count, int millisEach, int callsOpen) {
