@@ -34,7 +34,7 @@ final class HeapGoal {
     highestRate = Math.max(recentRate, highestRate * FORGETTING);
     long rate = (long) highestRate;
 
-    boolean isTight = heapBytes < liveBytes * 3 / 2 + recentRate * TIGHT_SECONDS;
+    boolean isTight = heapBytes < liveBytes * 1.5 + recentRate * TIGHT_SECONDS;
     spurtSeconds = isTight ? ROOMY_SECONDS - TIGHT_SECONDS : Math.max(0, spurtSeconds - 1);
     long roomyBytes = liveBytes * 2 + rate * ROOMY_SECONDS;
     long goalBytes = spurtSeconds > 0 ? roomyBytes : Math.min(roomyBytes, heapBytes);
