@@ -123,3 +123,17 @@ threads on each node, though one of them now never runs.
 
 JRaft also took over SIGUSR2, which the JVM needs to sample threads. The flight recorder got 26 samples where it now gets 144, and
 set off JRaft's reports. `Signals` gives it back.
+
+## What a review found
+
+A second reading of the log, the tables and JRaft's sources found no way to lose a write. It did find these:
+
+| What | How we knew | Now |
+|---|---|---|
+| A log without its oldest files hung its replica's start for ever: JRaft throws on its own thread, and the start waits for it | a new test in `DamageTest` hung | it is damage, and the replica is rebuilt |
+| Torture's power cut spared unsynced bytes in a file that had been cut back, which RocksDB's log never was | a new test in `ShimTest` failed | the mark comes down with the file |
+| A table that stops forgets its buffer, so the restart tests no longer met a table that was ahead of the log | they passed with entries applied twice | they flush the table first |
+| Nothing checked that an acknowledgement waits for an overlapping sync | reading | `SlowDisksTest`; without the wait a write took 91 ms, with syncs of 400 |
+| JRaft renumbers the last entry as it truncates, and a read of that instant could take it for an earlier one | reading | its index is copied |
+
+Torture then passed seed 41 with eight disk faults, and seed 42 with three power cuts and every follower's syncs made to overlap.
