@@ -58,7 +58,7 @@ public final class Simulation {
   private Summary play() {
     var nemesis = new Nemesis(world, cluster);
     if (isShortOfMemory) {
-      cluster.objectBytes = world.pick(List.of(2_000, 8_000, 50_000));
+      cluster.objectBytes = world.pick(List.of(1_000, 4_000, 25_000));
     }
     clients.start();
     if (hasRaces) {
