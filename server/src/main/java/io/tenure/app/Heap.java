@@ -7,8 +7,10 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Watches the heap, which object code can fill in ways that nothing accounts for.
@@ -37,7 +39,7 @@ public final class Heap {
           .map(MemoryPoolMXBean::getName)
           .toList();
 
-  private final AtomicBoolean crowded = new AtomicBoolean();
+  private final List<AtomicBoolean> watchers = new CopyOnWriteArrayList<>();
   private volatile Runnable lastResort = () -> {};
   private boolean hasTriedLastResort;
   private long collections;
@@ -54,9 +56,13 @@ public final class Heap {
     return heap;
   }
 
-  /** True once for each collection that left the heap three quarters full. Any thread may ask. */
-  public boolean wasCrowded() {
-    return crowded.getAndSet(false);
+  /**
+   * What this returns is true once after each collection that left the heap three quarters full.
+   */
+  public BooleanSupplier crowding() {
+    var crowded = new AtomicBoolean();
+    watchers.add(crowded);
+    return () -> crowded.getAndSet(false);
   }
 
   /** What the last collection of the whole heap left. Any thread may ask. */
@@ -105,7 +111,7 @@ public final class Heap {
   }
 
   private void relieve() {
-    crowded.set(true);
+    watchers.forEach(crowded -> crowded.set(true));
     if (!hasTriedLastResort) {
       LockSupport.parkNanos(PAUSE_NANOS);
       if (!hasRoomAgain()) {

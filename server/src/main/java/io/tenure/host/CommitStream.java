@@ -22,8 +22,10 @@ final class CommitStream {
    */
   private static final int BATCHES_PER_ROUND_TRIP = 8;
 
-  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(1);
-  private static final Duration LONGEST_INTERVAL = Duration.ofMillis(4);
+  // About 1 ms and about 4.
+  private static final long SHORTEST_BEAT_NANOS = 1 << 20;
+  private static final long LONGEST_BEAT_NANOS = 1 << 22;
+
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
   private static final int WINDOW_BYTES = 8 << 20;
@@ -41,7 +43,7 @@ final class CommitStream {
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
-  private Duration interval = SHORTEST_INTERVAL;
+  private long beatNanos = SHORTEST_BEAT_NANOS;
   private int openBytes;
   private boolean openIsAwaited;
   private long inFlightBytes;
@@ -54,7 +56,7 @@ final class CommitStream {
     this.context = context;
     this.leaders = leaders;
     this.shard = shard;
-    this.pacer = new Pacer(context.loop(), SHORTEST_INTERVAL, this::sealIfAwaited);
+    this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
     this.lastSealedNanos = context.nanoTime() - RENEW_NANOS;
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
@@ -106,12 +108,8 @@ final class CommitStream {
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSentNanos();
     delay.add(tookNanos, lastProgressNanos);
-    interval =
-        Duration.ofNanos(
-            Math.clamp(
-                tookNanos / BATCHES_PER_ROUND_TRIP,
-                SHORTEST_INTERVAL.toNanos(),
-                LONGEST_INTERVAL.toNanos()));
+    long roundedNanos = Long.highestOneBit(tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2);
+    beatNanos = Math.clamp(roundedNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS);
     return sent.firstSentNanos();
   }
 
@@ -160,7 +158,8 @@ final class CommitStream {
 
   private void sealIfAwaited() {
     if (openIsAwaited) {
-      pacer.restFor(interval);
+      // On the clock's beat, so that all of a machine's loops send together, and share an entry.
+      pacer.restFor(Duration.ofNanos(beatNanos - Math.floorMod(context.nanoTime(), beatNanos)));
       seal();
     }
   }

@@ -21,11 +21,16 @@ public final class Pacer {
   }
 
   public void request() {
+    requestAfter(Duration.ZERO);
+  }
+
+  /** Unless it has been asked for already, the task waits at least this long for company. */
+  public void requestAfter(Duration least) {
     if (requested) {
       return;
     }
     requested = true;
-    long waitNanos = lastRunNanos + intervalNanos - loop.nanoTime();
+    long waitNanos = Math.max(least.toNanos(), lastRunNanos + intervalNanos - loop.nanoTime());
     if (waitNanos > 0) {
       loop.after(waitNanos, this::run);
     } else {

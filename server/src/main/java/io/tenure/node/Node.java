@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -8,16 +9,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.app.Application;
 import io.tenure.app.Heap;
-import io.tenure.app.HostLoop;
-import io.tenure.app.SpareLoops;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
 import io.tenure.coordinator.Planner;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
-import io.tenure.host.Host;
-import io.tenure.host.MemoryBudget;
 import io.tenure.http.HttpServer;
 import io.tenure.http.NodeControls;
 import io.tenure.loop.Loop;
@@ -30,7 +27,6 @@ import io.tenure.net.Transport;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
@@ -69,7 +65,7 @@ final class Node implements Member.Owner, NodeControls {
   private final Heap heap = Heap.watch();
   private final Loop memberLoop = new ThreadLoop("member");
   private volatile Optional<Groups> groups = Optional.empty();
-  private volatile Optional<Host> host = Optional.empty();
+  private volatile Optional<HostLoops> host = Optional.empty();
   private volatile Layout layout = Layout.NONE;
 
   Node(NodeOptions options) {
@@ -120,43 +116,31 @@ final class Node implements Member.Owner, NodeControls {
     for (int i = 0; isEdge && i < options.edgeThreads; i++) {
       var loop = new NettyLoop(loops.next());
       Address address = Address.edgeLane(self.getId(), i);
-      var outbox = new GatheringOutbox(loop, transport.outbox(address));
-      lanes.put(loop.events(), start(address, loop, outbox, context -> new Lane(context, hints)));
+      lanes.put(loop.events(), start(address, loop, context -> new Lane(context, hints)));
     }
     HttpServer.start(Sockets.parse(options.http), loops, lanes, this, meters);
   }
 
   private void startHost(Application types) {
-    var loop = new HostLoop("host");
-    var turns = new SpareLoops(loop, options.spareLoops);
-    var memory = new MemoryBudget(options::objectBytes, heap::wasCrowded);
-    Function<Context, Host> create =
-        context -> new Host(context, types::type, turns, options.idleRelease, memory);
     Address address = Address.host(self.getId());
-    Host started =
-        start(address, loop, new GatheringOutbox(loop, transport.outbox(address)), create);
-    host = Optional.of(started);
-    heap.asLastResort(
-        () -> {
-          log.error("The heap stays nearly full. Reloading the object code, in case it leaks");
-          types.reload();
-          CompletableFuture.runAsync(started::dropInstances, loop).join();
-          Application.forgetOldClasses();
-        });
-  }
-
-  private <R extends Receiver> R start(Address address, Loop loop, Function<Context, R> role) {
-    return start(address, loop, transport.outbox(address), role);
+    var loops =
+        new HostLoops(options, types, heap, meters, (loop, own) -> context(address, loop, own));
+    transport.register(address, loops.newReceiver());
+    host = Optional.of(loops);
   }
 
   /** Builds a role on its own loop, and gives it a mailbox. */
-  private <R extends Receiver> R start(
-      Address address, Loop loop, Outbox outbox, Function<Context, R> role) {
-    var random = new SplittableRandom(new SecureRandom().nextLong());
-    var context = new Context(self, address, loop, outbox, random, () -> layout, meters);
+  private <R extends Receiver> R start(Address address, Loop loop, Function<Context, R> role) {
+    Context context = context(address, loop, meters);
     R receiver = CompletableFuture.supplyAsync(() -> role.apply(context), loop).join();
     transport.register(address, new Mailbox(loop, receiver));
     return receiver;
+  }
+
+  private Context context(Address address, Loop loop, MeterRegistry registry) {
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    var outbox = new GatheringOutbox(loop, transport.outbox(address));
+    return new Context(self, address, loop, outbox, random, () -> layout, registry);
   }
 
   @Override
@@ -209,7 +193,7 @@ final class Node implements Member.Owner, NodeControls {
     List<String> obstacles = new ArrayList<>();
     Readiness.obstacle(layout, self, seeds.silent()).ifPresent(obstacles::add);
     groups.ifPresent(replicas -> obstacles.addAll(replicas.obstacles()));
-    host.flatMap(Host::obstacle).ifPresent(obstacles::add);
+    host.flatMap(HostLoops::obstacle).ifPresent(obstacles::add);
     return obstacles;
   }
 

@@ -87,10 +87,12 @@ final class NodeOptions {
   Long objectBytes;
 
   @Option(
-      names = "--spare-loops",
+      names = "--host-threads",
       paramLabel = "N",
-      description = "Host: more threads for turns, when busy. Default: one for every six cores.")
-  int spareLoops = Runtime.getRuntime().availableProcessors() / 6;
+      description =
+          "Host: threads for objects. Default: one for every eight cores and GiB of heap.")
+  int hostThreads =
+      Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 8, HEAP_BYTES >> 30), 1, 16);
 
   @Option(
       names = "--edge-threads",
@@ -195,7 +197,7 @@ final class NodeOptions {
         edgeThreads > 0
             && edgeThreads <= 256
             && partitions > 0
-            && spareLoops >= 0
+            && hostThreads > 0
             && shardsPerStore > 0
             && checkpointBytes > 0
             && objectBytes() > 0

@@ -19,6 +19,9 @@ final class Intake {
   /** A log entry costs far more than a commit within one, so all hosts' batches share entries. */
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
 
+  /** Tenancies on one machine send at the same moment, give or take this. */
+  private static final Duration WAIT_FOR_OTHERS = Duration.ofNanos(300_000);
+
   private static final int ENTRY_BYTES = 1 << 20;
 
   private record Logged(long batch, long entry) {}
@@ -57,7 +60,7 @@ final class Intake {
     if (nextBytes >= ENTRY_BYTES) {
       propose();
     } else {
-      pacer.request();
+      pacer.requestAfter(latestByTenancy.size() > 1 ? WAIT_FOR_OTHERS : Duration.ZERO);
     }
   }
 

@@ -15,6 +15,7 @@ import io.tenure.group.Records;
 import io.tenure.host.Host;
 import io.tenure.host.IdleRelease;
 import io.tenure.host.MemoryBudget;
+import io.tenure.host.Switchboard;
 import io.tenure.storage.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
@@ -53,8 +54,14 @@ final class SimCluster {
   private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
   private final Map<String, Integer> homes = new HashMap<>();
   private final Layout layout;
+  private final int loopsPerHost;
 
   SimCluster(World world, Weather weather) {
+    this(world, weather, 1);
+  }
+
+  SimCluster(World world, Weather weather, int loopsPerHost) {
+    this.loopsPerHost = loopsPerHost;
     this.world = world;
     this.weather = weather;
     this.network = new SimNetwork(world);
@@ -126,6 +133,11 @@ final class SimCluster {
 
   private void bootHost(SimNode node) {
     Address address = Address.host(node.id());
+    List<Host> loops = Stream.generate(() -> newHost(node, address)).limit(loopsPerHost).toList();
+    node.mailboxes.put(address.mailbox(), new Switchboard(loops));
+  }
+
+  private Host newHost(SimNode node, Address address) {
     Context context = context(node, address);
     ObjectType watched = new WatchedType(TAPE, object -> turnStarts(node, object));
     // A turn takes time, and the host may be frozen before it starts or before it has finished.
@@ -143,14 +155,12 @@ final class SimCluster {
                               : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
                       context.loop().after(turnNanos, () -> finished.accept(outcome));
                     });
-    node.mailboxes.put(
-        address.mailbox(),
-        new Host(
-            context,
-            type -> Optional.of(type.equals("lobby") ? LOBBY : watched),
-            turns,
-            IdleRelease.after(weather.idleRelease()),
-            MemoryBudget.of(() -> objectBytes)));
+    return new Host(
+        context,
+        type -> Optional.of(type.equals("lobby") ? LOBBY : watched),
+        turns,
+        IdleRelease.after(weather.idleRelease()),
+        MemoryBudget.of(() -> objectBytes));
   }
 
   private void note(ByteString directoryEntry) {

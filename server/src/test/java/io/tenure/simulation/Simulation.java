@@ -15,6 +15,9 @@ public final class Simulation {
   /** From this seed on they have plenty again, and edges race each other for new names. */
   static final long FIRST_SEED_WITH_RACES = 2_000_000_000;
 
+  /** From this seed on there are races too, and each host is three behind a switchboard. */
+  static final long FIRST_SEED_WITH_LOOPS = 3_000_000_000L;
+
   private static final int STORM_MILLIS = 20_000;
   private static final int RECOVERY_MILLIS = 10_000;
 
@@ -34,7 +37,7 @@ public final class Simulation {
     isShortOfMemory = seed >= FIRST_SEED_SHORT_OF_MEMORY && !hasRaces;
     world = new World(seed);
     weather = Weather.draw(world);
-    cluster = new SimCluster(world, weather);
+    cluster = new SimCluster(world, weather, seed >= FIRST_SEED_WITH_LOOPS ? 3 : 1);
     clients = new Clients(world, cluster, weather);
   }
 

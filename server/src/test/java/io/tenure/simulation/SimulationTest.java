@@ -51,6 +51,14 @@ class SimulationTest {
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 6));
   }
 
+  @Test
+  void withSeveralLoopsInEachHost_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_LOOPS;
+    assertTakes(
+        List.of("tenure.edge.redirects", "tenure.host.tenancies.lost"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 10));
+  }
+
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 
