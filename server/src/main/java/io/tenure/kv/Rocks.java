@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
@@ -16,6 +17,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -48,6 +50,7 @@ public final class Rocks implements AutoCloseable {
                 Math.min(cacheBytes / 128, Runtime.getRuntime().maxMemory() / 512),
                 64 * KIB,
                 4 * MIB);
+    setUpCompactionThreads();
     cache = new LRUCache(cacheBytes);
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
     bloomFilter = new BloomFilter(10);
@@ -83,6 +86,15 @@ public final class Rocks implements AutoCloseable {
     cache.close();
   }
 
+  /**
+   * Replicas with like loads want to compact at the same moment, and would take every spare core.
+   * So they take turns on one thread. The rare merge of a whole table has another.
+   */
+  private static void setUpCompactionThreads() {
+    Env env = Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM);
+    env.lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolCPUPriority(Priority.BOTTOM);
+  }
+
   /** A disk that is told to free much at once keeps the logs' syncs waiting meanwhile. */
   private static SstFileManager gentleDeletions() {
     long bytesPerSecond = 256 * MIB;
@@ -99,16 +111,16 @@ public final class Rocks implements AutoCloseable {
         .setSstFileManager(deletions)
         .setWriteBufferManager(writeBuffers)
         .setWriteBufferSize(memtableBytes)
-        // Every flush overlaps all of the next level, so merging fewer at once would mostly rewrite
-        // it.
-        .setLevel0FileNumCompactionTrigger(8)
+        // Most rows are never changed, and levels would write each of them many times over.
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(12)
         .setLevel0SlowdownWritesTrigger(32)
         .setLevel0StopWritesTrigger(48)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setTableFormatConfig(blocks())
         .setCreateIfMissing(true)
         .setMaxWriteBufferNumber(4)
-        .setMaxBackgroundJobs(4)
+        .setMaxBackgroundJobs(2)
         // Each database has one writer, which can then start from where its last row went.
         .setAllowConcurrentMemtableWrite(false)
         // The defaults cost megabytes of memory and disk for each idle database.
