@@ -42,13 +42,27 @@ minutes' worth. One run each, on busy cores. The table ends at 1.9 GB.
 | Universal; the same, but 6 files | **23.4** | 9.2 | 1,568 |
 | Levels; 64 MiB; 8 files; 256 MiB | 5.5 | 6.9 | 1,338 |
 | Universal; the same, but 10 files | 5.3 | 3.8 | 927 |
-| **Levels; 64 MiB; 8 files; 128 MiB; partitioned filters** | 7.1 | 9.5 | 1,448 |
+| Levels; 64 MiB; 8 files; 128 MiB; partitioned filters | 7.1 | 9.5 | 1,448 |
 
-Universal compaction writes least, but now and then rewrites everything, which needs twice the space, and three times while a
-checkpoint holds the old files. Small machines have 8 GiB. A checkpoint each 256 MiB would keep 1.5 GiB of log on a store.
+Universal compaction writes least, but now and then rewrites everything, which needs twice a shard's space. So at first we kept levels
+(`9d57206`). A checkpoint each 256 MiB would keep 1.5 GiB of log on a store.
 
 The 23.4 looks like a cliff that levels would reach too, later: a file's filter has outgrown its share of the cache, and is read
 again for each key. We did not confirm that, but it went away with a larger cache, and filters and indexes are now partitioned.
+
+## Compaction and the tail
+
+The average was the wrong thing to look at. Three runs of full `peak` all went bad at about their fiftieth second. Nine replicas with like loads had
+filled their first level at the same moment, and nine compactions took six cores of a machine that had no more than that to spare. One run each:
+
+| | Cores for compacting, at most | Warm write p99 above the floor: in those seconds | in the whole run |
+|---|---|---|---|
+| Levels, three threads a process | | | 104 ms |
+| The same, at the lowest priority | 6.1 | 95–143 ms | 78 ms |
+| **Universal, 12 files, one thread a process**, run only when a core is idle | 1.5 | 23–28 ms | 28 ms |
+
+Priority alone did little. We suppose that a virtual core which looks idle is half of a real one, whose other half is serving requests.
+With one thread a process the tables take turns, and one that has had to wait merges more files at once, which is cheaper.
 
 ## Wrong guesses
 

@@ -64,8 +64,21 @@ single hot object never use them. They also let different objects' heavy code ru
 With their cores swapped, the last two took 17–22 and 28–30 µs, and both loops were about 52% busy: the cores differed as much as the code.
 One by one lost because a spare loop that is faster than its feed sleeps after every turn. In `peak`, waking it was 8% of the loop's time.
 
-What stays on the loop is 11 to 13 µs a call: finding the object, its keys, its cache and the output gate. Only several whole hosts
-in a process, each with its own tenancy, can divide that. A loop for each shard would need no more tenancies, but a store leads only one.
+What stays on the loop is 11 to 13 µs a call: finding the object, its keys, its cache and the output gate. That was too much. So we built the
+other design too: **several whole hosts in a process**, each with its loop, its tenancies and a fixed share of the names (`Switchboard`).
+They share nothing, and the protocol does not change. Full `peak` on 24 cores, 40 s, one run each:
+
+| | The busiest loop | Host CPU, µs a request | Warm write p99 above the floor, ms |
+|---|---|---|---|
+| One loop | 84% | 25 | 130 |
+| One loop and four spare ones, turns handed over one by one (`3e52dc4`) | 87% | 33 | 196 |
+| **Three hosts** | 44% | 39 | 104; what was left of that was [compaction](applying.md#compaction-and-the-tail) |
+
+The better hand-over of `340955e` got no valid run at full size, since other tenants took the machine's CPU. We removed the spare loops all the same:
+at best they halve the loop's work, and whole hosts divide it by any number.
+
+The price is at moderate load, where three loops wake for what one could do: 38 µs for a counter's write at 20,000 a second instead of 23. Three
+tenancies would also have doubled the log entries. So a machine's loops send their batches on the same beat of its clock, and the shard waits 0.3 ms for the others.
 
 ## Long tasks
 

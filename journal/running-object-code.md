@@ -42,7 +42,7 @@ the carriers, in µs a call. One run each, on a busy machine:
 
 Each turn wakes a carrier and then the loop: 21,000 sleeps a second against 3,600 for the counters. So they lose, and were removed. But the
 last line (where our side had two spare loops, which took little) is in their favour: they use more cores, and one loop is not enough for a large machine. We got that without a wake-up for each turn,
-by letting turns [overflow to spare loops](host-speed.md#more-cores).
+by giving a host [several loops](host-speed.md#more-cores).
 
 ## How it works
 

@@ -4,7 +4,6 @@ import io.tenure.loop.Loop;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -25,7 +24,6 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   public static final Duration DEFAULT_TURN_LIMIT = Duration.ofSeconds(5);
 
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
-  private static final int TURNS_AVERAGED = 64;
 
   private final String name;
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1_024);
@@ -37,8 +35,6 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   private final AtomicReference<Turn> inline = new AtomicReference<>();
 
   private final AtomicBoolean parked = new AtomicBoolean();
-  private final AtomicInteger waitingTurns = new AtomicInteger();
-  private long usualTurnNanos;
   private volatile TurnThread thread;
   private volatile boolean closed;
 
@@ -86,18 +82,7 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   public void run(
       String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
     var turn = new Turn(kind, code, finished, abandoned);
-    waitingTurns.incrementAndGet();
     execute(() -> start(turn));
-  }
-
-  /** Those that the loop has not come to yet. Any thread may ask. */
-  int waitingTurns() {
-    return waitingTurns.get();
-  }
-
-  /** Of the recent turns that ran right here. Only the loop may ask. */
-  long usualTurnNanos() {
-    return usualTurnNanos;
   }
 
   /**
@@ -169,17 +154,14 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   }
 
   private void start(Turn turn) {
-    waitingTurns.decrementAndGet();
     if (lanes.divert(turn)) {
       return;
     }
     turn.assignToThisThread();
     inline.set(turn);
     watchdog.wake();
-    long startNanos = nanoTime();
     Outcome outcome = turn.runCode();
     if (inline.compareAndSet(turn, null)) {
-      usualTurnNanos += (nanoTime() - startNanos - usualTurnNanos) / TURNS_AVERAGED;
       turn.finish(outcome);
     } else {
       TurnThread.current().loseLoop();

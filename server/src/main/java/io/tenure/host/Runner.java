@@ -5,7 +5,6 @@ import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -73,7 +72,7 @@ final class Runner extends Line.Member<Runner> {
       } else {
         live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
-            .ifPresentOrElse(this::fail, () -> run(request));
+            .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
     }
   }
@@ -140,19 +139,9 @@ final class Runner extends Line.Member<Runner> {
         .run(
             request.kind(),
             // The process may have been frozen since the check above.
-            () -> tenancy.isValid() ? drafting(request, turn, code.get()) : turn.callOff(),
+            () -> tenancy.isValid() ? code.get() : turn.callOff(),
             outcome -> ran(turn, outcome),
             this::abandoned);
-  }
-
-  /** Still on the turn's thread, which spares the loop some work if that is another. */
-  private Outcome drafting(Request request, Turn turn, Outcome outcome) {
-    if (outcome instanceof Outcome.Returned && turn.missing() == null) {
-      Commit.Builder commit =
-          live.nextCommit().addAllWrites(turn.writes()).addAllEvents(turn.events());
-      turn.draft = Commits.of(commit, request, outcome, wallMillis());
-    }
-    return outcome;
   }
 
   private void ran(Turn turn, Outcome outcome) {
@@ -165,12 +154,8 @@ final class Runner extends Line.Member<Runner> {
       return;
     }
     busy = false;
-    if (turn.missing() != null) {
-      fail(READS_TOO_MUCH);
-    } else if (outcome instanceof Outcome.Returned) {
-      commit(turn.draft, outcome);
-    } else if (!turn.wasCalledOff()) {
-      fail(outcome);
+    if (!turn.wasCalledOff()) {
+      commit(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
     }
     activation.advance();
   }
@@ -195,51 +180,57 @@ final class Runner extends Line.Member<Runner> {
   /** The code still runs somewhere, and may still read the old cache. It can commit nothing. */
   private void abandoned() {
     if (!activation.isClosed()) {
+      live.discardInstance();
       live.emptyCache(tenancy.lastAppliedBatch());
       busy = false;
-      fail(UNSTOPPABLE);
+      commit(live.newTurn(), UNSTOPPABLE);
       activation.advance();
     }
   }
 
-  /** The turn's writes and events are dropped. */
-  private void fail(Outcome outcome) {
-    live.discardInstance();
+  /** Refusals and failures are recorded too, or a delayed copy of the call might yet succeed. */
+  private void commit(Turn turn, Outcome outcome) {
+    Request request = waiting.first();
+    Reply.Builder reply = Replies.of(outcome);
     Commit.Builder commit = live.nextCommit();
+    if (outcome instanceof Outcome.Returned) {
+      commit.addAllWrites(turn.writes()).addAllEvents(turn.events());
+    } else {
+      live.discardInstance();
+    }
     if (outcome instanceof Outcome.Harmed harm) {
       tenancy.shared.strikes().increment();
       live.quarantine =
           live.quarantine.after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
       commit.setStrikes(live.quarantine.strikes());
     }
-    commit(Commits.of(commit, waiting.first(), outcome, wallMillis()), outcome);
-  }
-
-  /** The operation is null if there is nothing to save. */
-  private void commit(Operation operation, Outcome outcome) {
+    if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
+      commit.setKey(
+          KeyRecord.newBuilder()
+              .setKey(request.call.getKey())
+              .setFingerprint(Fingerprints.of(request.call))
+              .setStatus(reply.getStatus())
+              .setValue(reply.getValue())
+              .setRecordedMillis(tenancy.shared.context().loop().wallMillis()));
+    }
     Events events = null;
-    if (operation != null) {
-      Commit commit = operation.getCommit();
-      if (commit.getEventsCount() > 0 && !activation.subscribers().isEmpty()) {
-        events =
-            Events.newBuilder()
-                .setFirst(live.lastEvent() + 1)
-                .addAllData(commit.getEventsList())
-                .build();
-      }
-      long batch = tenancy.commit(operation);
-      live.committed(commit, batch);
-      if (commit.hasKey()) {
+    if (commit.getEventsCount() > 0 && !activation.subscribers().isEmpty()) {
+      events = Events.newBuilder().setFirst(live.lastEvent() + 1).addAllData(turn.events()).build();
+    }
+    if (commit.hasKey()
+        || commit.hasStrikes()
+        || commit.getWritesCount() > 0
+        || commit.getEventsCount() > 0) {
+      Commit built = commit.build();
+      long batch = tenancy.commit(activation.object, built);
+      live.committed(built, batch);
+      if (built.hasKey()) {
         tenancy.recentKeys.add(
-            live.keys, commit.getKey(), waiting.first().keyMillis, batch, tenancy.nanoTime());
+            live.keys, built.getKey(), request.keyMillis, batch, tenancy.nanoTime());
       }
     }
     live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
-    respond(Replies.of(outcome), events);
-  }
-
-  private long wallMillis() {
-    return tenancy.shared.context().loop().wallMillis();
+    respond(reply, events);
   }
 
   private void respond(Reply.Builder reply, Events events) {

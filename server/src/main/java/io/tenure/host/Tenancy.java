@@ -4,6 +4,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
@@ -121,9 +122,9 @@ final class Tenancy {
   }
 
   /** Returns the number of the batch that carries the commit. */
-  long commit(Operation commit) {
+  long commit(String object, Commit commit) {
     shared.commits().increment();
-    return stream.add(commit);
+    return stream.add(Operation.newBuilder().setObject(object).setCommit(commit).build());
   }
 
   void hold(long batch, OutputGate.Output output) {

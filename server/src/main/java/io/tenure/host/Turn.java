@@ -5,7 +5,6 @@ import io.tenure.app.Outcome;
 import io.tenure.app.TurnState;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Load;
-import io.tenure.wire.Operation;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,9 +21,6 @@ import java.util.TreeMap;
 final class Turn implements TurnState {
   /** A miss fetches its neighbours too, since a turn that reads one key often reads the next. */
   private static final int LEAST_TO_LOAD = 32;
-
-  /** What to commit if the turn counts as having returned. Null if that is nothing. */
-  Operation draft;
 
   private final StateCache cache;
   private final long lastEventBefore;

@@ -17,8 +17,7 @@ import javax.management.ObjectName;
 /**
  * The measurements in journal/host-speed.md: one host's share of a workload, with nothing else
  * running. Not a test: run it with the tests' class path, "counters" or "mix", the number of
- * objects, and calls a second. -Dspares=N gives it spare loops, and -Dhistogram=true shows the
- * heap.
+ * objects, and calls a second. -Dhistogram=true shows the heap.
  */
 final class HostCosts {
   private static final long BUNCH_NANOS = 1_000_000;

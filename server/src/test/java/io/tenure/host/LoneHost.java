@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toMap;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.app.HostLoop;
-import io.tenure.app.SpareLoops;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.lang.management.ManagementFactory;
@@ -33,7 +32,7 @@ final class LoneHost {
                 () ->
                     new StubbedHost(
                         loop,
-                        new SpareLoops(loop, Integer.getInteger("spares", 0)),
+                        loop,
                         IdleRelease.after(Duration.ofMinutes(2)),
                         2L << 30,
                         reply -> {
