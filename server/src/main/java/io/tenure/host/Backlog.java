@@ -8,8 +8,7 @@ import java.time.Duration;
  * been serving them. An object has one only while it has a queue.
  *
  * <p>A burst is no flood, so there is no pressure until the queue stands beyond an allowance. That
- * begins as a number of calls, since code that has not run before is many times slower at first,
- * and shrinks to what the object serves in a few seconds.
+ * is a number of calls, or what the object serves in a few seconds if that is less.
  */
 final class Backlog {
   static final int SHORTEST_QUEUE = 8;
@@ -22,16 +21,19 @@ final class Backlog {
   private static final double BURST_SECONDS = 2.5;
 
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
-  private static final double ALLOWANCE_KEPT_PER_WINDOW = 0.9;
+
+  /** Code that has not run before is many times slower at first, so its pace is no guide yet. */
+  private static final long WARM_UP_NANOS = Duration.ofMillis(1500).toNanos();
 
   private final Pressure pressure = new Pressure(Duration.ofMillis(200));
-  private double allowance = BURST_CALLS;
+  private final long startNanos;
   private long windowStartNanos;
   private int served;
   private double previousPerSecond = Double.POSITIVE_INFINITY;
   private double perSecond = Double.POSITIVE_INFINITY;
 
   Backlog(long nowNanos) {
+    startNanos = nowNanos;
     windowStartNanos = nowNanos;
   }
 
@@ -42,16 +44,18 @@ final class Backlog {
       // One long wait, for a leader or through a pause, says nothing about the object's pace.
       perSecond = Math.max(latest, previousPerSecond);
       previousPerSecond = latest;
-      allowance =
-          Math.clamp(
-              Math.max(ALLOWANCE_KEPT_PER_WINDOW * allowance, BURST_SECONDS * perSecond),
-              SHORTEST_QUEUE,
-              BURST_CALLS);
       windowStartNanos = nowNanos;
       served = 0;
     }
-    double fullLength = percent() == 0 ? Math.max(allowance, aimedLength()) : aimedLength();
+    double fullLength =
+        percent() == 0 ? Math.max(allowance(nowNanos), aimedLength()) : aimedLength();
     pressure.observe(stillWaiting / fullLength, nowNanos);
+  }
+
+  private double allowance(long nowNanos) {
+    return nowNanos - startNanos < WARM_UP_NANOS
+        ? BURST_CALLS
+        : Math.clamp(BURST_SECONDS * perSecond, SHORTEST_QUEUE, BURST_CALLS);
   }
 
   int percent() {
@@ -63,8 +67,8 @@ final class Backlog {
     return percent() == 0 ? 0 : (int) (waiting / aimedLength() * Pressure.FULL);
   }
 
-  double secondsFor(int waiting) {
-    return waiting / perSecond;
+  long nanosToServe(int waiting) {
+    return (long) (waiting / perSecond * 1e9);
   }
 
   private double aimedLength() {

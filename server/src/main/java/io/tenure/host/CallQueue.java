@@ -19,8 +19,8 @@ final class CallQueue {
   /** A refusal is to be quick, so a call that has waited this long is served instead... */
   private static final long LATEST_REFUSAL_NANOS = Duration.ofMillis(400).toNanos();
 
-  /** ...unless it would be given up for lost first. */
-  private static final double HOPELESS_SECONDS = 4;
+  /** ...unless its whole wait would be so long that the edge might take it for lost. */
+  private static final long HOPELESS_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
   private Backlog backlog;
@@ -54,8 +54,9 @@ final class CallQueue {
   }
 
   private boolean mayRefuseLast(long nowNanos) {
-    return nowNanos - waiting.getLast().queuedNanos < LATEST_REFUSAL_NANOS
-        || backlog.secondsFor(waiting.size()) > HOPELESS_SECONDS;
+    long waitedNanos = nowNanos - waiting.getLast().queuedNanos;
+    return waitedNanos < LATEST_REFUSAL_NANOS
+        || waitedNanos + backlog.nanosToServe(waiting.size()) > HOPELESS_NANOS;
   }
 
   int pressure() {

@@ -26,8 +26,8 @@ class BacklogTest {
   }
 
   @Test
-  void codeThatIsSlowForItsFirstHalfSecond_mayStillHaveABurstWaiting() {
-    for (int millis = 50; millis <= 500; millis += 50) {
+  void codeThatIsSlowForItsFirstSecond_mayStillHaveABurstWaiting() {
+    for (int millis = 50; millis <= 1000; millis += 50) {
       backlog.served(1000, millis * 1_000_000L);
       assertThat(backlog.percent()).isZero();
     }
@@ -35,7 +35,7 @@ class BacklogTest {
 
   @Test
   void codeThatStaysSlow_isFloodedByAFewHundredCalls() {
-    for (int millis = 20; millis <= 3500; millis += 20) {
+    for (int millis = 20; millis <= 2000; millis += 20) {
       backlog.served(180, millis * 1_000_000L);
     }
 

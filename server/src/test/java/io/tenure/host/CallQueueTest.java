@@ -32,7 +32,7 @@ class CallQueueTest {
     flood(100);
 
     assertThat(millisBeforeRefusal).anyMatch(millis -> millis > 400);
-    assertThat(longestWaitMillis).isLessThan(10_000);
+    assertThat(longestWaitMillis).isLessThan(3500);
   }
 
   private void flood(int millisPerTurn) {
