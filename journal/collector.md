@@ -71,6 +71,20 @@ So `HeapSizer` sets ZGC's soft limit each second, to twice what is alive plus te
   leave the others nothing else.
 - Compact object headers are on, for the four bytes that they take off each header. They made no difference to CPU that we could see.
 
+## At 100,000 requests/s
+
+`peak` with 500,000 objects and none dormant, the servers on 24 cores, 35 s. One run each, in this order, on one new machine:
+
+| | CPU per request | Warm write above the floor, p50 / p99 / p99.9 | Generator late, p99 |
+|---|---|---|---|
+| ZGC, sized as it goes | 157 µs | 10.3 / 34 / 64 ms | 4.2 ms |
+| Shenandoah, generational, huge pages, 6 GiB touched in advance | 152 µs | 11.3 / 508 / 793 ms | 16.3 ms |
+| ZGC, 8 GiB touched in advance | 139 µs | 8.6 / 17 / 21 ms | 1.9 ms |
+
+Huge pages and compressed pointers did not rescue Shenandoah. Touching in advance may be worth much more here than at light load.
+But the machine's other tenants took 214 CPU-seconds during these runs, we do not know when, and the generator's lateness differs as
+the servers' waits do. That needs repeating.
+
 ## What is left
 
 The first ten seconds after load has doubled still pay for new pages. A burst, such as a benchmark's set-up, sizes the heap for the next
