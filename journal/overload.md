@@ -15,13 +15,16 @@ busy the whole time, with calls whose clients had left.
 | **The edge, clocked by the answers** | built |
 
 Every reply carries *pressure*: the delay of a standing queue, as a percentage of its aim. There is one for the object
-(aim 200 ms) and one for the host (its mailbox, 50 ms; its shards' extra commit time, 200 ms), and each lane has its own.
+(aim 200 ms) and one for the host (its mailbox, 50 ms; its shards' extra commit time, 200 ms).
 While there is pressure, an answer earns the edge between 0.1 and 1.3 new calls, and exactly one when the queue is at its
 aim. So nobody needs to know the capacity, the distance or the number of edges. The host still refuses what piled up before
-that took hold, newest first.
+that took hold, newest first: calls that came in the last 400 ms, and older ones only if their whole wait would pass 3 s.
 
-A queue counts only once it has stood for 300 or 400 ms. A failover or a pause makes a long queue too, and the simulation
+A queue counts only once it has stood for 200 or 400 ms. A failover or a pause makes a long queue too, and the simulation
 demands that no light load is ever refused for one.
+
+**A burst is no flood.** An object allows 2,500 waiting calls, or 2.5 s of its work if that is less. For the first 1.5 s only the
+count applies, since cold code is no guide to its pace. A lane refuses nothing of its own accord with under 2,500 calls open.
 
 **Fair shares.** A host has at most one turn of each object in its queue, so objects take turns. Within a throttle, a connection
 that stays under an equal share may borrow against answers to come. That is fairness among *connections*, since clients
@@ -34,32 +37,74 @@ fewer events a second, and the queue then forms at the object, where it is dealt
 
 ## When it is the edge that is full
 
-A refusal is not free, so clients that retry at once can spend the edge on nothing else. Such a client now waits for each
-refusal (in the end, 300 to 600 ms). The whole cluster on four cores, offered five times its capacity; one run each, on rented machines whose speed
-varies, so read only the large differences:
+A call that lies in the kernel's buffer can be neither seen nor refused. So a flooded lane must keep up with its reading, and a
+refusal must cost next to nothing. `flood` has 204,000 calls out at once, and each is sent again as soon as it is refused.
 
-| Wait for a refusal | A queue stands after | Lane's aim | Flood | Goodput | Refusals' p99 |
+- **A window.** When the lane has lagged by 100 ms for 400 ms (at once, with 10,000 calls open), it bounds its open calls. The
+  bound at most doubles or halves in a second, by the lag, and goes a second after the last refusal.
+- **Rests.** Refused connections take turns to be heard again, 1 ms apart and within half a second. An HTTP connection waits for its
+  next refusal. A socket is not read meanwhile, and all that has gathered is then refused with one read and one write, unparsed.
+
+### How we got there
+
+Rented machines whose speed varies twofold, mostly one run each of 25 or 30 s, while the rest of the server was getting faster too.
+Read only the large differences. Goodput is against each run's own capacity, which short ramps found too low.
+
+| Step | Servers' cores | Capacity | Goodput | Late | Longest refusal |
 |---|---|---|---|---|---|
-| 400 ms | 1 s | 50 ms | 20 s | 31% | 5.0 s |
-| 400 ms | 300 ms | 50 ms | 20 s | 113% | 5.7 s |
-| 200 ms | 300 ms | 50 ms | 20 s | 100% | 2.6 s |
-| none | 300 ms | 50 ms | 20 s | 77% | 2.8 s |
-| 250 ms | 400 ms | 100 ms | 45 s | 71% | 4.8 s |
-| 500 ms | 400 ms | 100 ms | 45 s | 80% | 2.7 s |
-| **500 ms** | **400 ms** | **50 ms** | 45 s | 136% | 1.9 s |
+| Before (`b5cadc4`) | 2; 3 | 23,000; 10,200 | 40%; 43% | 26%; 42% | 27.8 s; 17.7 s |
+| Flush for as long as the loop read; rest sockets | 2 | 13,000 | 42% | 5% | 3.4 s |
+| The same, on a cheaper server | 3 | 40,800 | 54% | 9% | 4.3 s |
+| &emsp;with the heap touched in advance | 3 | 34,300; 45,200 | 73%; 61% | 6%; 13% | 1.8 s; 2.2 s |
+| A window, not tokens; refuse unparsed (`04774c0`) | 2; 3 | 20,600; 24,700 | 101%; 107% | 2%; 2% | 2.5 s; 2.7 s |
+| No spurt of the heap; rests from the last refusal (`1e1d461`) | 4 | 43,200; 47,400 | 95%; 89% | 6%; 9% | 1.3 s; 3.0 s |
 
-Goodput can pass 100% because capacity is measured with nothing shed, and earlier, with less code compiled.
+- **The longest waits were for writing, not reading.** The flusher wrote to 128 sockets and then let the loop make a whole pass. With
+  a thousand busy sockets and slow passes it never caught up. It now gets as much time as the rest of the loop took.
+- **Then came spells of 3 to 10 s** in which a refusal cost three times as much. We blamed deoptimisation, but
+  `-XX:PerMethodTrapLimit=0` cured nothing. A profile showed the edge thread committing memory: the flood's garbage made the heap grow
+  by gigabytes, and a page that was never touched is dear on a virtual machine. The heap now makes no spurt while calls are refused.
+- **Tokens swung.** A lane's lag jumps tenfold from one pass to the next, and with a throttle like an object's its open calls went from
+  100 to 10,000 and back. A throttle that had worked also expired, and let the whole flood in again.
+- **A delayed refusal for each call** of a socket (until `04774c0`) cost a timer and a write each.
 
-**No setting got every refusal out within a second.** The calls wait in the kernel's buffers, where we cannot see or refuse them, for
-an edge thread that has a fraction of a core. We suspected the collector, but there were no allocation stalls, and neither a
-pre-touched heap nor another collector cured it. Forty seconds after the start, the JIT's compiler threads had about half of the
-four cores, and each edge thread under a fifth of one. Without the optimising compiler, goodput fell to 43%. What is left to try is
-a cheaper refusal, and a larger share of the CPU for the edge than one thread among fifty gets.
+What made little difference, switched every 10 s within one flood on 4 cores (two spells each):
 
-That table is from before we let bursts through (see below), which raised the calls that a lane always admits from 200 to 2,500.
-With that, and a generator that sends more, goodput is 69 to 99%, and another third or more of capacity is acknowledged too late to
-count: see [the benchmarks](../BENCHMARKS.md). A fixed number serves a cold node and a flooded one badly at once. It should
-probably shrink for as long as a flood lasts; that is untried.
+| Lane's aim | Longest rest | Goodput, writes/s | Longest refusal |
+|---|---|---|---|
+| **100 ms** | **500 ms** | 50,500; 61,700 | 1.0 s; 1.2 s |
+| 50 ms | 500 ms | 53,000; 57,900 | 0.9 s; 1.1 s |
+| 50 ms | 350 ms | 54,900; 53,800 | 1.5 s; 1.1 s |
+
+Nor did a niceness of -5 for the edge threads, which would need privileges anyway. Rests of 700 ms doubled the late answers. With
+rests of 400 ms on two cores, refusals alone kept the lanes behind, the window closed, and goodput was 43%.
+
+**What is left.** This crowd's refusals take about one core, whatever the cluster's size: 350,000 a second, and half of the cost is
+system calls. Hearing it less often would break the limit of a second, and more often would take more of the CPU. So on four cores goodput is
+68 to 106%, and about one refusal in a hundred takes over a second. With only the 12,000 HTTP connections, on two cores, goodput was 91%
+and the longest refusal 983 ms. The first two seconds are often the worst: what was admitted before the flood was known for one
+competes with the edge. Deciding sooner would refuse calls after every pause at `peak`, so we did not.
+
+**Is capacity flattered by shedding early?** With the limits of lanes and hosts lifted, two machines' best steps were 88,100 and
+66,800 writes/s, and most of their saturated steps 45,000 to 72,000, with a p99 of over a second. With the limits, in later runs, they found
+53,400 to 68,600 and 59,800 to 69,800. So on the first it may be, by 20 to 40%, though one machine varies nearly as much from run to run.
+
+**A plain hot counter** is so cheap that five times its capacity floods the edges too, and other objects wait with it. Just above its
+capacity, one step of a ramp on four cores fell to a quarter of it. We did not find out why.
+
+### Earlier figures
+
+Three runs of a minute each. `000b76d` had no admission control; its third run did not finish.
+
+| | Cores | Capacity | Goodput, % | Late, % | Longest refusal, s |
+|---|---|---|---|---|---|
+| `flood`, `000b76d` | 3 | 34,800, 32,600 | 12, 8, with 16 epoch changes | | |
+| `flood`, `44ac51b`, which refused ordinary bursts | 3 | 17,000, 23,300, 21,200 | 47, 66, 75 | 12, 10, 14 | 4.9, 4.1, 4.6 |
+| `flood`, `07dba74` | 4 | 21,200, 21,600, 28,500 | 99, 74, 69 | 46, 36, 34 | 7.1, 16.5, 10.8 |
+| `hot-flood`, `44ac51b` | 10 | 922, 915, 917 | 101, 104, 103 | 0 | 0.6 |
+| `hot-flood`, `07dba74` | 8, shared | 940, 946, 940 | 94, 96, 98 | 2, 2, 3 | 1.1, 0.8, 0.9 |
+
+In the last, other objects' p99 was 17 to 85 ms above the floor. Before rests, holding each refusal back for 500 ms beat 250 ms, and none.
 
 ## Wrong guesses
 
@@ -69,14 +114,16 @@ probably shrink for as long as a flood lasts; that is untried.
   left an unknown gap before it, so every read after a write loaded again, across regions. A page now says how far beyond its range
   there is nothing.
 - *A queue that has stood for 400 ms is a flood.* On two cores, just after the start, 500 clients making five calls each had a tenth of
-  them refused, and one socket that pipelined 5,000 posts had 3,975. Now a flood is taken to have begun only when the queue is still growing past
-  2,500 calls or two seconds, or stands at four seconds, and a socket is read no further than 1,024 calls ahead.
+  them refused, and one socket that pipelined 5,000 posts had 3,975. Hence the allowance, and a socket is read no further than 1,024 calls ahead.
 - *A queue of under four seconds that does not grow will drain.* Not if 180 clients each wait their turn: `torture` found that nothing was ever
-  refused. After three seconds, the stricter limit applies.
+  refused. Whether a queue grows no longer counts.
 - *Such an allowance can stay once it has begun.* At 12 turns a second, 64 calls are five seconds.
 - *Every pushy client can wait equally long.* Those refused together then came back together, for ever, and a light client got through only
   a third of the time. With a random wait, and a longer memory of who was refused, it is four times in five.
 - *The least commit time lately is the distance.* Not after the leader has moved.
-- *A tick will see a flood coming.* One pass over 3,000 busy sockets took in 200,000 calls before the next tick. A pass that has
-  lasted 300 ms now refuses by itself.
+- *A tick will see a flood coming.* One pass over 3,000 busy sockets took in 200,000 calls before the next tick. A slow pass now
+  opens the window by itself.
 - *After a refusal, a room can resend its other calls.* They were refused one per round trip. Those behind it are now refused with it.
+- *An allowance that decays is simpler than one with a warm-up, and a call that can be served within 4 s may stay* (`8dad5e8`). On two cores
+  `torture` then found nine refusals whose outcome was unknown. The decay was slow for slow objects, and we had not counted what a call
+  had already waited, so it could outlast the edge's time-out of 6.5 s. That version failed five runs of five on two cores, and the cure passed twelve of twelve.
