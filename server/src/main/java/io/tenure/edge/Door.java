@@ -56,8 +56,13 @@ final class Door {
     this.lag = new Lag(context);
   }
 
-  /** The pressure on the lane itself. */
+  /** The pressure on the lane itself, even if the tick that would find it is stuck in the queue. */
   int pressure() {
+    long nowNanos = context.nanoTime();
+    long lateNanos = nowNanos - nextTickNanos;
+    if (lateNanos > LAG_AIM_NANOS && lateNanos > lagNanos) {
+      pressure.observe(lateNanos / LAG_AIM_NANOS, nowNanos);
+    }
     return pressure.percent();
   }
 

@@ -17,13 +17,16 @@ final class RoomPace {
   /** A backlog of seconds would take five times as long to clear at four fifths of the rate. */
   private static final int FAR_BEHIND = 10 * Pressure.FULL;
 
-  /** One slow turn makes a quiet window too, and the calls behind it would come all at once. */
-  private static final int SLACK_WINDOWS_TO_LIFT = 3;
+  /**
+   * A quiet room is no sign that the rush is over: slow commits make it quiet too, and the calls
+   * behind them come all at once. A rising limit that has not crowded the lane for so long is one.
+   */
+  private static final long CALM_NANOS = Duration.ofSeconds(10).toNanos();
 
   private long windowStartNanos;
   private int events;
   private double limit;
-  private int slackWindows;
+  private long crowdedNanos;
 
   RoomPace(long nowNanos) {
     windowStartNanos = nowNanos;
@@ -40,12 +43,11 @@ final class RoomPace {
     events = 0;
     if (lanePressure > Pressure.FULL && rate * seats > HEAVY_DELIVERIES) {
       limit = (lanePressure > FAR_BEHIND ? 0.5 : 0.8) * rate;
-      slackWindows = 0;
-    } else if (limit > 2 * rate) {
-      limit = ++slackWindows < SLACK_WINDOWS_TO_LIFT ? limit : 0;
-    } else {
+      crowdedNanos = nowNanos;
+    } else if (nowNanos - crowdedNanos > CALM_NANOS) {
+      limit = 0;
+    } else if (limit <= 2 * rate) {
       limit *= 1.05;
-      slackWindows = 0;
     }
     return limit == 0 ? OptionalInt.empty() : OptionalInt.of((int) Math.ceil(limit));
   }

@@ -48,6 +48,16 @@ class DoorTest {
   }
 
   @Test
+  void whenNoTickGetsThroughTheQueue_thePressureRisesOnceThatHasStood() {
+    passes(1, 50, 0);
+
+    loop.runFor(1000);
+    assertThat(door.pressure()).as("it may have been a pause").isZero();
+    loop.runFor(450);
+    assertThat(door.pressure()).isEqualTo(1400);
+  }
+
+  @Test
   void whileAFloodKeepsPassesSlow_fewerAreLetInThanOfABurst() {
     passes(10, 500, 5000);
 

@@ -20,8 +20,9 @@ class RoomPaceTest {
     assertThat(second(1000, 5000, 0)).isEmpty();
     assertThat(second(1000, 5000, 300)).hasValue(800);
     assertThat(second(800, 5000, 50)).hasValue(840);
-    assertThat(second(20, 5000, 0)).as("it may be one slow turn").hasValue(840);
-    assertThat(second(20, 5000, 0)).hasValue(840);
+    for (int calmSeconds = 2; calmSeconds <= 10; calmSeconds++) {
+      assertThat(second(20, 5000, 0)).as("commits may be slow").hasValue(840);
+    }
     assertThat(second(20, 5000, 0)).isEmpty();
   }
 

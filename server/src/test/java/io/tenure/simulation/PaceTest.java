@@ -11,10 +11,14 @@ import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Writers at one edge, and at the other a crowd that takes its lane 20 ms to go round. */
+@Execution(ExecutionMode.CONCURRENT)
 class PaceTest {
   private static final String ROOM = "tape/room";
   private static final int SEATS = 4000;
@@ -29,24 +33,35 @@ class PaceTest {
   private long busyNanos;
   private long acknowledged;
   private long delivered;
+  private long mostBehind;
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 40);
+  }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @MethodSource("seeds")
   void crowdSwampsAnotherEdge_theOwnerKeepsToItsPaceUntilItCopesAgain(long seed) {
     start(seed);
-    double unhindered = acknowledgedPerSecond(10);
+    // Slow commits alone can make one stretch of 10 s a third slower than another.
+    double unhindered = acknowledgedPerSecond(30);
     assertThat(unhindered).isGreaterThan(DELIVERABLE_PER_SECOND * 2.0);
 
     nanosPerDelivery = 1_000_000_000 / DELIVERABLE_PER_SECOND / SEATS;
 
-    assertThat(acknowledgedPerSecond(120))
+    double early = acknowledgedPerSecond(30);
+    assertThat(mostBehind).as("events behind at first").isLessThan(6 * DELIVERABLE_PER_SECOND);
+    mostBehind = 0;
+    assertThat((early + 3 * acknowledgedPerSecond(90)) / 4)
         .isBetween(DELIVERABLE_PER_SECOND * 0.6, DELIVERABLE_PER_SECOND * 1.1);
-    assertThat(acknowledged - delivered).as("events behind").isLessThan(2 * DELIVERABLE_PER_SECOND);
+    assertThat(mostBehind).as("events behind later").isLessThan(2 * DELIVERABLE_PER_SECOND);
 
     nanosPerDelivery = 0;
     world.runFor(15_000);
 
-    assertThat(acknowledgedPerSecond(10)).isGreaterThan(unhindered * 0.7);
+    double soon = acknowledgedPerSecond(10);
+    assertThat(soon).isGreaterThan(DELIVERABLE_PER_SECOND * 2.0);
+    assertThat((soon + 2 * acknowledgedPerSecond(20)) / 3).isGreaterThan(unhindered * 0.7);
   }
 
   private void start(long seed) {
@@ -65,7 +80,10 @@ class PaceTest {
 
   private double acknowledgedPerSecond(int seconds) {
     long before = acknowledged;
-    world.runFor(seconds * 1000L);
+    for (int second = 0; second < seconds; second++) {
+      world.runFor(1000);
+      mostBehind = Math.max(mostBehind, acknowledged - delivered);
+    }
     return (double) (acknowledged - before) / seconds;
   }
 
