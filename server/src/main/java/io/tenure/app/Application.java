@@ -82,7 +82,7 @@ public final class Application {
     OwnThreads.stopAllOf(old);
   }
 
-  /** To be called once no instance of the old classes is left, since using one would undo it. */
+  /** To be called after a reload, and again after each later use of the old classes. */
   public static void forgetOldClasses() {
     JsonMapping.VALUES.clearCaches();
     JsonMapping.ARGUMENTS.clearCaches();

@@ -19,13 +19,22 @@ import java.util.function.BooleanSupplier;
  * OutOfMemoryError. But libraries swallow those, and a node that is really out of memory cannot be
  * trusted. So while the heap is nearly full this keeps asking for more than they would, and its own
  * error goes to the uncaught exception handler.
+ *
+ * <p>Finding a leak and curing it takes several collections. Turns wait meanwhile, or a fast leak
+ * would use up the room that the cure needs.
  */
 public final class Heap {
   private static final Runtime RUNTIME = Runtime.getRuntime();
-  private static final long CROWDED_BYTES = RUNTIME.maxMemory() / 4 * 3;
+
+  /** The collector should be told to keep below this, or garbage alone would hold up turns. */
+  public static final long CROWDED_BYTES = RUNTIME.maxMemory() / 4 * 3;
+
   private static final long NEARLY_FULL_BYTES = RUNTIME.maxMemory() / 8 * 7;
   private static final int PROBE_BYTES = (int) Math.min(RUNTIME.maxMemory() / 64, 32 << 20);
   private static final long PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A turn that is under way, or the compiler, may hold on to the old classes for a moment. */
+  private static final int LOOKS_AFTER_LAST_RESORT = 3;
 
   /** Only a collection of the whole heap says how much of it is alive. */
   private final List<GarbageCollectorMXBean> collectors =
@@ -41,7 +50,8 @@ public final class Heap {
 
   private final List<AtomicBoolean> watchers = new CopyOnWriteArrayList<>();
   private volatile Runnable lastResort = () -> {};
-  private boolean hasTriedLastResort;
+  private volatile boolean hasLastResortFailed;
+  private volatile boolean isHalfFull;
   private long collections;
   private volatile long liveBytes;
 
@@ -65,6 +75,12 @@ public final class Heap {
     return () -> crowded.getAndSet(false);
   }
 
+  /** Whether the heap is nearly full, and something can still be done. Any thread may ask. */
+  public boolean turnsMustWait() {
+    // Asking the JVM takes a lock, which a host with plenty of room is spared.
+    return isHalfFull && !hasLastResortFailed && usedBytes() > NEARLY_FULL_BYTES;
+  }
+
   /** What the last collection of the whole heap left. Any thread may ask. */
   public long liveBytes() {
     return liveBytes;
@@ -86,15 +102,20 @@ public final class Heap {
     return usedBytes() <= CROWDED_BYTES;
   }
 
-  private static long usedBytes() {
+  static long usedBytes() {
     return RUNTIME.totalMemory() - RUNTIME.freeMemory();
   }
 
   private void keepWatch() {
     while (true) {
       LockSupport.parkNanos(PAUSE_NANOS);
+      isHalfFull = usedBytes() > RUNTIME.maxMemory() / 2;
       if (usedBytes() > NEARLY_FULL_BYTES) {
         probe();
+      }
+      if (turnsMustWait()) {
+        // With nobody allocating, the collector might see no reason to run.
+        System.gc();
       }
       long count = collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
       if (count != collections) {
@@ -104,7 +125,7 @@ public final class Heap {
         if (liveBytes > CROWDED_BYTES) {
           relieve();
         } else {
-          hasTriedLastResort = false;
+          hasLastResortFailed = false;
         }
       }
     }
@@ -112,13 +133,23 @@ public final class Heap {
 
   private void relieve() {
     watchers.forEach(crowded -> crowded.set(true));
-    if (!hasTriedLastResort) {
+    if (!hasLastResortFailed) {
       LockSupport.parkNanos(PAUSE_NANOS);
       if (!hasRoomAgain()) {
         lastResort.run();
-        hasTriedLastResort = !hasRoomAgain();
+        hasLastResortFailed = !findsRoomSoon();
       }
     }
+  }
+
+  private static boolean findsRoomSoon() {
+    for (int look = 0; look < LOOKS_AFTER_LAST_RESORT; look++) {
+      if (hasRoomAgain()) {
+        return true;
+      }
+      LockSupport.parkNanos(PAUSE_NANOS);
+    }
+    return false;
   }
 
   private void probe() {

@@ -31,13 +31,13 @@ final class TurnBudget {
   /** Little more than what nobody else wants. */
   private static final int GREEDY_NICENESS = 19;
 
-  private static final Runtime RUNTIME = Runtime.getRuntime();
-
   private final Turn turn;
   private final Duration limit;
   private final Watchdog.Watched watched;
   private final long allocatedBeforeBytes;
   private final long cpuBeforeNanos;
+  private final Appetite appetite =
+      new Appetite(Runtime.getRuntime().maxMemory(), Heap.usedBytes());
 
   private long ranNanos;
   private long frozenNanos;
@@ -46,7 +46,6 @@ final class TurnBudget {
   private String stopReason;
   private long cpuAtStopNanos;
   private long stoppingNanos;
-  private long allocatedAtStopBytes;
 
   TurnBudget(Turn turn, Duration limit, Watchdog.Watched watched) {
     this.turn = turn;
@@ -71,10 +70,11 @@ final class TurnBudget {
     }
     ranNanos += elapsedNanos;
     frozenNanos += elapsedNanos >= Watchdog.LONGEST_TICK_NANOS ? elapsedNanos : 0;
+    appetite.observe(turn.thread().allocatedBytes() - allocatedBeforeBytes, Heap.usedBytes());
     yieldToOthers(kindCpuNanos);
     if (stopReason == null) {
       stopReason = closing ? "the host is closing" : overdraft();
-      allocatedAtStopBytes = turn.thread().allocatedBytes();
+      appetite.toldToStop();
       cpuAtStopNanos = cpuNanos();
     } else {
       // One that gets no core cannot notice that it is told to stop. But it may be in native I/O.
@@ -94,7 +94,7 @@ final class TurnBudget {
   /** Freezes, or want of a core, can add up to the time limit, and say nothing about the object. */
   private boolean isToBlame() {
     return frozenNanos < limit.toNanos() / 2
-        && (cpuNanos() >= HUNGRY_CPU_NANOS / 2 || isWaiting() || threatensHeap());
+        && (cpuNanos() >= HUNGRY_CPU_NANOS / 2 || isWaiting() || appetite.threatensHeap());
   }
 
   private boolean isWaiting() {
@@ -122,23 +122,12 @@ final class TurnBudget {
     if (ranNanos >= limit.toNanos()) {
       return "it ran for more than " + limit.toMillis() + " ms";
     }
-    return threatensHeap() ? "it used too much memory" : null;
-  }
-
-  /**
-   * A loop that keeps what it allocates would fill the heap well within its time, and end the node.
-   * What one thread keeps cannot be measured, so this looks for a big allocator in a full heap.
-   */
-  private boolean threatensHeap() {
-    return turn.thread().allocatedBytes() - allocatedBeforeBytes > RUNTIME.maxMemory() / 4
-        && RUNTIME.totalMemory() - RUNTIME.freeMemory() > RUNTIME.maxMemory() / 2;
+    return appetite.threatensHeap() ? "it used too much memory" : null;
   }
 
   /** The node may not outlive the grace, and the object's strike has to leave it first. */
   private boolean goesOnHoarding() {
-    return stopReason != null
-        && turn.thread().allocatedBytes() - allocatedAtStopBytes > RUNTIME.maxMemory() / 16
-        && threatensHeap();
+    return stopReason != null && appetite.goesOnHoarding();
   }
 
   private void giveUp() {

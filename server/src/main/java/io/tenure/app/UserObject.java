@@ -54,6 +54,10 @@ final class UserObject implements ObjectType.Instance, ObjectContext {
     } finally {
       state = null;
       thread.setContextClassLoader(hostLoader);
+      if (type.loader() instanceof JarLoader loader && loader.isRetired()) {
+        // It may have put its classes back into the caches that the reload cleared.
+        Application.forgetOldClasses();
+      }
     }
     // Its plain fields may remember writes that are now rolled back.
     target = null;

@@ -40,6 +40,10 @@ final class Memory {
     return budget.bytes();
   }
 
+  boolean allowsTurns() {
+    return !budget.turnsMustWait().getAsBoolean();
+  }
+
   void charge(long changeBytes) {
     bytes += changeBytes;
   }

@@ -118,7 +118,7 @@ final class Tenancy {
   }
 
   private boolean mayRun() {
-    return isValid() && stream.hasRoom() && gate.hasRoom();
+    return isValid() && stream.hasRoom() && gate.hasRoom() && shared.memory().allowsTurns();
   }
 
   /** Returns the number of the batch that carries the commit. */

@@ -42,7 +42,7 @@ final class HeapSizer {
   }
 
   private void keepSizing() {
-    var goal = new HeapGoal(bytesOf("InitialHeapSize"), bytesOf(SOFT_LIMIT));
+    var goal = new HeapGoal(bytesOf("InitialHeapSize"), Heap.CROWDED_BYTES);
     long allocatedBytes = threads.getTotalThreadAllocatedBytes();
     while (true) {
       double refusedBefore = refusals.getAsDouble();

@@ -43,7 +43,10 @@ final class HostLoops {
       var loop = new HostLoop("host-" + number);
       Context context = contexts.apply(loop, tagged(meters, number));
       var memory =
-          new MemoryBudget(() -> options.objectBytes() / options.hostThreads, heap.crowding());
+          new MemoryBudget(
+              () -> options.objectBytes() / options.hostThreads,
+              heap.crowding(),
+              heap::turnsMustWait);
       Host host =
           CompletableFuture.supplyAsync(
                   () -> new Host(context, types::type, loop, options.idleRelease, memory), loop)

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +64,26 @@ class ReloadTest {
     application.reload();
     Application.forgetOldClasses();
 
+    awaitCollection(hoard);
+  }
+
+  @Test
+  void turnOfTheOldCodeEndsAfterTheReload_itsStaticFieldsStillBecomeGarbage() {
+    try (var loop = new HostLoop("reload")) {
+      awaitCollection(CompletableFuture.supplyAsync(this::hoardAcrossAReload, loop).join());
+    }
+  }
+
+  private WeakReference<?> hoardAcrossAReload() {
+    var old = new TestObject(type);
+    old.call("hoard");
+    application.reload();
+    Application.forgetOldClasses();
+    old.call("announce");
+    return (WeakReference<?>) System.getProperties().remove("hoard");
+  }
+
+  private static void awaitCollection(WeakReference<?> hoard) {
     await()
         .atMost(Duration.ofSeconds(5))
         .dontCatchUncaughtExceptions()

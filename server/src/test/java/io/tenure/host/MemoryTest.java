@@ -4,20 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
+import io.tenure.wire.Status;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MemoryTest {
   private static final int BUDGET_BYTES = 100 * Activation.OVERHEAD_BYTES;
 
   private final ManualLoop loop = new ManualLoop();
+  private final List<Status> statuses = new ArrayList<>();
   private final StubbedHost host =
       new StubbedHost(
           loop,
           (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
           IdleRelease.after(Duration.ofHours(1)),
           BUDGET_BYTES,
-          _ -> {});
+          reply -> statuses.add(reply.getStatus()));
 
   @Test
   void newNamesStreamThroughAFullHost_anObjectThatIsCalledNowAndThenKeepsItsLease() {
@@ -31,6 +35,20 @@ class MemoryTest {
     assertThat(host.meters.counter("tenure.host.claims").count()).isEqualTo(1001);
     assertThat(host.meters.get("tenure.host.memory.bytes").gauge().value())
         .isLessThanOrEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void heapIsNearlyFull_callsWaitUntilThereIsRoomAndKeepTheirLease() {
+    host.isHeapNearlyFull = true;
+    call("counter/x");
+    loop.runFor(5000);
+    assertThat(statuses).isEmpty();
+
+    host.isHeapNearlyFull = false;
+    loop.runFor(1000);
+
+    assertThat(statuses).containsExactly(Status.OK);
+    assertThat(host.meters.counter("tenure.host.claims").count()).isEqualTo(1);
   }
 
   private void call(String object) {

@@ -58,6 +58,8 @@ final class StubbedHost {
   /** What the next claims get. */
   final Lease.Builder lease = Lease.newBuilder().setTenancy(TENANCY).setEpoch(1);
 
+  boolean isHeapNearlyFull;
+
   private final Loop loop;
   private final Consumer<Reply> replies;
   private final Host host;
@@ -69,8 +71,8 @@ final class StubbedHost {
     var random = new SplittableRandom(1);
     var context =
         new Context(SELF, Address.host(ID), loop, this::sent, random, () -> LAYOUT, meters);
-    this.host =
-        new Host(context, TYPES::type, turns, idleRelease, MemoryBudget.of(() -> budgetBytes));
+    var memory = new MemoryBudget(() -> budgetBytes, () -> false, () -> isHeapNearlyFull);
+    this.host = new Host(context, TYPES::type, turns, idleRelease, memory);
   }
 
   void take(Call call) {

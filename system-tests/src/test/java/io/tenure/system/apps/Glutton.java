@@ -51,7 +51,7 @@ public final class Glutton extends DurableObject {
   }
 
   private static void dropScraps() {
-    for (int i = 0; i < 5; i++) {
+    for (int i = 0; i < 20; i++) {
       SCRAPS.add(new byte[100_000]);
     }
   }

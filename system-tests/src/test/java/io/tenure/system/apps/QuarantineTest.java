@@ -107,9 +107,8 @@ class QuarantineTest {
     long epoch = edge.insist(eat(neighbour)).epoch();
     Client near = cluster.edge("a");
 
-    for (int kilobytes = 0; kilobytes < 450_000; kilobytes += 500) {
-      Call leak = leaky.post("leak", "{\"scrap\":{\"size\":1}}").withKey(Keys.timed());
-      near.insist(leak).value();
+    for (int megabytes = 0; megabytes < 1800; megabytes += 2) {
+      near.insist(leak(leaky)).value();
       near.insist(eat(neighbour)).value();
     }
 
@@ -163,6 +162,10 @@ class QuarantineTest {
 
   private static Call eat(Name glutton) {
     return call(glutton, "eat");
+  }
+
+  private static Call leak(Name glutton) {
+    return glutton.post("leak", "{\"scrap\":{\"size\":1}}").withKey(Keys.timed());
   }
 
   private static Call call(Name glutton, String method) {
