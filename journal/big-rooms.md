@@ -60,15 +60,29 @@ instead of Netty's 16 did not stop the overflows, so we left it.
 
 `PaceTest` simulates writers at one edge, and at another a crowd that can take 50 events a second. Its first runs showed that the
 pace held only on average. One slow turn made a quiet window, the lane took that for the end of the rush and lifted its limit, and
-the calls behind that turn came all at once. Now it takes three quiet windows, and a lane that is far behind asks for half.
+the calls behind that turn came all at once. We made it three quiet windows, and a lane that is far behind asks for half.
 
 | Three seeds, 40 s | Most events behind, once the first backlog had cleared |
 |---|---|
 | Lifted after one quiet window | 150, 87, 94 |
-| **After three** | 49, 35, 16 |
+| After three | 49, 35, 16 |
 
-The first backlog, before the lane has noticed, reached 390 events either way. It is still a sawtooth: the test's three seeds pass,
-but of 40 that we tried one ended 343 events behind. We have not found why.
+The first backlog, before the lane has noticed, reached 390 events either way. The test's three seeds passed,
+but of 40 one ended 343 events behind. Looking every second, and not only at the end, showed it in eight. A trace gave two causes:
+
+- A run of slow commits makes three quiet windows too. Now a limit is lifted only when the lane has not been crowded for 10 s.
+- The lane then took up to 4 s to notice. Its pressure was measured by its tick, and the tick waited behind the same events. Now a room that
+  asks for the pressure also counts how late the tick is.
+
+| 120 s, looking each second | Most behind in the first 30 s | Later | Seeds over 100 later |
+|---|---|---|---|
+| Three quiet windows | 766 | 467 | 8 of 40 |
+| Lifted after 5 s of quiet | 1,010 | 408 | 2 of 80 |
+| Three quiet windows, and a late tick counts | 204 | 129 | 5 of 40 |
+| **Lifted after 10 s without crowding, and a late tick counts** | 204 | 50 | 0 of 40 |
+
+The test now runs all 40, and looks every second. Its check of the recovery compared two stretches of 10 s, and two seeds failed it with no limit in
+force: the simulated commits alone move a second's rate between 50 and 300. It now compares stretches of 30 s, and wants the first 10 s well above the crowd's pace.
 
 ## Presence
 

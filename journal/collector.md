@@ -62,7 +62,8 @@ Touching in advance is the cheapest to run, and [an operator can ask for it](../
 make a `dev` that nobody calls take 24 GiB. A fixed smaller size is wrong for either an idle node or a busy one: a request of `peak`
 allocates about 30 kB over all its nodes, and no one place more than 4% of that.
 
-So `HeapSizer` sets ZGC's soft limit each second, to twice what is alive plus ten seconds of garbage. An idle node's limit is 256 MiB.
+So `HeapSizer` sets ZGC's soft limit each second, to twice what is alive plus ten seconds of garbage. An idle node's limit is 256 MiB,
+and none is above [three quarters of the heap](memory-and-quarantine.md#a-fast-leak).
 
 - **The first version followed that sum all the time.** Each full collection moved it, and what was in use when a collection began
   varied by 600 MiB under a steady load, so new pages could come at any time. (In the log that we read they did not: set-up had gone higher.)

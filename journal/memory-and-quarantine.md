@@ -79,13 +79,44 @@ full, and a second one still does after the host has dropped what it can, the ho
 and clears Jackson's caches. Threads of the old code fail at their next stop check. It is not tried again until a collection has
 found room. What can crash outright is taken away: the loader hides `Unsafe` and `java.lang.foreign`, and native libraries do not load.
 
-With a heap of 384 MiB the collection after a reload went from 350 MiB to 26 to 38, in 0.1 to 0.2 s. At 120 MB/s of leak, a heap
-every 2.5 s, that was a close race: ZGC collects only just in time, so the first news comes at 90% and more.
-`QuarantineTest` leaked that fast at first, and failed in two runs of four. We never caught a failure with the collector's log
-on, so a reference that kept the old classes is not ruled out. It now leaks a quarter as much in each call.
+With a heap of 384 MiB the collection after a reload went from 350 MiB to 26 to 38, in 0.1 to 0.2 s.
 
 One reference is enough to keep all of the old classes. A heap dump showed the first: a thread that takes over the loop
 remembers the slow turn that it took over from, for life.
+
+## A fast leak
+
+`QuarantineTest` leaks 2 MB a call, about 120 MB/s, into a heap of 384 MiB. It failed in two runs of four, and we first cut its leak to a
+quarter. That was wrong, and is undone. The collector's log of a failure shows a race that the host could hardly win:
+
+| After | Heap | |
+|---|---|---|
+| 0 ms | 93% | The first full collection since 16% ends. The leak had looked like load, so the soft limit had risen to the whole heap |
+| 230 ms | 99% | The host has noticed, paused for idle instances to go, and asks for a second collection |
+| 290 ms | 100% | It reloads, which needs memory itself. Every thread stalls |
+| 960 ms | 100% | It halts |
+
+Shorter pauses would only move the rate at which the race is lost. So there is no race any more: **no turn starts while the heap is 7/8 full**, until
+the reload has made room or has failed to. Leases are renewed meanwhile. The soft limit now stops at three quarters, so that garbage alone does not
+get that far; whoever sets `SoftMaxHeapSize` by hand should do likewise. The test then passed ten runs in a row on six shared cores, and ten on two.
+
+Reading for the cause found a second one. A turn of the old code that ended after the reload put its classes back into Jackson's caches, for
+good. Such a turn now clears them again, and the host looks three times before it concludes that a reload has not helped.
+
+## A hoarder in a heap that is well filled
+
+The test of code that cannot be stopped once lost two hosts. We could not repeat that on a fresh host, in 30 runs on busy cores. But in the suite it follows a
+test that fills the heap. A turn was suspected only once it had allocated a quarter of the heap, and a host with less than that free died without
+a strike. Now 1/16 is enough, if the heap has grown by as much and is three quarters full (`Appetite`).
+
+| Runs in which the first host died without saving the strike | Before | Now |
+|---|---|---|
+| 1 GiB, 640 MB leaked beforehand | 4 of 6 | 0 of 6 |
+| 384 MiB, 220 MB leaked beforehand | 6 of 6 | 1 of 6 |
+
+It is still a race. That code takes about 1.1 GB/s, the watchdog needs several ticks of 10 ms, and the strike needs a commit; the run that was lost had
+about 130 MiB free. Only stopping a thread inside the JDK would end the race, and Java no longer can. The price of the new rule: a slow turn that makes much
+garbage while something else fills the heap may get a strike.
 
 ## What failed, and wrong guesses
 
@@ -100,7 +131,7 @@ And the first run showed that an error on an edge's thread closed one connection
 
 ## What is left
 
-- A very fast leak, or one that something else holds, still ends each host in turn. [The docs](../docs/objects.md#limits) list the cases.
+- A very fast leak on a thread of its own, or one that something else holds, still ends each host in turn. [The docs](../docs/objects.md#limits) list the cases.
 - A read of a name that has no home has no lease, and so no strikes.
 - Answers that an edge or host has asked a shard for are not all paced: pages of missed events, and large results under repeated keys.
   A burst of them is bounded only by the link, which is reset.
