@@ -82,9 +82,9 @@ and none is above [three quarters of the heap](memory-and-quarantine.md#a-fast-l
 | Shenandoah, generational, huge pages, 6 GiB touched in advance | 152 µs | 11.3 / 508 / 793 ms | 16.3 ms |
 | ZGC, 8 GiB touched in advance | 139 µs | 8.6 / 17 / 21 ms | 1.9 ms |
 
-Huge pages and compressed pointers did not rescue Shenandoah. Touching in advance may be worth much more here than at light load.
-But the machine's other tenants took 214 CPU-seconds during these runs, we do not know when, and the generator's lateness differs as
-the servers' waits do. That needs repeating.
+Huge pages and compressed pointers did not rescue Shenandoah. Touching in advance seemed to halve the p99, so we repeated the pair on another new
+machine in the other order, with dormant objects and for 60 s: 41 ms and 176 µs touched in advance, and 25 ms and 169 µs sized as it goes.
+**What we had measured was being first.** A new machine's first run also pays for the memory that the kernel has never used. The heap is not touched in advance.
 
 ## What is left
 

@@ -34,7 +34,7 @@ are in no account, so a full collection that leaves the heap three quarters full
 | Loads in flight | 1/8 of the budget for each tenancy, at most 64 | wait |
 | Large answers to reads | 1/16 of the heap waiting for one edge, at most 32 MiB | 429 |
 | All links' queues | 1/4 of the heap, at least 128 MiB | the longest is reset |
-| A mailbox | 1/8 of the heap, at least 64 MiB | dropped, as by a lost link |
+| A mailbox | 1/8 of the heap, from 64 to 256 MiB | dropped, as by a lost link |
 
 A trickling client is not timed out. It costs nothing until memory is short, and is then the first to go.
 

@@ -23,7 +23,7 @@ record NodeCommands(
     List<String> nodeOptions) {
 
   private static final long SMALLEST_HEAP_MIB = 256;
-  private static final long LARGEST_HEAP_MIB = 8192;
+  private static final long LARGEST_HEAP_MIB = 10 << 10;
 
   List<String> of(DevNode node) {
     var command = new ArrayList<String>();

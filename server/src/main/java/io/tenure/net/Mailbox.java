@@ -21,7 +21,8 @@ public final class Mailbox implements Receiver {
   private static final int LETTERS_PER_TASK = 256;
 
   /** Urgent letters are not counted: the large ones are answers that the receiver asked for. */
-  static final long MAX_BYTES = Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+  static final long MAX_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 64 << 20, 256 << 20);
 
   /** With no message, news of a lost link, which has to keep its place among the messages. */
   private record Letter(Address from, Message message, int countedBytes) {}

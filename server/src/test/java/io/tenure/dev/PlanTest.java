@@ -79,6 +79,6 @@ class PlanTest {
   void manyNodes_shareAThirdOfTheMachineWithinLimits() {
     assertThat(NodeCommands.heapMib(18_000, 12)).isEqualTo(500);
     assertThat(NodeCommands.heapMib(4_096, 30)).isEqualTo(256);
-    assertThat(NodeCommands.heapMib(1 << 20, 3)).isEqualTo(8_192);
+    assertThat(NodeCommands.heapMib(1 << 20, 3)).isEqualTo(10_240);
   }
 }
