@@ -30,3 +30,21 @@ a busy machine. They chose the settings, and are not the results: those are in [
   can see that it was not the limit.
 - Restate's SDK needs a newer Node.js than Debian's, so one is installed beside it. Its server asks GitHub for the latest version
   as it starts, with telemetry off too, so the script runs in a network namespace where it can.
+
+## The result
+
+At commit 156084f, on an idle machine of another kind. These are the middle ones of three rounds.
+
+| Writes/s (µs of CPU each) | Zipf | One name |
+|---|---|---|
+| Tenure | 65,122 (56) | 59,285 (35) |
+| etcd, gRPC | 50,420 (71) | 55,417 (64) |
+| etcd, JSON gateway | 17,424 (219) | 19,603 (195) |
+| workerd | 5,368 (399) | 2,434 (293) |
+| Restate | 924 (3,291) | 217 (8,181) |
+
+- **etcd over gRPC was twice as fast there** as in the trials above, so the figure that we had set out to beat was far too low.
+  Its gateway cost it two thirds of its rate. Only runs on one machine can be compared.
+- With one name there is no winner: Tenure's rounds ran from 51,926 to 65,260, and etcd's from 54,004 to 61,129. Tenure used
+  little more than two of its four cores for that.
+- We did not choose the numbers of clients again for that machine, for any of the systems.
