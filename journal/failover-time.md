@@ -53,3 +53,11 @@ but most of that gain is from work on speed elsewhere. Its rehearsal, the same w
 2 s would save half a second of every host's failover, and nothing of a region's, where the election and its grace take longer. We
 kept 2.5 s, without building the other. Elections take up to 1.9 s, so each would suspend the shard's hosts, and a pause of 1.7 s
 would cost an idle host its objects. So the aim of 3 s leaves a third of a second for 30,000 objects, and is out of reach.
+
+## At full size
+
+All of the above was measured on small clusters, and we took it that a faster host would do the rest. It did not:
+[at peak](../BENCHMARKS.md#a-host-or-a-region-dies-at-peak) a host's objects take 9 s, and a region's 22. Leaders are elected within 2 s. What follows is slow:
+objects come back at about 12,000 a second, while the survivors refuse calls and clients retry them. We have not profiled it. The suspects are the
+scans for boards and for chats' histories, which hold up a shard's one thread; admission control, which may take the backlog for a flood; and
+standby hosts whose code has never been compiled.
