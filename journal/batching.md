@@ -22,7 +22,7 @@ A limit on what is in flight needs no clock and sends the fewest entries. But no
 are answered together, and a write that just misses them waits a whole round trip. It suits a disk, and not a distance.
 
 A fixed 4 ms would hold one client of a cluster without distance to 250 writes/s. So the timer follows the round trip. A lone write
-still leaves at once.
+still leaves at once. (Since hosts have [several loops](host-speed.md#more-cores), the interval is rounded to 1, 2 or 4 ms, and kept on the clock's beat.)
 
 Waiting longer made the tail *shorter*, which we had not expected: five cores were nearly full, and there is less to do.
 

@@ -96,3 +96,14 @@ Run the fuzzer after any change to a pipeline.
 ## Hints
 
 They were bounded by count, at an assumed 250 bytes each, but a name can be longer than that alone. A long name now counts as several hints.
+
+## Tried later, at full size
+
+Single runs on 24 cores; none was kept.
+
+| | Result |
+|---|---|
+| Polling each 2 ms instead of each 1 | `counters`: 144 µs a write instead of 151, but p99 11.3 ms instead of 9.9. No clear change in `peak` |
+| Batches leaving 0.5 ms after the polls' beat, to catch the last poll's writes | no change |
+| A lower priority for flushes and the collector | no change in `peak` |
+| With that, short time slices for the threads that serve requests | p99 about 18 ms instead of 21 in calm seconds, and about 21 with the short slices alone: too near the noise for a native call |
