@@ -3,6 +3,7 @@ package io.tenure.host;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
 import io.tenure.load.ExtraDelay;
+import io.tenure.loop.Beat;
 import io.tenure.loop.Pacer;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
@@ -43,7 +44,7 @@ final class CommitStream {
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
-  private long beatNanos = SHORTEST_BEAT_NANOS;
+  private Beat beat = Beat.atMost(SHORTEST_BEAT_NANOS);
   private int openBytes;
   private boolean openIsAwaited;
   private long inFlightBytes;
@@ -108,8 +109,9 @@ final class CommitStream {
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSentNanos();
     delay.add(tookNanos, lastProgressNanos);
-    long roundedNanos = Long.highestOneBit(tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2);
-    beatNanos = Math.clamp(roundedNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS);
+    // Half as much again, since a beat rounds down.
+    long periodNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
+    beat = Beat.atMost(Math.clamp(periodNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS));
     return sent.firstSentNanos();
   }
 
@@ -159,7 +161,8 @@ final class CommitStream {
   private void sealIfAwaited() {
     if (openIsAwaited) {
       // On the clock's beat, so that all of a machine's loops send together, and share an entry.
-      pacer.restFor(Duration.ofNanos(beatNanos - Math.floorMod(context.nanoTime(), beatNanos)));
+      long nowNanos = context.nanoTime();
+      pacer.restFor(Duration.ofNanos(beat.firstAfter(nowNanos) - nowNanos));
       seal();
     }
   }

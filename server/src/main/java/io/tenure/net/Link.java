@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import io.tenure.loop.Beat;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,7 +21,6 @@ final class Link {
   private static final int TRIM_EVERY_BYTES = 1 << 20;
   private static final int WRITE_BYTES = 256 << 10;
   private static final long REDIAL_MILLIS = 200;
-  private static final long SHORTEST_BEAT_NANOS = 1 << 17;
   private static final long LONGEST_BEAT_NANOS = 1 << 19;
 
   private record Queued(Frame frame, long sentNanos) {}
@@ -106,14 +106,12 @@ final class Link {
 
   /**
    * A packet costs far more than its bytes, so calls and replies for a distant peer go at most once
-   * a beat, which is under a hundredth of the round trip. All links count their beats from the same
-   * moment, so that one wake-up serves them all. Urgent frames are few, and every commit waits for
-   * them, so they keep no beat.
+   * a beat, which is under a hundredth of the round trip. Urgent frames are few, and every commit
+   * waits for them, so they keep no beat.
    */
   private long beatFrom(long nanos) {
     long roundTripNanos = 2 * delayNanos + connection.roundTripNanos();
-    long beatNanos = Long.highestOneBit(Math.min(roundTripNanos / 100, LONGEST_BEAT_NANOS));
-    return beatNanos < SHORTEST_BEAT_NANOS ? nanos : Math.ceilDiv(nanos, beatNanos) * beatNanos;
+    return Beat.atMost(Math.min(roundTripNanos / 100, LONGEST_BEAT_NANOS)).firstAtOrAfter(nanos);
   }
 
   private boolean isEmpty() {
