@@ -9,6 +9,7 @@ import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides which calls a lane takes on. There is a {@link Throttle} for each object and each host
@@ -36,6 +37,7 @@ final class Door {
   private final Hints hints;
   private final Rests rests;
   private final Counter refusals;
+  private final AtomicLong refusedCalls = new AtomicLong();
   private final Pressure pressure = new Pressure(Duration.ofMillis(400));
 
   /** By an object's name, or by {@link Holder}. */
@@ -118,6 +120,11 @@ final class Door {
 
   void countRefusal() {
     refusals.increment();
+    refusedCalls.incrementAndGet();
+  }
+
+  long refusedCalls() {
+    return refusedCalls.get();
   }
 
   /** How long to hear nothing from a client that has just been refused. */

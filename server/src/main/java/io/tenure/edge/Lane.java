@@ -108,6 +108,11 @@ public final class Lane implements Receiver {
     return calls.usualWaitNanos() / 8;
   }
 
+  /** How many calls this lane has shed. Unlike the rest, any thread may call it. */
+  public long refusedCalls() {
+    return calls.door.refusedCalls();
+  }
+
   public Inspector inspector() {
     return inspector;
   }

@@ -1,13 +1,24 @@
 package io.tenure.node;
 
 /**
- * How large the heap should be: room for what is alive to double, and for some seconds of garbage.
+ * How large the heap should be. Touching new memory slows every thread, so the rule is to keep the
+ * size that it has, as long as that lies in the range that is wanted.
  *
- * <p>Touching new memory slows every thread, so the heap grows in short spurts. A spurt begins when
- * the heap has become tight, as when load rises. After it the heap keeps the size that it reached,
- * and a steady load touches no new memory at all.
+ * <p>The top of the range is <i>roomy</i>: room for what is alive to double, and for some seconds
+ * of garbage. When the heap has become <i>tight</i>, as when load rises, nothing less will do for a
+ * short spurt, and afterwards a steady load touches no new memory at all. In a flood the range is
+ * as wide as it can be, and the heap grows only as far as it must.
  */
 final class HeapGoal {
+  /** It was flooded if the node refused calls in it. */
+  record Second(long allocatedBytes, boolean isFlooded) {}
+
+  private record Range(long fromBytes, long toBytes) {
+    long nearestTo(long bytes) {
+      return Math.clamp(bytes, fromBytes, toBytes);
+    }
+  }
+
   private static final int ROOMY_SECONDS = 10;
   private static final int TIGHT_SECONDS = 3;
   private static final int FLOODED_SECONDS = 2;
@@ -27,27 +38,32 @@ final class HeapGoal {
     this.mostBytes = mostBytes;
   }
 
-  /** The goal, after a second in which so much was allocated. */
-  long afterSecond(long allocatedBytes, long liveBytes, long heapBytes) {
+  long after(Second second, long liveBytes, long heapBytes) {
+    Range wanted =
+        second.isFlooded()
+            ? inFlood(second.allocatedBytes(), liveBytes)
+            : inCalm(second.allocatedBytes(), liveBytes, heapBytes);
+    return Math.clamp(wanted.nearestTo(heapBytes), leastBytes, mostBytes);
+  }
+
+  private Range inCalm(long allocatedBytes, long liveBytes, long heapBytes) {
     // One odd second, such as a snapshot's, should not size the heap for the next ten minutes.
     recentRate = (recentRate + allocatedBytes) / 2;
     highestRate = Math.max(recentRate, highestRate * FORGETTING);
-    long rate = (long) highestRate;
 
-    boolean isTight = heapBytes < liveBytes * 1.5 + recentRate * TIGHT_SECONDS;
+    boolean isTight = heapBytes < tightBytes(liveBytes, (long) (recentRate * TIGHT_SECONDS));
     spurtSeconds = isTight ? ROOMY_SECONDS - TIGHT_SECONDS : Math.max(0, spurtSeconds - 1);
-    long roomyBytes = liveBytes * 2 + rate * ROOMY_SECONDS;
-    long goalBytes = spurtSeconds > 0 ? roomyBytes : Math.min(roomyBytes, heapBytes);
-    return Math.clamp(goalBytes, leastBytes, mostBytes);
+    long roomyBytes = liveBytes * 2 + (long) (highestRate * ROOMY_SECONDS);
+    return new Range(spurtSeconds > 0 ? roomyBytes : 0, roomyBytes);
   }
 
-  /**
-   * The same after a second in which calls were refused. The node then has no time for a spurt, and
-   * a flood's garbage says nothing of what it will need afterwards.
-   */
-  long afterFloodedSecond(long allocatedBytes, long liveBytes, long heapBytes) {
+  /** There is no time for a spurt, and this garbage says nothing of what will be needed later. */
+  private Range inFlood(long allocatedBytes, long liveBytes) {
     spurtSeconds = 0;
-    long neededBytes = liveBytes * 3 / 2 + allocatedBytes * FLOODED_SECONDS;
-    return Math.clamp(Math.max(heapBytes, neededBytes), leastBytes, mostBytes);
+    return new Range(tightBytes(liveBytes, allocatedBytes * FLOODED_SECONDS), Long.MAX_VALUE);
+  }
+
+  private static long tightBytes(long liveBytes, long garbageBytes) {
+    return liveBytes * 3 / 2 + garbageBytes;
   }
 }

@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Has the collector keep the heap near a {@link HeapGoal}, which it may still exceed in need.
@@ -26,16 +26,16 @@ final class HeapSizer {
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final Heap heap;
-  private final DoubleSupplier refusals;
+  private final LongSupplier refusedCalls;
 
-  private HeapSizer(Heap heap, DoubleSupplier refusals) {
-    this.refusals = refusals;
+  private HeapSizer(Heap heap, LongSupplier refusedCalls) {
     this.heap = heap;
+    this.refusedCalls = refusedCalls;
   }
 
   /** Does nothing if the operator has set the soft limit. */
-  static void start(Heap heap, DoubleSupplier refusals) {
-    var sizer = new HeapSizer(heap, refusals);
+  static void start(Heap heap, LongSupplier refusedCalls) {
+    var sizer = new HeapSizer(heap, refusedCalls);
     if (NOT_CHOSEN.contains(sizer.jvm.getVMOption(SOFT_LIMIT).getOrigin())) {
       Thread.ofPlatform().name("heap-sizer").daemon().start(sizer::keepSizing);
     }
@@ -43,18 +43,15 @@ final class HeapSizer {
 
   private void keepSizing() {
     var goal = new HeapGoal(bytesOf("InitialHeapSize"), Heap.CROWDED_BYTES);
-    long allocatedBytes = threads.getTotalThreadAllocatedBytes();
     while (true) {
-      double refusedBefore = refusals.getAsDouble();
+      long allocatedBefore = threads.getTotalThreadAllocatedBytes();
+      long refusedBefore = refusedCalls.getAsLong();
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-      long beforeBytes = allocatedBytes;
-      allocatedBytes = threads.getTotalThreadAllocatedBytes();
-      long heapBytes = Runtime.getRuntime().totalMemory();
-      long garbageBytes = allocatedBytes - beforeBytes;
-      long goalBytes =
-          refusals.getAsDouble() > refusedBefore
-              ? goal.afterFloodedSecond(garbageBytes, heap.liveBytes(), heapBytes)
-              : goal.afterSecond(garbageBytes, heap.liveBytes(), heapBytes);
+      var second =
+          new HeapGoal.Second(
+              threads.getTotalThreadAllocatedBytes() - allocatedBefore,
+              refusedCalls.getAsLong() > refusedBefore);
+      long goalBytes = goal.after(second, heap.liveBytes(), Runtime.getRuntime().totalMemory());
       jvm.setVMOption(SOFT_LIMIT, Long.toString(goalBytes));
     }
   }

@@ -2,23 +2,20 @@ package io.tenure.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tenure.coordinator.Policy;
-import io.tenure.host.IdleRelease;
 import io.tenure.net.Sockets;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Everything that an operator can set on a node. */
+/** What an operator can set on any node, and on each of its roles. */
 final class NodeOptions {
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final Set<Role> ROLES =
       EnumSet.of(Role.EDGE, Role.HOST, Role.STORE, Role.COORDINATOR);
 
@@ -67,82 +64,6 @@ final class NodeOptions {
       description = "Nodes to join by. A new cluster's are its three coordinators, one per region.")
   List<String> seeds;
 
-  @Option(names = "--app", paramLabel = "JAR", description = "Host: a jar of object types.")
-  List<Path> apps = List.of();
-
-  @Option(
-      names = "--idle-release",
-      defaultValue = "1m..5m",
-      paramLabel = "TIME[..TIME]",
-      description =
-          "Host: release an object after so long without a call. Within a range, one that has come"
-              + " back after pauses is kept longer. Default: ${DEFAULT-VALUE}.")
-  IdleRelease idleRelease;
-
-  @Option(
-      names = "--object-bytes",
-      paramLabel = "N",
-      description =
-          "Host: memory for its objects. Default: half the heap, or a quarter beside other roles.")
-  Long objectBytes;
-
-  @Option(
-      names = "--host-threads",
-      paramLabel = "N",
-      description =
-          "Host: threads for objects. Default: one for every eight cores and GiB of heap.")
-  int hostThreads =
-      Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 8, HEAP_BYTES >> 30), 1, 16);
-
-  @Option(
-      names = "--edge-threads",
-      paramLabel = "N",
-      description = "Edge: threads for clients. Default: one for every six cores.")
-  int edgeThreads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 6);
-
-  @Option(
-      names = "--key-window",
-      defaultValue = "1h",
-      description = "Store: keep an idempotency key's result so long. Default: ${DEFAULT-VALUE}.")
-  Duration keyWindow;
-
-  @Option(
-      names = "--checkpoint-bytes",
-      paramLabel = "N",
-      description = "Store: checkpoint a replica after so much log. Default: ${DEFAULT-VALUE}.")
-  long checkpointBytes = 128 << 20;
-
-  @Option(
-      names = "--cache-bytes",
-      paramLabel = "N",
-      description = "Store: memory for RocksDB, outside the heap. Default: ${DEFAULT-VALUE}.")
-  long cacheBytes = Math.clamp(HEAP_BYTES / 8, 512L << 20, 4L << 30);
-
-  @Option(
-      names = "--initial-stores",
-      paramLabel = "N",
-      description = "Coordinator: wait for so many stores to begin. Default: ${DEFAULT-VALUE}.")
-  int initialStores = 3;
-
-  @Option(
-      names = "--partitions",
-      paramLabel = "N",
-      description = "Coordinator: of a new cluster's directory. Default: ${DEFAULT-VALUE}.")
-  int partitions = 6;
-
-  @Option(
-      names = "--shards-per-store",
-      paramLabel = "N",
-      description = "Coordinator: how many shards each store leads. Default: ${DEFAULT-VALUE}.")
-  int shardsPerStore = 1;
-
-  @Option(
-      names = "--repair-after",
-      defaultValue = "5m",
-      description =
-          "Coordinator: replace a node that is silent so long. Default: ${DEFAULT-VALUE}.")
-  Duration repairAfter;
-
   @Option(
       names = "--rtt",
       split = ",",
@@ -150,12 +71,13 @@ final class NodeOptions {
       description = "For trials on one machine: pretend that regions are so far apart.")
   Map<String, Integer> pretendRoundTrips = Map.of();
 
+  @Mixin EdgeOptions edge;
+  @Mixin HostOptions host;
+  @Mixin StoreOptions store;
+  @Mixin CoordinatorOptions coordinator;
+
   boolean has(Role role) {
     return roles.contains(role);
-  }
-
-  long objectBytes() {
-    return objectBytes == null ? HEAP_BYTES / (roles.size() == 1 ? 2 : 4) : objectBytes;
   }
 
   NodeInfo self() {
@@ -165,10 +87,6 @@ final class NodeOptions {
         .setAddress(advertise == null ? listen : advertise)
         .addAllRoles(EnumSet.copyOf(roles))
         .build();
-  }
-
-  Policy policy() {
-    return new Policy(initialStores, partitions, shardsPerStore, repairAfter);
   }
 
   long pretendDelayNanosTo(String other) {
@@ -193,19 +111,14 @@ final class NodeOptions {
     require(
         !has(Role.COORDINATOR) || seeds.size() >= 3,
         "a cluster needs three regions: --seeds must name a coordinator in each");
-    require(
-        edgeThreads > 0
-            && edgeThreads <= 256
-            && partitions > 0
-            && hostThreads > 0
-            && shardsPerStore > 0
-            && checkpointBytes > 0
-            && objectBytes() > 0
-            && cacheBytes > 0,
-        "counts and sizes must be positive, and --edge-threads at most 256");
+    require(!has(Role.HOST) || !host.apps.isEmpty(), "a host needs object types: give --app JAR");
+    edge.check();
+    host.check();
+    store.check();
+    coordinator.check();
   }
 
-  private static void require(boolean condition, String otherwise) {
+  static void require(boolean condition, String otherwise) {
     if (!condition) {
       throw new IllegalArgumentException(otherwise);
     }

@@ -50,6 +50,10 @@ final class Seeds {
             });
   }
 
+  int count() {
+    return addresses.size();
+  }
+
   Collection<NodeInfo> met() {
     return met.values();
   }

@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.node.HeapGoal.Second;
 import org.junit.jupiter.api.Test;
 
 class HeapGoalTest {
@@ -13,7 +14,7 @@ class HeapGoalTest {
   private long after(int seconds, long allocatedMib, long liveMib, long heapMib) {
     long bytes = 0;
     for (int second = 0; second < seconds; second++) {
-      bytes = goal.afterSecond(allocatedMib * MIB, liveMib * MIB, heapMib * MIB);
+      bytes = goal.after(new Second(allocatedMib * MIB, false), liveMib * MIB, heapMib * MIB);
     }
     return bytes / MIB;
   }
@@ -40,8 +41,10 @@ class HeapGoalTest {
   void flood_growsTheHeapOnlyAsFarAsItMustAndLeavesNoSpurtBehind() {
     after(10, 100, 200, 1_000);
 
-    assertThat(goal.afterFloodedSecond(300 * MIB, 200 * MIB, 1_000 * MIB)).isEqualTo(1_000 * MIB);
-    assertThat(goal.afterFloodedSecond(500 * MIB, 200 * MIB, 1_000 * MIB)).isEqualTo(1_300 * MIB);
+    assertThat(goal.after(new Second(300 * MIB, true), 200 * MIB, 1_000 * MIB))
+        .isEqualTo(1_000 * MIB);
+    assertThat(goal.after(new Second(500 * MIB, true), 200 * MIB, 1_000 * MIB))
+        .isEqualTo(1_300 * MIB);
     assertThat(after(1, 100, 200, 1_300)).isEqualTo(1_300);
   }
 
@@ -69,7 +72,7 @@ class HeapGoalTest {
   void operatorsSizes_boundTheGoal() {
     var bounded = new HeapGoal(1024 * MIB, 2048 * MIB);
 
-    assertThat(bounded.afterSecond(0, 0, 1024 * MIB)).isEqualTo(1024 * MIB);
-    assertThat(bounded.afterSecond(0, 1500 * MIB, 1600 * MIB)).isEqualTo(2048 * MIB);
+    assertThat(bounded.after(new Second(0, false), 0, 1024 * MIB)).isEqualTo(1024 * MIB);
+    assertThat(bounded.after(new Second(0, false), 1500 * MIB, 1600 * MIB)).isEqualTo(2048 * MIB);
   }
 }

@@ -21,19 +21,24 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** The store and coordinator roles: this node's replicas, kept in step with the cluster map. */
-final class Groups {
+final class ReplicaRoles {
   private final NodeOptions options;
   private final Path folder;
   private final Transport transport;
   private final Replicas replicas;
 
-  Groups(NodeOptions options, Path folder, Transport transport, MeterRegistry meters) {
+  ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
     this.options = options;
     this.folder = folder;
-    this.transport = transport;
-    var settings = new Replicas.Settings(folder, options.checkpointBytes, options.cacheBytes);
+    this.transport = wiring.transport;
+    var settings =
+        new Replicas.Settings(folder, options.store.checkpointBytes, options.store.cacheBytes);
     this.replicas = new Replicas(options.id, settings, transport::outbox);
     transport.register(Address.raft(options.id), replicas);
+    measure(wiring.meters);
+  }
+
+  private void measure(MeterRegistry meters) {
     total(meters, "tenure.store.replicas", _ -> 1);
     total(meters, "tenure.store.replicas.waiting", replica -> replica.admitted() ? 0 : 1);
     total(meters, "tenure.store.replicas.leading", replica -> leads(replica) ? 1 : 0);
@@ -64,9 +69,9 @@ final class Groups {
 
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
     return switch (group.getKind()) {
-      case MAP -> parts -> new Coordinator(parts, options.policy(), map);
+      case MAP -> parts -> new Coordinator(parts, options.coordinator.policy(), map);
       case PARTITION -> Partition::new;
-      case SHARD -> parts -> new Shard(parts, options.keyWindow);
+      case SHARD -> parts -> new Shard(parts, options.store.keyWindow);
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }

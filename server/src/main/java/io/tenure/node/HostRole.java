@@ -5,60 +5,55 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tenure.app.Application;
 import io.tenure.app.Heap;
 import io.tenure.app.HostLoop;
-import io.tenure.cluster.Context;
 import io.tenure.host.Host;
 import io.tenure.host.MemoryBudget;
 import io.tenure.host.Switchboard;
 import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
-import io.tenure.wire.Receiver;
+import io.tenure.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The host role: one {@link Host} on each of its loops. */
-final class HostLoops {
-  private static final Logger log = LoggerFactory.getLogger(HostLoops.class);
+final class HostRole {
+  private static final Logger log = LoggerFactory.getLogger(HostRole.class);
 
-  private record Running(Host host, Loop loop) {}
+  private record Running(Host host, Loop loop) {
+    Mailbox newMailbox() {
+      return new Mailbox(loop, host);
+    }
+  }
 
   private final Application types;
   private final List<Running> running = new ArrayList<>();
 
-  HostLoops(
-      NodeOptions options,
-      Application types,
-      Heap heap,
-      MeterRegistry meters,
-      BiFunction<Loop, MeterRegistry, Context> contexts) {
+  HostRole(NodeOptions options, Wiring wiring, Application types, Heap heap) {
     this.types = types;
-    var rollCall = new RollCall(options.hostThreads);
-    for (int i = 0; i < options.hostThreads; i++) {
+    HostOptions own = options.host;
+    long loopBytes = own.objectBytes(options.roles.size() == 1) / own.threads;
+    Address address = Address.host(options.id);
+    var rollCall = new RollCall(own.threads);
+    for (int i = 0; i < own.threads; i++) {
       int number = i;
       var loop = new HostLoop("host-" + number);
-      Context context = contexts.apply(loop, tagged(meters, number));
-      var memory =
-          new MemoryBudget(
-              () -> options.objectBytes() / options.hostThreads,
-              heap.crowding(),
-              heap::turnsMustWait);
+      var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait);
       Host host =
-          CompletableFuture.supplyAsync(
-                  () -> new Host(context, types::type, loop, options.idleRelease, memory), loop)
-              .join();
+          wiring.build(
+              address,
+              loop,
+              tagged(wiring.meters, number),
+              context -> new Host(context, types::type, loop, own.idleRelease, memory));
       running.add(new Running(host, loop));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));
     }
     heap.asLastResort(this::reloadCode);
-  }
-
-  Receiver newReceiver() {
-    return new Switchboard(running.stream().map(it -> new Mailbox(it.loop(), it.host())).toList());
+    wiring.transport.register(
+        address, new Switchboard(running.stream().map(Running::newMailbox).toList()));
   }
 
   Optional<String> obstacle() {

@@ -1,0 +1,44 @@
+package io.tenure.node;
+
+import static io.tenure.node.NodeOptions.require;
+
+import io.tenure.coordinator.Policy;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** What an operator can set on a coordinator. */
+final class CoordinatorOptions {
+  @Option(
+      names = "--initial-stores",
+      paramLabel = "N",
+      description = "Coordinator: wait for so many stores to begin. Default: ${DEFAULT-VALUE}.")
+  int initialStores = 3;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "Coordinator: of a new cluster's directory. Default: ${DEFAULT-VALUE}.")
+  int partitions = 6;
+
+  @Option(
+      names = "--shards-per-store",
+      paramLabel = "N",
+      description = "Coordinator: how many shards each store leads. Default: ${DEFAULT-VALUE}.")
+  int shardsPerStore = 1;
+
+  @Option(
+      names = "--repair-after",
+      defaultValue = "5m",
+      description =
+          "Coordinator: replace a node that is silent so long. Default: ${DEFAULT-VALUE}.")
+  Duration repairAfter;
+
+  Policy policy() {
+    return new Policy(initialStores, partitions, shardsPerStore, repairAfter);
+  }
+
+  void check() {
+    require(partitions > 0, "--partitions must be positive");
+    require(shardsPerStore > 0, "--shards-per-store must be positive");
+  }
+}

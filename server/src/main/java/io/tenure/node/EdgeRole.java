@@ -1,0 +1,42 @@
+package io.tenure.node;
+
+import io.netty.channel.EventLoopGroup;
+import io.tenure.edge.Hints;
+import io.tenure.edge.Lane;
+import io.tenure.http.HttpServer;
+import io.tenure.http.NodeControls;
+import io.tenure.net.NettyLoop;
+import io.tenure.net.Sockets;
+import io.tenure.wire.Address;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** The edge role: one {@link Lane} on each loop of the HTTP port. */
+final class EdgeRole {
+  /** About a tenth of the heap. */
+  private static final long HINTS = Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 2500);
+
+  private final Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
+
+  EdgeRole(EdgeOptions options, Wiring wiring, InetSocketAddress http, NodeControls node) {
+    EventLoopGroup loops = Sockets.newNappingLoops("http", options.threads, this::patienceNanosOf);
+    var hints = new Hints(HINTS);
+    for (int i = 0; i < options.threads; i++) {
+      var loop = new NettyLoop(loops.next());
+      Address address = Address.edgeLane(wiring.self.getId(), i);
+      lanes.put(loop.events(), wiring.start(address, loop, context -> new Lane(context, hints)));
+    }
+    HttpServer.start(http, loops, lanes, node, wiring.meters);
+  }
+
+  long refusedCalls() {
+    return lanes.values().stream().mapToLong(Lane::refusedCalls).sum();
+  }
+
+  private long patienceNanosOf(Executor loop) {
+    Lane lane = lanes.get(loop);
+    return lane == null ? 0 : lane.patienceNanos();
+  }
+}

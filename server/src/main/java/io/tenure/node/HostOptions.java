@@ -1,0 +1,49 @@
+package io.tenure.node;
+
+import static io.tenure.node.NodeOptions.require;
+
+import io.tenure.host.IdleRelease;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** What an operator can set on a host. */
+final class HostOptions {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  @Option(names = "--app", paramLabel = "JAR", description = "Host: a jar of object types.")
+  List<Path> apps = List.of();
+
+  @Option(
+      names = "--idle-release",
+      defaultValue = "1m..5m",
+      paramLabel = "TIME[..TIME]",
+      description =
+          "Host: release an object after so long without a call. Within a range, one that has come"
+              + " back after pauses is kept longer. Default: ${DEFAULT-VALUE}.")
+  IdleRelease idleRelease;
+
+  @Option(
+      names = "--object-bytes",
+      paramLabel = "N",
+      description =
+          "Host: memory for its objects. Default: half the heap, or a quarter beside other roles.")
+  private Long objectBytes;
+
+  @Option(
+      names = "--host-threads",
+      paramLabel = "N",
+      description =
+          "Host: threads for objects. Default: one for every eight cores and GiB of heap.")
+  int threads =
+      Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 8, HEAP_BYTES >> 30), 1, 16);
+
+  long objectBytes(boolean isOnlyRole) {
+    return objectBytes == null ? HEAP_BYTES / (isOnlyRole ? 2 : 4) : objectBytes;
+  }
+
+  void check() {
+    require(threads > 0, "--host-threads must be positive");
+    require(objectBytes == null || objectBytes > 0, "--object-bytes must be positive");
+  }
+}

@@ -1,0 +1,103 @@
+package io.tenure.node;
+
+import io.tenure.cluster.Layout;
+import io.tenure.cluster.Member;
+import io.tenure.coordinator.Planner;
+import io.tenure.loop.Loop;
+import io.tenure.loop.ThreadLoop;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Report;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the node's {@link Member}, and takes each map to the disk, the network and the roles. */
+final class Membership implements Member.Owner {
+  private static final Logger log = LoggerFactory.getLogger(Membership.class);
+
+  private final Wiring wiring;
+  private final DataFolder folder;
+  private final Seeds seeds;
+  private final ClusterMap savedMap;
+  private final Loop loop = new ThreadLoop("member");
+  private final CompletableFuture<String> refusal = new CompletableFuture<>();
+  private Optional<ReplicaRoles> replicas = Optional.empty();
+
+  /** Comes before listening, so that no node of another cluster is ever let in. */
+  Membership(Wiring wiring, DataFolder folder, Seeds seeds) {
+    this.wiring = wiring;
+    this.folder = folder;
+    this.seeds = seeds;
+    this.savedMap = folder.savedMap();
+    locateNodesOf(savedMap);
+  }
+
+  /** The result comes only if the cluster refuses this node, and is the reason. */
+  CompletableFuture<String> join(Optional<ReplicaRoles> ownReplicas) {
+    replicas = ownReplicas;
+    use(savedMap);
+    wiring.start(Address.member(wiring.self.getId()), loop, context -> new Member(context, this));
+    seeds.start(wiring.self);
+    return refusal;
+  }
+
+  Optional<String> obstacle() {
+    return Readiness.obstacle(wiring.layout(), wiring.self, seeds.silent());
+  }
+
+  @Override
+  public Collection<NodeInfo> seedsMet() {
+    return seeds.met();
+  }
+
+  @Override
+  public int seedCount() {
+    return seeds.count();
+  }
+
+  @Override
+  public void found(List<NodeInfo> founders) {
+    log.info("Founding a new cluster");
+    replicas.orElseThrow().follow(Planner.firstMap(UUID.randomUUID().toString(), founders));
+  }
+
+  @Override
+  public void adopt(ClusterMap map) {
+    folder.save(map);
+    locateNodesOf(map);
+    use(map);
+  }
+
+  private void locateNodesOf(ClusterMap map) {
+    wiring.transport.belongTo(map.getCluster());
+    for (NodeInfo node : map.getNodesList()) {
+      // An entry that has not changed may be older than what the node has told us itself.
+      if (!wiring.layout().node(node.getId()).equals(Optional.of(node))) {
+        wiring.transport.locate(node);
+      }
+    }
+  }
+
+  private void use(ClusterMap map) {
+    replicas.ifPresent(own -> own.follow(map));
+    wiring.publish(new Layout(map));
+  }
+
+  @Override
+  public List<Report.Led> groupsLed() {
+    return replicas.map(ReplicaRoles::led).orElse(List.of());
+  }
+
+  /** Lingers a moment, so that the other founders get to hear enough to say the same. */
+  @Override
+  public void refuse(String why) {
+    loop.after(Duration.ofSeconds(1).toNanos(), () -> refusal.complete(why));
+  }
+}

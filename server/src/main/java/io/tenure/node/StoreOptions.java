@@ -1,0 +1,32 @@
+package io.tenure.node;
+
+import static io.tenure.node.NodeOptions.require;
+
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** What an operator can set on a store. */
+final class StoreOptions {
+  @Option(
+      names = "--key-window",
+      defaultValue = "1h",
+      description = "Store: keep an idempotency key's result so long. Default: ${DEFAULT-VALUE}.")
+  Duration keyWindow;
+
+  @Option(
+      names = "--checkpoint-bytes",
+      paramLabel = "N",
+      description = "Store: checkpoint a replica after so much log. Default: ${DEFAULT-VALUE}.")
+  long checkpointBytes = 128 << 20;
+
+  @Option(
+      names = "--cache-bytes",
+      paramLabel = "N",
+      description = "Store: memory for RocksDB, outside the heap. Default: ${DEFAULT-VALUE}.")
+  long cacheBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 512L << 20, 4L << 30);
+
+  void check() {
+    require(checkpointBytes > 0, "--checkpoint-bytes must be positive");
+    require(cacheBytes > 0, "--cache-bytes must be positive");
+  }
+}

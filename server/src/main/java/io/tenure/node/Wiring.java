@@ -1,0 +1,54 @@
+package io.tenure.node;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.loop.Loop;
+import io.tenure.net.GatheringOutbox;
+import io.tenure.net.Mailbox;
+import io.tenure.net.Transport;
+import io.tenure.wire.Address;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Receiver;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What a node's roles share, and how their logic is joined to it. Any thread may use it. */
+final class Wiring {
+  final NodeInfo self;
+  final Transport transport;
+  final MeterRegistry meters;
+
+  private volatile Layout layout = Layout.NONE;
+
+  Wiring(NodeInfo self, Transport transport, MeterRegistry meters) {
+    this.self = self;
+    this.transport = transport;
+    this.meters = meters;
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  void publish(Layout newest) {
+    layout = newest;
+  }
+
+  /** Builds logic on its loop, and has it receive all that is sent to the address. */
+  <R extends Receiver> R start(Address address, Loop loop, Function<Context, R> logic) {
+    R receiver = build(address, loop, meters, logic);
+    transport.register(address, new Mailbox(loop, receiver));
+    return receiver;
+  }
+
+  /** Builds logic on its loop, the only thread that may touch it. It can send, but not receive. */
+  <R> R build(Address address, Loop loop, MeterRegistry ownMeters, Function<Context, R> logic) {
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    var outbox = new GatheringOutbox(loop, transport.outbox(address));
+    var context = new Context(self, address, loop, outbox, random, this::layout, ownMeters);
+    return CompletableFuture.supplyAsync(() -> logic.apply(context), loop).join();
+  }
+}
