@@ -16,10 +16,9 @@ import java.io.ByteArrayOutputStream;
  * 80 length name width index  a log's entry
  * </pre>
  *
- * <p>An activation is loaded from the lowest key up, so what nearly every turn needs comes first,
- * and logs' entries lie from 80 up, which is loaded only when read. Text is UTF-8, with a lone
- * surrogate encoded like any other code point: Java's own encoder would turn them all into one key,
- * "?".
+ * <p>What nearly every turn needs comes first, and arrives with the activation. Entries lie from 40
+ * up, which is loaded only when read. Text is UTF-8, with a lone surrogate encoded like any other
+ * code point: Java's own encoder would turn them all into one key, "?".
  */
 final class FieldKeys {
   /** Sorts after any text, because UTF-8 never has this byte. */

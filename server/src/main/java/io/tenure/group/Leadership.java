@@ -37,6 +37,7 @@ public final class Leadership {
     outbox.send(asker, leader);
   }
 
+  /** Any thread may call this. */
   public void answer(Address asker, long question, Answer.Builder answer) {
     outbox.send(asker, answer.setId(question).build());
   }

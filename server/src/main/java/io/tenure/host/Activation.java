@@ -89,6 +89,10 @@ final class Activation extends Line.Member<Activation> {
     return live.epoch;
   }
 
+  int stateBytes() {
+    return live.bytes();
+  }
+
   long lastUsedNanos() {
     return lastUsedNanos;
   }

@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import java.util.ArrayDeque;
@@ -8,72 +9,102 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * A tenancy's requests for state. Nobody knows an answer's size beforehand, so each counts as a
- * full page, and only so many are out at once that the pages fit into the link and into memory.
+ * A tenancy's requests for state. Nobody knows an answer's size beforehand, so each counts as the
+ * most that it allows, and only so many are out at once that the pages fit into the link and into
+ * memory. Nearly all are small, so a load first asks for little, and again if nothing fitted.
  */
 final class Loads {
+  static final int SMALL_PAGE_BYTES = 32 << 10;
+
   private static final long PAGE_BYTES = 1 << 20;
-  private static final int FEWEST_AT_ONCE = 2;
-  private static final int MOST_AT_ONCE = 64;
+  private static final int FEWEST_PAGES_AT_ONCE = 2;
+  private static final int MOST_PAGES_AT_ONCE = 64;
+  private static final int SMALL_PAGES_PER_PAGE = (int) (PAGE_BYTES / SMALL_PAGE_BYTES);
 
   private record Wanted(
-      Question.Builder question, BooleanSupplier still, Consumer<Page> then, Runnable refused) {}
+      String object, Load load, BooleanSupplier still, Consumer<Page> then, Runnable refused) {
+    boolean isSmall() {
+      return load.getMostBytes() > 0;
+    }
+
+    int shares() {
+      return isSmall() ? 1 : SMALL_PAGES_PER_PAGE;
+    }
+
+    Wanted inFull() {
+      return new Wanted(object, load.toBuilder().clearMostBytes().build(), still, then, refused);
+    }
+  }
 
   private final Tenancy tenancy;
   private final Memory memory;
-  private final int mostOut;
+  private final int mostShares;
   private final long shareBytes;
   private final Queue<Wanted> waiting = new ArrayDeque<>();
-  private int out;
+  private int sharesOut;
   private boolean ended;
 
   Loads(Tenancy tenancy, Memory memory) {
     this.tenancy = tenancy;
     this.memory = memory;
     long allowedBytes = memory.budgetBytes() / 8;
-    this.mostOut = Math.clamp(allowedBytes / PAGE_BYTES, FEWEST_AT_ONCE, MOST_AT_ONCE);
-    this.shareBytes = Math.min(PAGE_BYTES, allowedBytes / mostOut);
+    int pages = Math.clamp(allowedBytes / PAGE_BYTES, FEWEST_PAGES_AT_ONCE, MOST_PAGES_AT_ONCE);
+    this.mostShares = pages * SMALL_PAGES_PER_PAGE;
+    this.shareBytes = Math.min(SMALL_PAGE_BYTES, allowedBytes / mostShares);
   }
 
   /** A full host refuses. If it waited, so might all that could make room, each half loaded. */
   void ask(
-      Question.Builder question,
+      String object,
+      Load load,
       BooleanSupplier stillWanted,
       Consumer<Page> then,
       Runnable refused) {
-    waiting.add(new Wanted(question, stillWanted, then, refused));
+    waiting.add(new Wanted(object, load, stillWanted, then, refused));
     advance();
   }
 
   void end() {
     ended = true;
     waiting.clear();
-    memory.charge(-out * shareBytes);
+    memory.charge(-sharesOut * shareBytes);
   }
 
   private void advance() {
-    while (out < mostOut && !waiting.isEmpty()) {
-      Wanted load = waiting.remove();
-      if (!load.still().getAsBoolean()) {
+    while (!waiting.isEmpty() && sharesOut + waiting.element().shares() <= mostShares) {
+      Wanted wanted = waiting.remove();
+      if (!wanted.still().getAsBoolean()) {
         continue;
       }
-      if (!memory.admitsLoad()) {
-        load.refused().run();
+      if (memory.admitsLoad()) {
+        send(wanted);
       } else {
-        out++;
-        memory.charge(shareBytes);
-        tenancy.shared.loads().increment();
-        tenancy.ask(load.question(), () -> !ended, answer -> answered(load, answer.getPage()));
+        wanted.refused().run();
       }
     }
   }
 
-  private void answered(Wanted load, Page page) {
-    out--;
-    memory.charge(-shareBytes);
-    if (load.still().getAsBoolean()) {
-      load.then().accept(page);
+  private void send(Wanted wanted) {
+    count(wanted.shares());
+    tenancy.shared.loads().increment();
+    tenancy.ask(
+        Question.newBuilder().setObject(wanted.object()).setLoad(wanted.load()),
+        () -> !ended,
+        answer -> answered(wanted, answer.getPage()));
+  }
+
+  private void answered(Wanted wanted, Page page) {
+    count(-wanted.shares());
+    if (wanted.isSmall() && page.getIsCutShort() && page.getEntriesCount() == 0) {
+      waiting.add(wanted.inFull());
+    } else if (wanted.still().getAsBoolean()) {
+      wanted.then().accept(page);
     }
     advance();
+  }
+
+  private void count(int shares) {
+    sharesOut += shares;
+    memory.charge(shares * shareBytes);
   }
 }

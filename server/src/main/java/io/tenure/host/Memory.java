@@ -7,11 +7,13 @@ import java.time.Duration;
 
 /**
  * Keeps what a host's activations hold within its budget, at the cost of those that were called
- * long ago. One that has sockets, or was called just now, loses its state but keeps its lease.
+ * long ago. State goes before leases: it comes back from the shard's leader nearby, while a lease
+ * takes a round trip to another region.
  */
 final class Memory {
   private static final long WARM_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int SAMPLE = 8;
+  private static final double MOST_FOR_LEASES = 0.75;
 
   private final Context context;
   private final MemoryBudget budget;
@@ -75,10 +77,10 @@ final class Memory {
   /** Returns false if that was not possible, because all that is left is in use. */
   boolean makeRoom() {
     while (excessBytes() > 0) {
-      if (!asleep.isEmpty() && !isWarm(asleep.first())) {
+      if (!asleep.isEmpty() && !isWarm(asleep.first()) && (leasesCrowd() || awake.isEmpty())) {
         release(asleep.removeFirst());
       } else if (!awake.isEmpty()) {
-        shrink(takeStale());
+        shrink(takeWasteful());
       } else {
         return false;
       }
@@ -93,7 +95,7 @@ final class Memory {
     if (budget.heapWasCrowded().getAsBoolean()) {
       // What objects keep in plain fields is in no account, but goes with their instances.
       for (int left = Math.ceilDiv(awake.size(), 2); left > 0; left--) {
-        shrink(takeStale());
+        shrink(takeWasteful());
       }
     }
   }
@@ -102,26 +104,33 @@ final class Memory {
     return bytes - budget.bytes();
   }
 
-  /** The stalest of a few. Keeping them all in order would cost every call two waits for memory. */
-  private Activation takeStale() {
-    Activation stalest = awake.removeFirst();
+  private boolean leasesCrowd() {
+    long leases = (long) asleep.size() + awake.size();
+    return leases * Activation.OVERHEAD_BYTES > budget.bytes() * MOST_FOR_LEASES;
+  }
+
+  /** The worst of a few. Keeping them all in order would cost every call two waits for memory. */
+  private Activation takeWasteful() {
+    long nowNanos = context.nanoTime();
+    Activation worst = awake.removeFirst();
     for (int left = Math.min(SAMPLE - 1, awake.size()); left > 0; left--) {
       Activation next = awake.removeFirst();
-      boolean isStaler = next.lastUsedNanos() - stalest.lastUsedNanos() < 0;
-      awake.take(isStaler ? stalest : next);
-      stalest = isStaler ? next : stalest;
+      boolean isWorse = waste(next, nowNanos) > waste(worst, nowNanos);
+      awake.take(isWorse ? worst : next);
+      worst = isWorse ? next : worst;
     }
-    return stalest;
+    return worst;
+  }
+
+  /** A load costs much the same for any size, so one board makes room for thirty counters. */
+  private static double waste(Activation activation, long nowNanos) {
+    return (nowNanos - activation.lastUsedNanos() + 1.0) * (activation.stateBytes() + 1);
   }
 
   private void shrink(Activation activation) {
-    if (activation.isInUse()) {
-      activation.hibernate();
-    } else if (isWarm(activation)) {
-      activation.hibernate();
+    activation.hibernate();
+    if (!activation.isInUse()) {
       asleep.take(activation);
-    } else {
-      release(activation);
     }
   }
 

@@ -161,8 +161,10 @@ final class Runner extends Line.Member<Runner> {
   }
 
   private void load(Turn turn) {
+    int mostBytes = live.bytes() < Loads.SMALL_PAGE_BYTES / 2 ? Loads.SMALL_PAGE_BYTES : 0;
     tenancy.loads.ask(
-        Question.newBuilder().setObject(activation.object).setLoad(turn.missing()),
+        activation.object,
+        turn.missing().toBuilder().setMostBytes(mostBytes).build(),
         () -> !activation.isClosed(),
         page -> {
           live.loaded(page);

@@ -6,6 +6,9 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -28,6 +31,20 @@ public final class Rocks implements AutoCloseable {
   private static final long KIB = 1024;
   private static final long MIB = 1024 * KIB;
 
+  /** They mostly wait for the disk, so their number has little to do with the cores. */
+  private static final int READERS = 8;
+
+  private static final int MOST_WAITING_READS = 16_384;
+
+  private final ExecutorService readers =
+      new ThreadPoolExecutor(
+          READERS,
+          READERS,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MOST_WAITING_READS),
+          Thread.ofPlatform().name("table-reader-", 0).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
   private final ExecutorService writers =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("table-writer-", 0).daemon().factory());
@@ -63,6 +80,10 @@ public final class Rocks implements AutoCloseable {
     return bufferBytes;
   }
 
+  Executor readers() {
+    return readers;
+  }
+
   Executor writers() {
     return writers;
   }
@@ -78,6 +99,7 @@ public final class Rocks implements AutoCloseable {
   /** Call this only after closing every database. */
   @Override
   public void close() {
+    readers.shutdown();
     writers.shutdown();
     forTables.close();
     deletions.close();
@@ -118,6 +140,7 @@ public final class Rocks implements AutoCloseable {
         .setLevel0StopWritesTrigger(48)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setTableFormatConfig(blocks())
+        .useFixedLengthPrefixExtractor(Table.TELLING_BYTES)
         .setCreateIfMissing(true)
         .setMaxWriteBufferNumber(4)
         .setMaxBackgroundJobs(2)

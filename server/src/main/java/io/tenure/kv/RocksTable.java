@@ -22,21 +22,23 @@ public final class RocksTable implements Table, AutoCloseable {
   private static final byte[] APPLIED_KEY = {0, 'i'};
   private static final byte[] FIRST_UNRESERVED_KEY = {1};
   private static final byte[] ALONE = {};
-  private static final long FORMAT = 2;
+  private static final long FORMAT = 3;
 
   private final Database database;
   private final WriteBehind rows;
+  private final Asides asides;
   private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
 
   /** Held throughout a checkpoint, which holds the table's own lock only for a moment. */
   private final Object checkpointing = new Object();
 
   private long appliedIndex;
-  private boolean closed;
+  private volatile boolean closed;
 
   private RocksTable(Rocks rocks, Path folder) {
     this.database = new Database(rocks.openTable(folder));
     this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBytes());
+    this.asides = new Asides(rocks.readers());
   }
 
   /** Opens the table in this folder, or a new one if there is none. */
@@ -62,7 +64,7 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
-  public synchronized byte[] get(byte[] key) {
+  public byte[] get(byte[] key) {
     requireOpen();
     return rows.get(key);
   }
@@ -81,7 +83,7 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
-  public synchronized void scan(
+  public void scan(
       byte[] series,
       byte[] from,
       byte[] to,
@@ -95,6 +97,11 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
+  public void readAside(Runnable reads) {
+    asides.start(reads);
+  }
+
+  @Override
   public void putIn(byte[] series, byte[] key, byte[] value) {
     requireUnreserved(series);
     staged.add(buffer -> buffer.add(series, key, value));
@@ -103,13 +110,13 @@ public final class RocksTable implements Table, AutoCloseable {
   @Override
   public synchronized void commit(long index) {
     requireOpen();
-    WriteBuffer buffer = rows.filling();
-    staged.forEach(change -> change.accept(buffer));
+    asides.throwIfAnyFailed();
+    staged.add(buffer -> buffer.add(APPLIED_KEY, ALONE, bytes(index)));
+    rows.add(staged);
     staged.clear();
-    buffer.add(APPLIED_KEY, ALONE, bytes(index));
     appliedIndex = index;
     // Sealing throws if the last write failed, which should not go unnoticed for long.
-    if (buffer.isFull() || rows.written().isCompletedExceptionally()) {
+    if (rows.isFull() || rows.written().isCompletedExceptionally()) {
       rows.seal();
     }
   }
@@ -134,6 +141,7 @@ public final class RocksTable implements Table, AutoCloseable {
 
   @Override
   public void close() {
+    asides.stop();
     synchronized (checkpointing) {
       synchronized (this) {
         closed = true;
@@ -156,7 +164,7 @@ public final class RocksTable implements Table, AutoCloseable {
   private void load(Path folder) {
     long format = number(get(FORMAT_KEY));
     if (format == 0) {
-      rows.filling().add(FORMAT_KEY, ALONE, bytes(FORMAT));
+      rows.add(List.of(buffer -> buffer.add(FORMAT_KEY, ALONE, bytes(FORMAT))));
     } else if (format != FORMAT) {
       throw DiskException.unknownFormat(folder.toString(), format, FORMAT);
     }

@@ -3,6 +3,7 @@ package io.tenure.kv;
 import static io.tenure.kv.WriteBuffer.isDeletion;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,10 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /**
  * Two buffers in front of a database: one fills while another thread writes the other. Reads look
- * at all three, newest first. One thread at a time may use it.
+ * at all three, newest first. One thread at a time may write, and any may read. The lock is never
+ * held while a read waits for the disk.
  */
 final class WriteBehind {
   private final Database database;
@@ -23,6 +26,7 @@ final class WriteBehind {
   /** It stays readable until it is used again, so no reader has to know when the write ends. */
   private WriteBuffer sealed;
 
+  private volatile long seals;
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
   WriteBehind(Database database, Executor writers, int bufferBytes) {
@@ -32,8 +36,13 @@ final class WriteBehind {
     this.sealed = new WriteBuffer(bufferBytes);
   }
 
-  WriteBuffer filling() {
-    return filling;
+  /** No read sees a part of these changes. */
+  synchronized void add(List<Consumer<WriteBuffer>> changes) {
+    changes.forEach(change -> change.accept(filling));
+  }
+
+  boolean isFull() {
+    return filling.isFull();
   }
 
   /** Completes once the database has all that was sealed so far, or has failed to take it. */
@@ -45,9 +54,12 @@ final class WriteBehind {
   void seal() {
     await(written);
     WriteBuffer full = filling;
-    filling = sealed;
-    filling.clear();
-    sealed = full;
+    synchronized (this) {
+      filling = sealed;
+      filling.clear();
+      sealed = full;
+      seals++;
+    }
     written = CompletableFuture.runAsync(() -> database.write(full.sorted()), writers);
   }
 
@@ -60,8 +72,11 @@ final class WriteBehind {
   }
 
   byte[] get(byte[] key) {
-    byte[] value = filling.find(key);
-    value = value != null ? value : sealed.find(key);
+    byte[] value;
+    synchronized (this) {
+      value = filling.find(key);
+      value = value != null ? value : sealed.find(key);
+    }
     return isDeletion(value) ? null : value != null ? value : database.get(key);
   }
 
@@ -72,9 +87,24 @@ final class WriteBehind {
       boolean downwards,
       BiPredicate<byte[], byte[]> visitor) {
     NavigableMap<byte[], byte[]> found = new TreeMap<>(Arrays::compareUnsigned);
-    filling.collect(series, from, to, found);
-    sealed.collect(series, from, to, found);
-    NavigableMap<byte[], byte[]> newer = downwards ? found.descendingMap() : found;
+    while (true) {
+      long sealsBefore = seals;
+      try (Cursor stored = database.open(series, from, to, downwards)) {
+        synchronized (this) {
+          if (seals != sealsBefore) {
+            continue; // The buffer that was just emptied may have had rows that the cursor lacks.
+          }
+          filling.collect(series, from, to, found);
+          sealed.collect(series, from, to, found);
+        }
+        merge(stored, downwards ? found.descendingMap() : found, visitor);
+        return;
+      }
+    }
+  }
+
+  private static void merge(
+      Cursor older, NavigableMap<byte[], byte[]> newer, BiPredicate<byte[], byte[]> visitor) {
     BiPredicate<byte[], byte[]> merge =
         (key, stored) -> {
           if (newer.isEmpty()) {
@@ -83,7 +113,7 @@ final class WriteBehind {
           newer.putIfAbsent(key, stored);
           return drain(newer.headMap(key, true), visitor);
         };
-    if (database.scan(series, from, to, downwards, merge)) {
+    if (older.visit(merge)) {
       drain(newer, visitor);
     }
   }

@@ -10,8 +10,6 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Predicate;
 
 /** The state and events of a shard's objects. Whether a write is allowed is not decided here. */
@@ -19,9 +17,6 @@ final class Contents {
   static final int EVENTS_KEPT = 4096;
 
   private static final int PAGE_BYTES = 1 << 20;
-  private static final int PRELOAD_BYTES = 8 << 10;
-  private static final Load PRELOAD =
-      Load.newBuilder().setTo(StateKeys.LAZY).setLimit(Integer.MAX_VALUE).build();
 
   private final Table table;
   private final StateRows state;
@@ -45,21 +40,13 @@ final class Contents {
     }
   }
 
-  /** The keys that an object wants with its activation, as far as they are small. */
-  Page preload(String object, Lease lease) {
-    ByteString end = lease.getHasLazyRows() ? StateKeys.LAZY : StateKeys.END;
-    return read(object, lease, PRELOAD, end, PRELOAD_BYTES, 0);
-  }
-
+  /** Any thread may call this. Each key is read as of the lease, or of some later commit. */
   Page load(String object, Lease lease, Load load) {
     // Going up, a page also says how far beyond its range there is nothing. Otherwise each append
     // to a log would leave an unknown gap before it, and the next read would have to load again.
     ByteString end = load.getDownwards() ? load.getTo() : StateKeys.END;
-    return read(object, lease, load, end, PAGE_BYTES, 1);
-  }
-
-  private Page read(
-      String object, Lease lease, Load load, ByteString end, int maxBytes, int minEntries) {
+    boolean isBounded = load.getMostBytes() > 0;
+    int mostBytes = isBounded ? Math.min(load.getMostBytes(), PAGE_BYTES) : PAGE_BYTES;
     Page.Builder page = Page.newBuilder().setFrom(load.getFrom()).setTo(end);
     var visitor =
         new Predicate<Entry>() {
@@ -70,12 +57,15 @@ final class Contents {
             ByteString key = entry.getKey();
             bytes += key.size() + entry.getValue().size();
             int count = page.getEntriesCount();
-            boolean fits = count < minEntries || (count < load.getLimit() && bytes <= maxBytes);
-            if (fits
-                && ByteString.unsignedLexicographicalComparator().compare(key, load.getTo()) < 0) {
+            boolean isWanted =
+                count < load.getLimit()
+                    && ByteString.unsignedLexicographicalComparator().compare(key, load.getTo())
+                        < 0;
+            if (isWanted && (bytes <= mostBytes || (count == 0 && !isBounded))) {
               page.addEntries(entry);
               return true;
             }
+            page.setIsCutShort(isWanted);
             // The page reaches right up to the first entry that it leaves out.
             if (load.getDownwards()) {
               page.setFrom(key.concat(ByteString.copyFrom(new byte[1])));
@@ -91,10 +81,11 @@ final class Contents {
 
   /**
    * A page of the events in (after, upTo]. It starts later if the first ones are no longer kept.
+   * Any thread may call this.
    */
   Events events(String object, long after, long upTo, long lastEvent) {
     long first = Math.max(after, lastEvent - EVENTS_KEPT) + 1;
-    List<ByteString> data = new ArrayList<>();
+    Events.Builder page = Events.newBuilder().setFirst(first);
     long[] bytes = {0};
     if (first <= upTo) {
       table.scan(
@@ -102,12 +93,14 @@ final class Contents {
           Rows.event(first),
           Rows.event(upTo + 1),
           false,
-          (_, event) -> {
-            data.add(UnsafeByteOperations.unsafeWrap(event));
+          (key, event) -> {
+            // Later commits may have dropped the first few meanwhile.
+            page.setFirst(Rows.eventNumber(key) - page.getDataCount());
+            page.addData(UnsafeByteOperations.unsafeWrap(event));
             bytes[0] += event.length;
             return bytes[0] < PAGE_BYTES;
           });
     }
-    return Events.newBuilder().setFirst(first).addAllData(data).build();
+    return page.build();
   }
 }

@@ -4,13 +4,14 @@ import io.tenure.group.Records;
 import io.tenure.kv.Table;
 import io.tenure.wire.Lease;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
 final class Leases {
-  /** At about 130 bytes each, a store's three shards take at most a fortieth of the heap. */
+  /** At about 130 bytes each, a store's three shards take at most a tenth of the heap. */
   private static final int MOST_CACHED =
-      (int) Math.min(1 << 22, Runtime.getRuntime().maxMemory() / 16_000);
+      (int) Math.min(1 << 22, Runtime.getRuntime().maxMemory() / 4000);
 
   /** A lease that the entry which is being applied has looked at. */
   private static final class Open {
@@ -40,6 +41,15 @@ final class Leases {
   /** As of the last commit. */
   Lease committed(String object) {
     return read(Rows.lease(object));
+  }
+
+  /** Reading a row leaves it in the table's own cache. */
+  void fetchAhead(List<String> objects) {
+    List<byte[]> rows =
+        objects.stream().map(Rows::lease).filter(row -> cache.get(row) == null).toList();
+    if (!rows.isEmpty()) {
+      table.readAside(() -> rows.forEach(table::get));
+    }
   }
 
   void put(String object, Lease lease) {

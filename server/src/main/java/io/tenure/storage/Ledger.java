@@ -6,9 +6,7 @@ import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
-import io.tenure.wire.Load;
 import io.tenure.wire.Operation;
-import io.tenure.wire.Page;
 import io.tenure.wire.TenancyRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -140,15 +138,16 @@ final class Ledger {
         .setHolder(holder == null ? "" : holder.getHost());
   }
 
-  Page preload(String object) {
-    return contents.preload(object, leases.committed(object));
+  Lease lease(String object) {
+    return leases.committed(object);
   }
 
-  Page load(String object, Load load) {
-    return contents.load(object, leases.committed(object), load);
-  }
-
-  long lastEvent(String object) {
-    return leases.committed(object).getLastEvent();
+  /** Has the leases that a batch claims fetched from disk while it goes through the log. */
+  void prepare(Batch batch) {
+    leases.fetchAhead(
+        batch.getOperationsList().stream()
+            .filter(Operation::hasClaim)
+            .map(Operation::getObject)
+            .toList());
   }
 }

@@ -2,44 +2,66 @@ package io.tenure.storage;
 
 import io.tenure.kv.Table;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Events;
+import io.tenure.wire.Lease;
+import io.tenure.wire.Load;
+import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.Roster;
-import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Answers the questions that need no log entry. The replica may be a deposed leader, so an asker
  * that needs fresh state says how far the log must have been applied.
  */
 record Queries(Table table, Ledger ledger) {
-  /** Returns nothing if this replica is too far behind. */
-  Optional<Answer.Builder> answer(Question question) {
+  /** Returns false if this replica is too far behind. The reply may come on any thread. */
+  boolean answer(Question question, Consumer<Answer.Builder> reply) {
     if (table.appliedIndex() < question.getMinIndex()) {
-      return Optional.empty();
+      return false;
     }
     String object = question.getObject();
     Answer.Builder answer = Answer.newBuilder();
-    return switch (question.getKindCase()) {
-      case LOAD -> Optional.of(answer.setPage(ledger.load(object, question.getLoad())));
-      case FIND_KEY -> Optional.of(answer.setKey(ledger.keys.find(object, question.getFindKey())));
-      case READ_EVENTS -> events(object, question.getReadEvents());
-      case ROSTER -> Optional.of(answer.setRoster(roster()));
+    switch (question.getKindCase()) {
+      case LOAD -> load(object, question.getLoad(), page -> reply.accept(answer.setPage(page)));
+      case FIND_KEY -> reply.accept(answer.setKey(ledger.keys.find(object, question.getFindKey())));
+      case READ_EVENTS -> {
+        return events(object, question.getReadEvents(), it -> reply.accept(answer.setEvents(it)));
+      }
+      case ROSTER -> reply.accept(answer.setRoster(roster()));
       case DESCRIBE ->
-          Optional.of(
+          reply.accept(
               answer.setDescription(
                   ledger.describe(object).setKeyClockMillis(ledger.keys.clock().getNowMillis())));
-      default -> Optional.empty();
-    };
+      default -> {
+        return false;
+      }
+    }
+    return true;
   }
 
-  private Optional<Answer.Builder> events(String object, ReadEvents read) {
-    long lastEvent = ledger.lastEvent(object);
-    if (lastEvent < read.getUpTo()) {
-      return Optional.empty();
+  /**
+   * The rows may be newer than the lease. That does no harm: the holder keeps its own writes until
+   * it has the page, and nobody else writes while it may use one.
+   */
+  private void load(String object, Load load, Consumer<Page> reply) {
+    Lease lease = ledger.lease(object);
+    if (StateRows.holdsStartOf(lease, load)) {
+      reply.accept(StateRows.inLease(lease));
+    } else {
+      table.readAside(() -> reply.accept(ledger.contents.load(object, lease, load)));
     }
-    return Optional.of(
-        Answer.newBuilder()
-            .setEvents(ledger.contents.events(object, read.getAfter(), read.getUpTo(), lastEvent)));
+  }
+
+  private boolean events(String object, ReadEvents read, Consumer<Events> reply) {
+    long last = ledger.lease(object).getLastEvent();
+    if (last < read.getUpTo()) {
+      return false;
+    }
+    table.readAside(
+        () -> reply.accept(ledger.contents.events(object, read.getAfter(), read.getUpTo(), last)));
+    return true;
   }
 
   private Roster.Builder roster() {

@@ -2,10 +2,17 @@ package io.tenure.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.kv.Table;
+import io.tenure.wire.Hashes;
+import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.Locale;
 
 /** The keys of a shard's table. The first byte says what kind of row it is. */
 final class Rows {
+  private static final int UUID_VERSION_AT = 14;
+
   private Rows() {}
 
   static byte[] tenancies() {
@@ -22,16 +29,20 @@ final class Rows {
 
   /** A series, by the object's own keys. */
   static byte[] state(String object) {
-    return start('s', object, 0).array();
+    return series('s', object);
   }
 
   /** A series, by {@link #event}. */
   static byte[] events(String object) {
-    return start('e', object, 0).array();
+    return series('e', object);
   }
 
   static byte[] event(long number) {
     return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  static long eventNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong();
   }
 
   /** The mark that an opaque key leaves for good. */
@@ -42,16 +53,38 @@ final class Rows {
 
   /** Results sort by time first, so that one range deletion expires them for all objects. */
   static byte[] keyResult(long millis, String object, String key) {
-    byte[] rest = (key + " " + object).getBytes(UTF_8);
-    return ByteBuffer.allocate(1 + Long.BYTES + rest.length)
+    byte[] shortKey = shortened(key);
+    byte[] name = object.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + Long.BYTES + shortKey.length + name.length)
         .put((byte) 'r')
         .putLong(millis)
-        .put(rest)
+        .put(shortKey)
+        .put(name)
         .array();
+  }
+
+  /** Of a UUIDv7 as it is usually written, only the ten bytes after its time. */
+  private static byte[] shortened(String key) {
+    if (Keys.timeOf(key) == Keys.NO_TIME || !key.equals(key.toLowerCase(Locale.ROOT))) {
+      return start('"', key, 0).array();
+    }
+    // These start with the version, 7, and so never with a quotation mark.
+    return HexFormat.of().parseHex(key.substring(UUID_VERSION_AT).replace("-", ""));
   }
 
   static byte[] firstKeyResultAt(long millis) {
     return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 'r').putLong(millis).array();
+  }
+
+  /** A hash makes up the rest of the {@link Table#TELLING_BYTES}, since names start alike. */
+  private static byte[] series(char kind, String object) {
+    byte[] name = object.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + Integer.BYTES + Short.BYTES + name.length)
+        .put((byte) kind)
+        .putInt((int) Hashes.of(object))
+        .putShort((short) name.length)
+        .put(name)
+        .array();
   }
 
   /** The length comes first, or one object's rows could pass for those of a longer name. */

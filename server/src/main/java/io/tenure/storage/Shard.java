@@ -73,6 +73,8 @@ public final class Shard implements Machine {
     } else if (!intake.offer(
         host.node(), batch, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
       report(host.node(), batch, Verdict.GAP);
+    } else {
+      ledger.prepare(batch);
     }
   }
 
@@ -85,12 +87,8 @@ public final class Shard implements Machine {
               .setHost(asker.node())
               .setQuestion(question.getId())
               .setOpen(question.getOpenTenancy()));
-    } else {
-      queries
-          .answer(question)
-          .ifPresentOrElse(
-              answer -> leadership.answer(asker, question.getId(), answer),
-              () -> leadership.decline(asker, question));
+    } else if (!queries.answer(question, it -> leadership.answer(asker, question.getId(), it))) {
+      leadership.decline(asker, question);
     }
   }
 
@@ -159,7 +157,7 @@ public final class Shard implements Machine {
     ClaimResult.Builder outcome = ledger.describe(object);
     boolean won = outcome.getLease().getTenancy() == claimant;
     if (won && outcome.getLease().getSequence() > 0) {
-      outcome.setState(ledger.preload(object));
+      outcome.setState(StateRows.inLease(ledger.lease(object)));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
       Contested contested =
           Contested.newBuilder().setShard(parts.group()).setObject(object).build();

@@ -6,6 +6,7 @@ import io.tenure.group.Records;
 import io.tenure.kv.Table;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
+import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
@@ -14,9 +15,9 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Where an object's state lies. The keys that come with an activation are kept in its lease for as
- * long as they are small. So a counter is one row, and activating it takes no scan. Once they
- * outgrow that they all become rows of their own, as the other keys always are.
+ * Where an object's state lies. The eager keys are kept in its lease for as long as they are small,
+ * and then come with its activation. So a counter is one row. Once they outgrow that they all
+ * become rows of their own, as the other keys always are.
  */
 record StateRows(Table table) {
   private static final int SMALL_BYTES = 128;
@@ -44,6 +45,22 @@ record StateRows(Table table) {
     if (small != null) {
       lease.setSmallState(Page.newBuilder().addAllEntries(small).build().toByteString());
     }
+  }
+
+  /** What the lease itself says of the start of the state. */
+  static Page inLease(Lease lease) {
+    if (lease.getHasEagerRows()) {
+      return Page.getDefaultInstance();
+    }
+    return Records.parse(Page.parser(), lease.getSmallState()).toBuilder()
+        .setTo(lease.getHasLazyRows() ? StateKeys.LAZY : StateKeys.END)
+        .build();
+  }
+
+  /** Whether {@link #inLease} has the first key that this load wants, and so will do for it. */
+  static boolean holdsStartOf(Lease lease, Load load) {
+    return !lease.getHasEagerRows()
+        && (!lease.getHasLazyRows() || (!load.getDownwards() && isEager(load.getFrom())));
   }
 
   /** Visits the keys in [from, to) until the visitor returns false. */
@@ -77,9 +94,11 @@ record StateRows(Table table) {
       Predicate<Entry> visitor) {
     boolean[] wantsMore = {true};
     if (lease.getHasEagerRows() || (lease.getHasLazyRows() && isBelow(StateKeys.LAZY, to))) {
+      // The table may be newer than the lease, and have rows for what is still in there.
+      boolean isInLease = !lease.getHasEagerRows() && isEager(from);
       table.scan(
           Rows.state(object),
-          from.toByteArray(),
+          (isInLease ? StateKeys.LAZY : from).toByteArray(),
           to.toByteArray(),
           downwards,
           (key, value) -> wantsMore[0] = visitor.test(entryOf(key, value)));

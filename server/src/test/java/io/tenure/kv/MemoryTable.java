@@ -62,6 +62,11 @@ public final class MemoryTable implements Table {
   }
 
   @Override
+  public void readAside(Runnable reads) {
+    reads.run();
+  }
+
+  @Override
   public long appliedIndex() {
     return appliedIndex;
   }

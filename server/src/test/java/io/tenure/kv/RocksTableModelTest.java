@@ -81,6 +81,42 @@ class RocksTableModelTest {
     }
   }
 
+  @Test
+  void scansRunAsideDuringCommits_eachSeesOneCommitWhole_andNoneOlderThanItsStart() {
+    byte[] series = series();
+    List<CompletableFuture<List<Integer>>> scans = new ArrayList<>();
+    for (int commit = 0; commit < 1000; commit++) {
+      // Each commit moves a window of ten rows on by one. Seven commits fill a buffer.
+      table.putIn(series, numbered(commit), new byte[10_000]);
+      table.putIn(series, numbered(commit - 10), null);
+      table.commit(commit + 1);
+      var scan = new CompletableFuture<List<Integer>>();
+      scans.add(scan);
+      table.readAside(() -> scan.complete(numbersIn(series)));
+    }
+
+    for (int commit = 10; commit < scans.size(); commit++) {
+      List<Integer> seen = scans.get(commit).join();
+      assertThat(seen).hasSize(10).startsWith(seen.getLast() - 9);
+      assertThat(seen.getLast()).isGreaterThanOrEqualTo(commit);
+    }
+  }
+
+  private static byte[] numbered(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+
+  private List<Integer> numbersIn(byte[] series) {
+    List<Integer> numbers = new ArrayList<>();
+    table.scan(
+        series,
+        numbered(0),
+        LAST_KEY,
+        false,
+        (key, _) -> numbers.add(ByteBuffer.wrap(key).getInt()));
+    return numbers;
+  }
+
   private void assertMatchesTheLog(Table actual) {
     var model = new MemoryTable();
     log.subList(0, (int) actual.appliedIndex())
@@ -150,9 +186,9 @@ class RocksTableModelTest {
     return ByteBuffer.allocate(1 + key.length).put((byte) 'p').put(key).array();
   }
 
-  /** Some of these have the same hash. */
+  /** Some of these have the same hash, and some the same telling bytes. */
   private byte[] series() {
-    return new byte[] {'s', (byte) random.nextInt(3), (byte) (31 * random.nextInt(3))};
+    return new byte[] {'s', 0, 0, 0, (byte) random.nextInt(3), (byte) (31 * random.nextInt(3))};
   }
 
   /** Mostly zeros, so that keys repeat, share long starts, and are prefixes of each other. */

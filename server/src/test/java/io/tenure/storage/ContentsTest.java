@@ -46,10 +46,9 @@ class ContentsTest {
         assertThat(load.getDownwards() ? page.getEntriesList().reversed() : page.getEntriesList())
             .isEqualTo(inRange)
             .hasSize(Math.min(load.getLimit(), model.subMap(key(from), load.getTo()).size()));
-        Page first = stored.preload();
+        Page first = stored.inLease();
         assertThat(first.getEntriesList())
-            .isEqualTo(List.copyOf(model.headMap(first.getTo()).values()))
-            .isEqualTo(List.copyOf(model.headMap(StateKeys.LAZY).values()));
+            .isEqualTo(List.copyOf(model.headMap(first.getTo()).values()));
       }
     }
   }
@@ -62,12 +61,12 @@ class ContentsTest {
     stored.write(Commit.newBuilder().addWrites(cell).build());
 
     assertThat(stored.rows()).isZero();
-    assertThat(stored.preload())
+    assertThat(stored.inLease())
         .isEqualTo(Page.newBuilder().setTo(StateKeys.END).addEntries(cell).build());
   }
 
   /** The seventh is the first that does not come with the activation. */
   private static ByteString key(int number) {
-    return ByteString.copyFrom(new byte[] {(byte) (0x7a + number)});
+    return ByteString.copyFrom(new byte[] {(byte) (0x3a + number)});
   }
 }

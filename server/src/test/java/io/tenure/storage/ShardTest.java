@@ -309,7 +309,7 @@ class ShardTest {
   private static Commit.Builder write(long epoch, long sequence, String value) {
     var entry =
         Entry.newBuilder()
-            .setKey(ByteString.copyFromUtf8("k"))
+            .setKey(ByteString.copyFromUtf8("\1cell"))
             .setValue(ByteString.copyFromUtf8(value));
     return Commit.newBuilder().setEpoch(epoch).setSequence(sequence).addWrites(entry);
   }

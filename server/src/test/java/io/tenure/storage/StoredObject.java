@@ -23,8 +23,8 @@ public final class StoredObject {
     return contents.load(OBJECT, lease.build(), load);
   }
 
-  Page preload() {
-    return contents.preload(OBJECT, lease.build());
+  Page inLease() {
+    return StateRows.inLease(lease.build());
   }
 
   int rows() {
