@@ -26,9 +26,11 @@ import java.util.stream.Collectors;
 /**
  * One seed: a fresh cluster, its load, its faults and its verdict.
  *
+ * @param threads of each host, and of each edge
  * @param bug planted in every node, or null
  */
-record Run(long seed, Layout layout, List<Fault> faults, int objectsPerType, PlantedBug bug) {
+record Run(
+    long seed, Layout layout, int threads, List<Fault> faults, int objectsPerType, PlantedBug bug) {
   private static final Cluster.Tuning TUNING =
       new Cluster.Tuning(
           128 * 1024, Duration.ofSeconds(3), Duration.ofSeconds(40), Duration.ofSeconds(15));
@@ -37,10 +39,11 @@ record Run(long seed, Layout layout, List<Fault> faults, int objectsPerType, Pla
 
   /** The seed decides the faults, their victims and the load, but not how threads interleave. */
   String command() {
-    return "./tenure torture --seed %d --layout %s --objects %d --faults %s%s"
+    return "./tenure torture --seed %d --layout %s --threads %d --objects %d --faults %s%s"
         .formatted(
             seed,
             layout,
+            threads,
             objectsPerType,
             faults.stream().map(Fault::toString).collect(Collectors.joining(",")),
             bug == null ? "" : " --plant " + bug.name().toLowerCase(Locale.ROOT).replace('_', '-'));
@@ -53,6 +56,7 @@ record Run(long seed, Layout layout, List<Fault> faults, int objectsPerType, Pla
     List<Fault> injected;
     Server server = bug == null ? Server.AS_BUILT : Server.with(bug, folder);
     try (var cluster = new Cluster(folder, layout, TUNING, server)) {
+      cluster.giveThreads(threads);
       start(cluster, folder);
       try (var recorder = new Recorder(evidence.history(), seed, TUNING.keyWindow(), progress)) {
         var load =

@@ -33,6 +33,9 @@ final class StormCommand implements Callable<Integer> {
   @Option(names = "--connections", paramLabel = "N", description = "Calls in flight at once.")
   int connections = 4000;
 
+  @Option(names = "--threads", paramLabel = "N", description = "Of each host and each edge.")
+  int threads = 1;
+
   @Option(names = "--out", paramLabel = "DIR", description = "The run gets a folder here.")
   Path out = Path.of(".tenure/torture");
 
@@ -42,6 +45,7 @@ final class StormCommand implements Callable<Integer> {
     Path folder = Folders.emptied(out.resolve("storm").toAbsolutePath());
     var evidence = new Evidence(folder);
     try (var cluster = new Cluster(folder, Layout.SEPARATED, TUNING)) {
+      cluster.giveThreads(threads);
       Run.start(cluster, folder);
       try (var recorder = new Recorder(evidence.history(), 0, HOUR, console::println)) {
         new Storm(cluster, recorder, connections).run(objects);

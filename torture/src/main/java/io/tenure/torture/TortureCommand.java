@@ -55,6 +55,12 @@ final class TortureCommand implements Callable<Integer> {
   @Option(names = "--layout", description = "${COMPLETION-CANDIDATES}; by default the seed's.")
   Layout layout;
 
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Of each host and each edge; by default 1 for odd seeds and 3 for even ones.")
+  Integer threads;
+
   @Option(names = "--objects", paramLabel = "N", description = "Busy objects of each type.")
   int objectsPerType = 3;
 
@@ -108,7 +114,7 @@ final class TortureCommand implements Callable<Integer> {
     return LongStream.rangeClosed(first, last);
   }
 
-  private Run plan(long seed) {
+  Run plan(long seed) {
     List<Layout> layouts =
         Stream.of(Layout.values())
             .filter(each -> faults == null || faults.stream().allMatch(one -> one.suits(each)))
@@ -117,7 +123,10 @@ final class TortureCommand implements Callable<Integer> {
     List<Fault> schedule =
         faults != null ? faults : Schedule.draw(chosen, count, new SplittableRandom(seed).split());
     Schedule.validate(chosen, schedule);
-    return new Run(seed, chosen, schedule, objectsPerType, bug);
+    // Not drawn, since a draw would change all that the seed decides after it.
+    int seedsThreads = seed % 2 == 0 ? 3 : 1;
+    return new Run(
+        seed, chosen, threads != null ? threads : seedsThreads, schedule, objectsPerType, bug);
   }
 
   private static void summarize(PrintWriter console, Map<Fault, Integer> injected, Verdict total) {

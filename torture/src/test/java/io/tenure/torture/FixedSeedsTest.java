@@ -28,7 +28,7 @@ class FixedSeedsTest {
   void partitionsAndLostDisks_breakNoPromise() throws IOException {
     var evidence = new Evidence(Path.of("target/torture/seed-1").toAbsolutePath());
     var faults = List.of(ISOLATE_REGION, POWER_LOSS, ROLLBACK, EMPTY_DISK, LOSE_REGION);
-    var run = new Run(1, Layout.COMBINED, faults, 1, null);
+    var run = new Run(1, Layout.COMBINED, 1, faults, 1, null);
     System.out.println(run.command());
 
     Verdict verdict = run.execute(evidence.folder(), System.out::println).verdict();
@@ -46,7 +46,7 @@ class FixedSeedsTest {
   @Test
   void floodsAndBigRoom_breakNoPromise() throws IOException {
     Path folder = Path.of("target/torture/seed-3").toAbsolutePath();
-    var run = new Run(3, Layout.COMBINED, List.of(HOT_FLOOD, FLOOD, BIG_ROOM), 1, null);
+    var run = new Run(3, Layout.COMBINED, 1, List.of(HOT_FLOOD, FLOOD, BIG_ROOM), 1, null);
     System.out.println(run.command());
 
     Verdict verdict = run.execute(folder, System.out::println).verdict();

@@ -35,7 +35,7 @@ class PlantedBugsTest {
   })
   void withAPlantedBug_theBrokenPromisesAreNamed(PlantedBug bug, Fault fault, String promises)
       throws IOException {
-    var run = new Run(1, Layout.COMBINED, List.of(fault), 1, bug);
+    var run = new Run(1, Layout.COMBINED, 1, List.of(fault), 1, bug);
     if (bug != PlantedBug.VOTES_AT_ONCE
         && Runtime.getRuntime().availableProcessors() < CORES_FOR_ALL) {
       String why = "Skipped on fewer than %d cores (the simulation catches this bug too): %s";

@@ -72,6 +72,12 @@ public final class Cluster implements AutoCloseable {
         "--repair-after=" + tuning.repairAfter().toSeconds() + "s");
   }
 
+  /** So many for each host and each edge that starts from now on, instead of one. */
+  public void giveThreads(int threads) {
+    List<String> flags = List.of("--host-threads=" + threads, "--edge-threads=" + threads);
+    everyNode.forEach(node -> node.addFlags(flags));
+  }
+
   /** The nodes that are not lost for good. */
   public List<Node> nodes() {
     return where(_ -> true);
