@@ -118,6 +118,24 @@ It is still a race. That code takes about 1.1 GB/s, the watchdog needs several t
 about 130 MiB free. Only stopping a thread inside the JDK would end the race, and Java no longer can. The price of the new rule: a slow turn that makes much
 garbage while something else fills the heap may get a strike.
 
+## Endless turns on a busy core
+
+`RunawayTest` failed whenever its cores were contended. A turn earned a strike only if it had computed for 100 ms by its limit, so that one which
+was merely starved was not blamed. That is two thirds of the test's limit and a fiftieth of the real one, so it looked like the test's fault.
+
+It is not only that. Turns of one kind lower each other's priority, and at the lowest a thread gets 1.5% of a core beside one busy thread: 72 ms
+in 5 s. And 64 endless turns on an idle core get 78 ms each. Those would be stopped without a strike, and keep their method's threads for ever.
+These figures are worked out from the scheduler's weights. Our trial at the real limit ran wholly at the lowest priority, and there all got strikes.
+
+Scaling the 100 ms with the limit would have passed the test and changed nothing. Blaming a turn for what its kind has used would quarantine the
+innocent. Now a turn that is runnable and cannot be blamed yet goes on, for at most 15 s more, until it ends or has computed enough.
+
+| One endless turn, a limit of 150 ms, three busy threads on its core | Before | Now |
+|---|---|---|
+| Runs with a strike | 0 of 5 | 5 of 5 |
+
+The price: such a turn holds its object for up to 20 s, and its caller may time out first. One that gets less than a two-hundredth of a core still escapes.
+
 ## What failed, and wrong guesses
 
 Both of these ended a node with a 256 MiB heap, under 350 objects of 900 kB.

@@ -14,6 +14,12 @@ final class TurnBudget {
   /** How long a turn that may just be waiting for a core holds back the others of its kind. */
   private static final long FRESH_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A turn that neither waits nor hoards is not blamed before it has computed for so long. */
+  private static final long EVIDENCE_CPU_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** With the limit, time to compute that much at the lowest priority beside three busy threads. */
+  private static final long OVERTIME_NANOS = Duration.ofSeconds(15).toNanos();
+
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STOPPING_CPU_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -93,8 +99,19 @@ final class TurnBudget {
 
   /** Freezes, or want of a core, can add up to the time limit, and say nothing about the object. */
   private boolean isToBlame() {
-    return frozenNanos < limit.toNanos() / 2
-        && (cpuNanos() >= HUNGRY_CPU_NANOS / 2 || isWaiting() || appetite.threatensHeap());
+    return frozenNanos < Math.max(ranNanos, limit.toNanos()) / 2
+        && (cpuNanos() >= EVIDENCE_CPU_NANOS || isWaiting() || appetite.threatensHeap());
+  }
+
+  /**
+   * A turn that was kept from its core goes on until it ends or can be blamed. Otherwise endless
+   * turns that starve each other would all be stopped without a strike, and come back for ever.
+   */
+  private boolean deservesOvertime() {
+    return ranNanos < limit.toNanos() + OVERTIME_NANOS
+        && !isToBlame()
+        && !isWaiting()
+        && !turn.thread().isInNativeCode();
   }
 
   private boolean isWaiting() {
@@ -119,7 +136,7 @@ final class TurnBudget {
   }
 
   private String overdraft() {
-    if (ranNanos >= limit.toNanos()) {
+    if (ranNanos >= limit.toNanos() && !deservesOvertime()) {
       return "it ran for more than " + limit.toMillis() + " ms";
     }
     return appetite.threatensHeap() ? "it used too much memory" : null;

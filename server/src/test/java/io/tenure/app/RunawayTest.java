@@ -141,6 +141,13 @@ class RunawayTest {
         .isEqualTo(new Outcome.Harmed(method + " was stopped: it ran for more than 150 ms", false));
   }
 
+  @Test
+  void endlessTurnHasHardlyComputedByItsLimit_stillEarnsAStrike() throws Exception {
+    try (var hasty = new HostLoop("hasty", Duration.ofMillis(20))) {
+      assertThat(call(hasty, "spin").get()).isInstanceOf(Outcome.Harmed.class);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"exit", "halt", "exitByReference", "haltByReference"})
   void turnThatEndsTheProcess_failsInstead(String method) {
