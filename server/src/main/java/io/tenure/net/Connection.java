@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.loop.Fatal;
+import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.NodeInfo;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One TCP connection: the exchange of hellos, then frames, and a watch for silence. */
-final class Connection extends SimpleChannelInboundHandler<Frame> {
+final class Connection extends SimpleChannelInboundHandler<Frame> implements Incumbency.Claim {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
 
   // Silence is counted in ticks of a second, not by the clock, so that a process which was itself
@@ -29,10 +30,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private final Transport transport;
   private final Consumer<NodeInfo> met;
+  private final long sinceNanos = System.nanoTime();
   private Channel channel;
   private Link link;
   private String peer;
   private String peerCluster;
+  private long peerProcess;
+  private boolean isConfirmed;
   private long roundTripNanos;
   private int silentTicks;
   private int unansweredTicks = -1;
@@ -52,6 +56,21 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   /** As the kernel last estimated it, or 0 if it does not say. */
   long roundTripNanos() {
     return roundTripNanos;
+  }
+
+  @Override
+  public long process() {
+    return peerProcess;
+  }
+
+  @Override
+  public long sinceNanos() {
+    return sinceNanos;
+  }
+
+  @Override
+  public void challenge(long rival) {
+    askForSignOfLife(KeepAlive.newBuilder().setRival(rival).build());
   }
 
   void write(ByteBuf frames) {
@@ -85,12 +104,28 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     } else if (transport.isForeign(peerCluster)) {
       // We had no cluster of our own when it said hello.
       channel.close();
-    } else if (frame.message() instanceof KeepAlive keepAlive) {
-      if (!keepAlive.getAnswer()) {
-        send(Frame.of(KeepAlive.newBuilder().setAnswer(true).build()));
-      }
     } else {
-      transport.deliver(peer, frame);
+      heed(frame);
+    }
+  }
+
+  private void heed(Frame frame) {
+    if (!isConfirmed) {
+      isConfirmed = true;
+      transport.incumbencyOf(peer).confirmed(this, System.nanoTime());
+    }
+    switch (frame.message()) {
+      case KeepAlive keepAlive -> keptAlive(keepAlive);
+      case Dismissal notice -> transport.dismissedBy(peer, notice);
+      default -> transport.deliver(peer, frame);
+    }
+  }
+
+  private void keptAlive(KeepAlive keepAlive) {
+    if (!keepAlive.getAnswer()) {
+      send(Frame.of(keepAlive.toBuilder().setAnswer(true).build()));
+    } else if (keepAlive.getRival() != 0) {
+      transport.incumbencyOf(peer).dismiss(keepAlive.getRival());
     }
   }
 
@@ -101,11 +136,24 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     if (met == null) {
       send(Frame.of(transport.hello()));
     }
-    link = transport.admit(hello);
     peer = hello.getNode().getId();
     peerCluster = hello.getCluster();
-    if (link != null) {
-      link.connected(this, hello.getNode().getRegion());
+    peerProcess = hello.getProcess();
+    if (transport.isPeer(hello)) {
+      switch (transport.incumbencyOf(peer).judge(this)) {
+        case ADMITTED -> {
+          link = transport.admit(hello);
+          link.connected(this, hello.getNode().getRegion());
+        }
+        case DISMISSED -> {
+          log.warn(
+              "Dismissing {} at {}: another process has its id",
+              peer,
+              hello.getNode().getAddress());
+          send(Frame.of(Dismissal.newBuilder().setProcess(peerProcess).build()));
+        }
+        case UNDECIDED -> {}
+      }
     }
     if (met != null) {
       met.accept(hello.getNode());
@@ -139,10 +187,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       return ++unansweredTicks >= TICKS_FOR_ANSWER;
     }
     if (silentTicks >= (sentSinceHeard ? 2 : TICKS_WHEN_IDLE)) {
-      unansweredTicks = 0;
-      send(Frame.of(KeepAlive.getDefaultInstance()));
+      askForSignOfLife(KeepAlive.getDefaultInstance());
     }
     return false;
+  }
+
+  private void askForSignOfLife(KeepAlive question) {
+    unansweredTicks = Math.max(unansweredTicks, 0);
+    send(Frame.of(question));
   }
 
   @Override
@@ -154,6 +206,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (peer != null) {
+      transport.incumbencyOf(peer).ended(this);
+    }
     if (link != null) {
       link.closed(this);
     }

@@ -9,13 +9,16 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.tenure.wire.Address;
+import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.security.SecureRandom;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +42,9 @@ public final class Transport {
   private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
+  private final Map<String, Incumbency> incumbencies = new HashMap<>();
+  private final long process = new SecureRandom().nextLong();
+  private final CompletableFuture<String> dismissal = new CompletableFuture<>();
   private volatile String cluster = "";
   private String lastStranger = "";
 
@@ -129,11 +135,11 @@ public final class Transport {
   }
 
   Hello hello() {
-    return Hello.newBuilder().setNode(self).setCluster(cluster).build();
+    return Hello.newBuilder().setNode(self).setCluster(cluster).setProcess(process).build();
   }
 
-  /** Returns the link that a new connection belongs to, or null if it should be closed. */
-  Link admit(Hello hello) {
+  /** Whether it is another node of this cluster, or may become one. */
+  boolean isPeer(Hello hello) {
     NodeInfo peer = hello.getNode();
     String theirs = hello.getCluster();
     if (isForeign(theirs)) {
@@ -142,13 +148,32 @@ public final class Transport {
         log.warn(
             "Turning away {} at {}: it is of another cluster", peer.getId(), peer.getAddress());
       }
-      return null;
+      return false;
     }
-    if (peer.getId().equals(self.getId())) {
-      return null;
+    return !peer.getId().equals(self.getId());
+  }
+
+  Incumbency incumbencyOf(String peer) {
+    return incumbencies.computeIfAbsent(peer, _ -> new Incumbency());
+  }
+
+  /** Returns the link that a new connection belongs to. */
+  Link admit(Hello hello) {
+    locate(hello.getNode());
+    return linkTo(hello.getNode().getId());
+  }
+
+  /** Completes, with the reason, if a peer finds that another process has this node's id. */
+  public CompletableFuture<String> dismissal() {
+    return dismissal;
+  }
+
+  void dismissedBy(String peer, Dismissal notice) {
+    if (notice.getProcess() == process) {
+      dismissal.complete(
+          "another process has the id %s, says %s; every node needs an --id of its own"
+              .formatted(self.getId(), peer));
     }
-    locate(peer);
-    return linkTo(peer.getId());
   }
 
   boolean isForeign(String theirs) {

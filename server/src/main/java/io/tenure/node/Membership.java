@@ -45,7 +45,7 @@ final class Membership implements Member.Owner {
     use(savedMap);
     wiring.start(Address.member(wiring.self.getId()), loop, context -> new Member(context, this));
     seeds.start(wiring.self);
-    return refusal;
+    return refusal.applyToEither(wiring.transport.dismissal(), why -> why);
   }
 
   Optional<String> obstacle() {
