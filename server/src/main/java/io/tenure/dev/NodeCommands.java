@@ -29,9 +29,14 @@ record NodeCommands(
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + root.resolve("server/jvm.options"));
-    command.add("-Xmx" + heapMib(machineMib(), nodes.size()) + "m");
+    command.add("-Xmx" + heapMib(machineMib(), shareOf(node)) + "m");
     if (!node.has("host")) {
       command.add("-XX:+ExitOnOutOfMemoryError");
+    } else if (hostsBeside(node) > 1) {
+      // Each would otherwise start loops enough for the whole machine, and all would keep waking.
+      int cores = Runtime.getRuntime().availableProcessors();
+      long share = Math.max(Math.min(cores, 2), cores / hostsBeside(node));
+      command.add("-XX:ActiveProcessorCount=" + share);
     }
     // Native libraries are unpacked there, and a node that is killed leaves its copies behind.
     command.add("-Djava.io.tmpdir=" + folder.scratch());
@@ -75,12 +80,25 @@ record NodeCommands(
         .collect(joining(","));
   }
 
+  private long hostsBeside(DevNode node) {
+    return nodes.stream().filter(n -> n.has("host") && n.region().equals(node.region())).count();
+  }
+
+  /** Hosts hold the objects, and after a failover those of another region too. */
+  private double shareOf(DevNode node) {
+    return (double) weightOf(node) / nodes.stream().mapToInt(NodeCommands::weightOf).sum();
+  }
+
+  private static int weightOf(DevNode node) {
+    return node.has("host") ? 4 : node.has("store") ? 2 : 1;
+  }
+
   /**
    * Left alone, each JVM would allow itself a quarter of the machine. Together the heaps get a
    * third; RocksDB, sockets and the user need the rest.
    */
-  static long heapMib(long machineMib, int nodeCount) {
-    return Math.clamp(machineMib / 3 / nodeCount, SMALLEST_HEAP_MIB, LARGEST_HEAP_MIB);
+  static long heapMib(long machineMib, double share) {
+    return Math.clamp(Math.round(machineMib * share / 3), SMALLEST_HEAP_MIB, LARGEST_HEAP_MIB);
   }
 
   private static long machineMib() {

@@ -28,6 +28,12 @@ final class Door {
   /** With so many, a lag need not stand: one pass over the sockets can take in seconds of work. */
   private static final int SURGE_CALLS = 10_000;
 
+  /**
+   * What a failover held up arrives all at once, and looks like a flood. But it ends by itself, and
+   * sooner if nothing is refused: whoever is refused comes again, and costs as much again.
+   */
+  private static final long CATCH_UP_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** A host may have several loops, each with tenancies and a pressure of its own. */
   private record Holder(String host, long tenancy) {}
 
@@ -48,6 +54,8 @@ final class Door {
 
   private long nextTickNanos;
   private long lagNanos;
+  private long catchUpEndNanos;
+  private boolean isCatchingUp;
 
   Door(Context context, Hints hints) {
     this.context = context;
@@ -68,12 +76,23 @@ final class Door {
     return pressure.percent();
   }
 
+  /** For a while, only objects refuse calls. */
+  void beginCatchUp() {
+    isCatchingUp = true;
+    catchUpEndNanos = context.nanoTime() + CATCH_UP_NANOS;
+    window = null;
+  }
+
+  boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
   boolean admits(Client client, String object, int callsOpen) {
     if (window == null && throttles.isEmpty() && callsOpen <= BURST_CALLS) {
       return true;
     }
     long nowNanos = context.nanoTime();
-    if (window == null && isFlooded(callsOpen, nowNanos)) {
+    if (window == null && !isCatchingUp && isFlooded(callsOpen, nowNanos)) {
       window = new Window(Math.max(BURST_CALLS, callsOpen / 2), nowNanos);
     }
     Throttle own = throttles.get(object);
@@ -82,7 +101,7 @@ final class Door {
       return refuse(client, nowNanos);
     }
     boolean isBurst = callsOpen <= (window == null ? BURST_CALLS : Window.LEAST_SIZE);
-    Throttle host = isBurst ? null : hostThrottleOf(object);
+    Throttle host = isBurst || isCatchingUp ? null : hostThrottleOf(object);
     if (!hasRoom(host, client, nowNanos)) {
       return refuse(client, nowNanos);
     }
@@ -172,6 +191,7 @@ final class Door {
     long nowNanos = context.nanoTime();
     lagNanos = Math.max(nowNanos - nextTickNanos, lag.sampleNanos());
     nextTickNanos = nowNanos + interval.toNanos();
+    isCatchingUp &= nowNanos - catchUpEndNanos < 0;
     pressure.observe(lagNanos / LAG_AIM_NANOS, nowNanos);
     if (window != null && !window.tick(lagNanos / LAG_AIM_NANOS, nowNanos)) {
       window = null;

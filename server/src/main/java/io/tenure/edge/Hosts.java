@@ -161,6 +161,10 @@ final class Hosts {
     }
   }
 
+  boolean awaitsEndedTenancy() {
+    return peers.values().stream().flatMap(Peer::all).map(Sent::route).anyMatch(rosters::hasEnded);
+  }
+
   /** Gives up on everything that was sent under a tenancy that has since ended. */
   void rosterChanged() {
     lose(peers.values().stream().flatMap(Peer::all), sent -> rosters.hasEnded(sent.route()));

@@ -138,6 +138,9 @@ public final class Lane implements Receiver {
   }
 
   private void rosterChanged() {
+    if (hosts.awaitsEndedTenancy() || router.awaitsEndedTenancy()) {
+      calls.door.beginCatchUp();
+    }
     hosts.rosterChanged();
     router.unpark();
   }

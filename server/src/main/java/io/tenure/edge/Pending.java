@@ -45,7 +45,8 @@ abstract class Pending {
         .setFromQuery(invocation.fromQuery())
         .setKey(key)
         .setEdgeKey(isEdgeKey)
-        .setQuorum(invocation.quorum());
+        .setQuorum(invocation.quorum())
+        .setCatchingUp(calls.door.isCatchingUp());
   }
 
   /** Stops waiting for the attempt that is out, which may have run or may yet. */

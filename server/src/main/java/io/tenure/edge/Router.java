@@ -49,6 +49,10 @@ final class Router {
     parked.computeIfAbsent(tenancy, _ -> new ArrayList<>()).add(journey);
   }
 
+  boolean awaitsEndedTenancy() {
+    return parked.keySet().stream().anyMatch(rosters::hasEnded);
+  }
+
   /** Sends on whatever no longer has to wait. */
   void unpark() {
     for (Hint tenancy : List.copyOf(parked.keySet())) {

@@ -54,7 +54,8 @@ final class Admission {
 
   boolean admit(Call call) {
     boolean isSwamped = pressure.percent() > REFUSE_AT && calls > ALWAYS_ADMITTED;
-    if (calls >= MAX_CALLS || bytes >= MAX_BYTES || (isSwamped && !call.hasOrder())) {
+    boolean isSpared = call.hasOrder() || call.getCatchingUp();
+    if (calls >= MAX_CALLS || bytes >= MAX_BYTES || (isSwamped && !isSpared)) {
       return false;
     }
     calls++;

@@ -1,16 +1,27 @@
 package io.tenure.replication;
 
 import com.google.protobuf.Message;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Takes messages from a network thread to a loop, and drops them while too much is waiting. */
+/**
+ * Takes messages from a network thread to a loop, many to a task, and drops them while too much is
+ * waiting.
+ */
 final class Inbox {
   private static final long MOST_BYTES = 64 << 20;
   private static final int OVERHEAD_BYTES = 512;
+  private static final int LETTERS_PER_TASK = 128;
+
+  private record Letter(Runnable delivery, long bytes) {}
 
   private final Executor loop;
+  private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private final AtomicLong waitingBytes = new AtomicLong();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
 
   Inbox(Executor loop) {
     this.loop = loop;
@@ -22,10 +33,25 @@ final class Inbox {
     }
     long bytes = (long) message.getSerializedSize() + OVERHEAD_BYTES;
     waitingBytes.addAndGet(bytes);
-    loop.execute(
-        () -> {
-          waitingBytes.addAndGet(-bytes);
-          delivery.run();
-        });
+    letters.add(new Letter(delivery, bytes));
+    schedule();
+  }
+
+  private void schedule() {
+    if (scheduled.compareAndSet(false, true)) {
+      loop.execute(this::deliverSome);
+    }
+  }
+
+  private void deliverSome() {
+    scheduled.set(false);
+    for (int i = 0; i < LETTERS_PER_TASK && !letters.isEmpty(); i++) {
+      Letter letter = letters.remove();
+      waitingBytes.addAndGet(-letter.bytes());
+      letter.delivery().run();
+    }
+    if (!letters.isEmpty()) {
+      schedule();
+    }
   }
 }

@@ -29,7 +29,7 @@ final class MachineRunner implements Receiver, AutoCloseable {
 
   MachineRunner(String name) {
     loop = new ThreadLoop(name);
-    inbox = new Inbox(loop);
+    inbox = new Inbox(deliveries -> loop.execute(() -> inOneTurnAtTheLock(deliveries)));
   }
 
   /** Replaces the machine. Its table's failures blow this fuse. */
@@ -81,6 +81,16 @@ final class MachineRunner implements Receiver, AutoCloseable {
   @Override
   public void close() {
     loop.close();
+  }
+
+  /** Otherwise a busy applier would let in just one message for each entry. */
+  private void inOneTurnAtTheLock(Runnable calls) {
+    lock.lock();
+    try {
+      calls.run();
+    } finally {
+      lock.unlock();
+    }
   }
 
   private void exclusively(Runnable work) {

@@ -77,8 +77,8 @@ class PlanTest {
 
   @Test
   void manyNodes_shareAThirdOfTheMachineWithinLimits() {
-    assertThat(NodeCommands.heapMib(18_000, 12)).isEqualTo(500);
-    assertThat(NodeCommands.heapMib(4_096, 30)).isEqualTo(256);
-    assertThat(NodeCommands.heapMib(1 << 20, 3)).isEqualTo(10_240);
+    assertThat(NodeCommands.heapMib(18_000, 1.0 / 12)).isEqualTo(500);
+    assertThat(NodeCommands.heapMib(4_096, 1.0 / 30)).isEqualTo(256);
+    assertThat(NodeCommands.heapMib(1 << 20, 1.0 / 3)).isEqualTo(10_240);
   }
 }

@@ -96,6 +96,30 @@ class DoorTest {
     assertThat(admittedOf100("counter/calm")).isEqualTo(100);
   }
 
+  @Test
+  void afterAFailover_itsBacklogIsLetInButAFloodNotForLong() {
+    passes(10, 500, 5000);
+    door.beginCatchUp();
+    passes(18, 500, 50_000);
+    assertThat(door.admits(hog, OBJECT, 50_000)).isTrue();
+
+    passes(3, 500, 50_000);
+    assertThat(door.admits(hog, OBJECT, 50_000)).isFalse();
+  }
+
+  @Test
+  void afterAFailover_aCrowdedHostHoldsNothingBackButACrowdedObjectDoes() {
+    hints.learn(OBJECT, new Hint(2, "host", 7, 1));
+    door.beginCatchUp();
+    for (int answer = 0; answer < 100; answer++) {
+      door.answered(OBJECT, "host", Reply.newBuilder().setTenancy(7).setHostPressure(900).build());
+      door.answered("counter/hot", "host", Reply.newBuilder().setObjectPressure(900).build());
+    }
+
+    assertThat(admittedOf100(OBJECT)).isEqualTo(100);
+    assertThat(admittedOf100("counter/hot")).isLessThan(20);
+  }
+
   private long admittedOf100(String object) {
     return IntStream.range(0, 100).filter(_ -> door.admits(hog, object, 5000)).count();
   }
