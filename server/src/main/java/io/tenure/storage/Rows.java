@@ -76,14 +76,19 @@ final class Rows {
     return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 'r').putLong(millis).array();
   }
 
-  /** A hash makes up the rest of the {@link Table#TELLING_BYTES}, since names start alike. */
+  /**
+   * A hash makes up the rest of the {@link Table#TELLING_BYTES}, since names start alike. The kind
+   * comes last, so that an object's events lie beside its state, which they mostly repeat: within
+   * one block, compression stores the text once.
+   */
   private static byte[] series(char kind, String object) {
     byte[] name = object.getBytes(UTF_8);
-    return ByteBuffer.allocate(1 + Integer.BYTES + Short.BYTES + name.length)
-        .put((byte) kind)
+    return ByteBuffer.allocate(1 + Integer.BYTES + Short.BYTES + name.length + 1)
+        .put((byte) 'o')
         .putInt((int) Hashes.of(object))
         .putShort((short) name.length)
         .put(name)
+        .put((byte) kind)
         .array();
   }
 
