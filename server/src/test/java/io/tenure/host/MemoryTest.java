@@ -2,8 +2,10 @@ package io.tenure.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
+import io.tenure.wire.Load;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +51,32 @@ class MemoryTest {
 
     assertThat(statuses).containsExactly(Status.OK);
     assertThat(host.meters.counter("tenure.host.claims").count()).isEqualTo(1);
+  }
+
+  @Test
+  void stateOutgrowsTheBudget_everyObjectKeepsItsLease() {
+    var post = ByteString.copyFromUtf8("{\"text\":\"" + "x".repeat(5000) + "\"}");
+    for (int second = 0; second < 100; second++) {
+      Call.Builder call = Call.newBuilder().setObject("chat/" + second % 50).setMethod("post");
+      host.take(call.setShard(StubbedHost.SHARD).setArguments(post).build());
+      loop.runFor(1000);
+    }
+    assertThat(statuses).hasSize(100).containsOnly(Status.OK);
+    assertThat(host.meters.counter("tenure.host.claims").count()).isEqualTo(50);
+    assertThat(host.meters.get("tenure.host.memory.bytes").gauge().value())
+        .isLessThanOrEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void nothingFitsIntoASmallPage_theLoadIsMadeAgainInFull() {
+    host.lease.setSequence(1);
+    host.cutsSmallPagesShort = true;
+
+    call("counter/x");
+    loop.runFor(1000);
+
+    assertThat(host.loads).map(Load::getMostBytes).containsExactly(Loads.SMALL_PAGE_BYTES, 0);
+    assertThat(statuses).containsExactly(Status.OK);
   }
 
   private void call(String object) {

@@ -20,12 +20,15 @@ import io.tenure.wire.ClaimResult;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
+import io.tenure.wire.Load;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -58,7 +61,10 @@ final class StubbedHost {
   /** What the next claims get. */
   final Lease.Builder lease = Lease.newBuilder().setTenancy(TENANCY).setEpoch(1);
 
+  final List<Load> loads = new ArrayList<>();
+
   boolean isHeapNearlyFull;
+  boolean cutsSmallPagesShort;
 
   private final Loop loop;
   private final Consumer<Reply> replies;
@@ -103,13 +109,19 @@ final class StubbedHost {
     return result.build();
   }
 
-  private static Answer answer(Question question) {
+  private Answer answer(Question question) {
     Answer.Builder answer = Answer.newBuilder().setId(question.getId());
     if (question.hasOpenTenancy()) {
       return answer.setTenancy(TENANCY).build();
     }
+    Load load = question.getLoad();
+    loads.add(load);
+    boolean isCut = cutsSmallPagesShort && load.getMostBytes() > 0;
     Page.Builder nothing =
-        Page.newBuilder().setFrom(question.getLoad().getFrom()).setTo(question.getLoad().getTo());
+        Page.newBuilder()
+            .setFrom(load.getFrom())
+            .setTo(isCut ? load.getFrom() : load.getTo())
+            .setIsCutShort(isCut);
     return answer.setPage(nothing).build();
   }
 }

@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -61,6 +65,42 @@ class RocksTableTest {
     assertThat(keys("b", "d", true, 9)).containsExactly("c", "b");
     assertThat(keys("a", "z", true, 1)).containsExactly("d");
     assertThat(keys("d", "b", false, 9)).isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void scanAsideIsStuck_commitsGoOn() {
+    var isScanning = new CompletableFuture<Void>();
+    var mayGoOn = new CompletableFuture<Boolean>();
+    table.readAside(
+        () ->
+            table.scan(
+                SERIES,
+                bytes("a"),
+                bytes("z"),
+                false,
+                (_, _) -> isScanning.complete(null) && mayGoOn.join()));
+    isScanning.join();
+
+    table.put(bytes("a"), bytes("new"));
+    table.commit(2);
+
+    assertThat(table.get(bytes("a"))).isEqualTo(bytes("new"));
+    mayGoOn.complete(false);
+  }
+
+  @Test
+  void readAsideFails_theOwnerHearsOfIt_andNoneRunsAfterTheStop() {
+    var asides = new Asides(Runnable::run);
+    DiskException failure = DiskException.damaged("a block");
+    asides.start(
+        () -> {
+          throw failure;
+        });
+    asides.stop();
+    asides.start(() -> fail("it ran"));
+
+    assertThatThrownBy(asides::throwIfAnyFailed).isSameAs(failure);
   }
 
   @Test

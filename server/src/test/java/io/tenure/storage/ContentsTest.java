@@ -3,8 +3,11 @@ package io.tenure.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Events;
+import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
@@ -15,6 +18,14 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ContentsTest {
+  private static final String OBJECT = "test/object";
+  private static final Load EVERYTHING =
+      Load.newBuilder().setTo(StateKeys.END).setLimit(Integer.MAX_VALUE).build();
+
+  private final MemoryTable table = new MemoryTable();
+  private final Contents contents = new Contents(table);
+  private final Lease.Builder lease = Lease.newBuilder();
+
   @Test
   void stateGrowsOutOfItsLease_everyPageHoldsExactlyWhatIsInItsRange() {
     var random = new Random(1);
@@ -63,6 +74,53 @@ class ContentsTest {
     assertThat(stored.rows()).isZero();
     assertThat(stored.inLease())
         .isEqualTo(Page.newBuilder().setTo(StateKeys.END).addEntries(cell).build());
+  }
+
+  @Test
+  void entryIsLargerThanALoadAllows_thePageIsEmptyAndSaysWhy() {
+    var stored = new StoredObject();
+    stored.write(Commit.newBuilder().addWrites(entry(7, 2000)).build());
+
+    Page page = stored.load(EVERYTHING.toBuilder().setMostBytes(1000).build());
+
+    assertThat(page).isEqualTo(Page.newBuilder().setTo(key(7)).setIsCutShort(true).build());
+    assertThat(stored.load(EVERYTHING).getEntriesList()).containsExactly(entry(7, 2000));
+  }
+
+  @Test
+  void stateLeavesItsLeaseWhileALoadWaits_thePageHasEachKeyOnce() {
+    Lease before = write(Commit.newBuilder().addWrites(entry(0, 1)).addWrites(entry(7, 1)));
+    write(Commit.newBuilder().addWrites(entry(1, 200)));
+
+    assertThat(contents.load(OBJECT, before, EVERYTHING).getEntriesList())
+        .containsExactly(entry(0, 1), entry(7, 1));
+  }
+
+  @Test
+  void oldestEventsAreDroppedWhileAReadWaits_theRestKeepTheirNumbers() {
+    for (int number = 1; number <= Contents.EVENTS_KEPT + 2; number++) {
+      write(Commit.newBuilder().addEvents(ByteString.copyFromUtf8("event " + number)));
+    }
+
+    Events page = contents.events(OBJECT, 0, 4, /* lastEvent= */ 4);
+
+    assertThat(page.getFirst()).isEqualTo(3);
+    assertThat(page.getDataList())
+        .map(ByteString::toStringUtf8)
+        .containsExactly("event 3", "event 4");
+  }
+
+  private Lease write(Commit.Builder commit) {
+    contents.write(OBJECT, commit.build(), lease);
+    table.commit(table.appliedIndex() + 1);
+    return lease.build();
+  }
+
+  private static Entry entry(int number, int bytes) {
+    return Entry.newBuilder()
+        .setKey(key(number))
+        .setValue(ByteString.copyFrom(new byte[bytes]))
+        .build();
   }
 
   /** The seventh is the first that does not come with the activation. */
