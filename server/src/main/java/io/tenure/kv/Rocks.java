@@ -162,6 +162,8 @@ public final class Rocks implements AutoCloseable {
   private BlockBasedTableConfig blocks() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
+        // Blocks are compressed one by one, and this many bytes hold a small object's repeats.
+        .setBlockSize(16 * KIB)
         .setFilterPolicy(bloomFilter)
         .setCacheIndexAndFilterBlocks(true)
         // A whole file's filter may not fit into the cache, and would then be read for every key.
