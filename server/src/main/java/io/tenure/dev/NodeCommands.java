@@ -38,6 +38,9 @@ record NodeCommands(
       long share = Math.max(Math.min(cores, 2), cores / hostsBeside(node));
       command.add("-XX:ActiveProcessorCount=" + share);
     }
+    if (!hasCoresToSpare(Runtime.getRuntime().availableProcessors(), nodes.size())) {
+      command.add("-Dtenure.heapReserveMib=0");
+    }
     // Native libraries are unpacked there, and a node that is killed leaves its copies behind.
     command.add("-Djava.io.tmpdir=" + folder.scratch());
     command.addAll(jvmOptions);
@@ -99,6 +102,11 @@ record NodeCommands(
    */
   static long heapMib(long machineMib, double share) {
     return Math.clamp(Math.round(machineMib * share / 3), SMALLEST_HEAP_MIB, LARGEST_HEAP_MIB);
+  }
+
+  /** If not, nodes that touched their heaps in advance would only start later. */
+  static boolean hasCoresToSpare(int cores, int nodeCount) {
+    return cores >= 2 * nodeCount;
   }
 
   private static long machineMib() {

@@ -42,7 +42,9 @@ final class HeapSizer {
   }
 
   private void keepSizing() {
-    var goal = new HeapGoal(bytesOf("InitialHeapSize"), Heap.CROWDED_BYTES);
+    long reserveBytes = HeapReserve.bytes();
+    HeapReserve.touch(reserveBytes);
+    var goal = new HeapGoal(Math.max(reserveBytes, bytesOf("InitialHeapSize")), Heap.CROWDED_BYTES);
     while (true) {
       long allocatedBefore = threads.getTotalThreadAllocatedBytes();
       long refusedBefore = refusedCalls.getAsLong();

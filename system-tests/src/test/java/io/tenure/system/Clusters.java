@@ -14,7 +14,10 @@ public final class Clusters {
 
   /** These JVMs live too briefly to repay the optimising compiler, and many run at once. */
   private static final List<String> SMALL_JVMS =
-      List.of("--jvm-option=-XX:TieredStopAtLevel=1", "--jvm-option=-Xmx1g");
+      List.of(
+          "--jvm-option=-XX:TieredStopAtLevel=1",
+          "--jvm-option=-Xmx1g",
+          "--jvm-option=-Dtenure.heapReserveMib=0");
 
   private Clusters() {}
 

@@ -95,7 +95,11 @@ public final class Node {
     var command = new ArrayList<>(shim.launcher(disk().folder()));
     // Up to 18 of these share a machine, and each would size itself as if it had all of it.
     command.addAll(
-        server.command("-Xmx1g", "-XX:ActiveProcessorCount=2", "-Djava.io.tmpdir=" + scratch));
+        server.command(
+            "-Xmx1g",
+            "-XX:ActiveProcessorCount=2",
+            "-Dtenure.heapReserveMib=0",
+            "-Djava.io.tmpdir=" + scratch));
     command.add("node");
     command.addAll(flags);
     program = Program.start(log, command);
