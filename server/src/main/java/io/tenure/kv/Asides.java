@@ -9,7 +9,7 @@ final class Asides {
   private final Executor readers;
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private boolean stopped;
-  private volatile RuntimeException failure;
+  private volatile DiskException failure;
 
   Asides(Executor readers) {
     this.readers = readers;
@@ -42,7 +42,7 @@ final class Asides {
       if (!stopped) {
         reads.run();
       }
-    } catch (RuntimeException e) {
+    } catch (DiskException e) {
       failure = e;
     } finally {
       lock.readLock().unlock();
