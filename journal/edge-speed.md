@@ -107,3 +107,34 @@ Single runs on 24 cores; none was kept.
 | Batches leaving 0.5 ms after the polls' beat, to catch the last poll's writes | no change |
 | A lower priority for flushes and the collector | no change in `peak` |
 | With that, short time slices for the threads that serve requests | p99 about 18 ms instead of 21 in calm seconds, and about 21 with the short slices alone: too near the noise for a native call |
+
+## Polling just ahead of the batch
+
+`counters` at 20,000 writes/s takes twice the CPU for a write that it takes at 120,000, so we looked again for something large. **There was nothing.** Of 185 µs on
+a slow machine, the edge took 55 (half in the kernel), the hosts 38, applying and writing behind 28, the log 20, and the links, Raft and the shards' loops 33. No method of
+ours had 3% of the edge, and no place allocated more than 2.1% of the garbage. What there is, is 26,000 sleeps a second, each followed by cold caches.
+
+Half of those came from the edge's polls, each of which wakes all of a node's host loops. Yet a write then waits for a batch that leaves every 4 ms. Polling each 2 ms had
+cost 1.4 ms of p99, probably because it polled *on* the batches' beat, and so just too late for one. Now a poll comes three eighths of its period ahead of the beat, and the period can be 4 ms.
+
+That is free only for writes to the node's own host, which shares its clock. A read, or a call to another machine, would lose the whole pause. So one such call in a thousand
+keeps the period at 1 ms (`Patience`), and so does a load that would gather more than 40 requests. **`peak` therefore gains nothing**, and neither does an edge by itself.
+
+Three nodes on six cores of a machine of their own, each told that it had 24 so as to have the threads of the benchmarks. The versions took turns.
+
+| | Before | After |
+|---|---|---|
+| `counters`, 20,000/s: CPU, µs a write | 147, 158, 150 | **128, 134, 131** |
+| &emsp;of which the edge | 43, 46, 45 | 37, 38, 37 |
+| &emsp;and the hosts | 29, 30, 30 | 21, 23, 23 |
+| &emsp;sleeps of both, a second | 15,100, 14,400, 15,400 | 8,800, 9,100, 9,200 |
+| &emsp;above the floor, p50 | 7.7, 8.2, 7.9 | 7.9, 8.1, 8.1 |
+| &emsp;p99 | 12.0, 14.9, 12.6 | 12.5, 13.1, 13.2 |
+| `peak`, 12,000/s: CPU, µs a request | 319, 286 | 282, 322 |
+| &emsp;warm write above the floor, p99 | 19.7, 15.3 | 13.2, 23.2 |
+
+The two dear runs of `peak` are the two in which other tenants took most CPU. They also took a little more from each *before* than from its *after* in `counters`, where even applying, which did not
+change, was 3% dearer. Two earlier rounds gave 143 and 150 µs with polls each 1 ms, 138 and 126 with 2 ms, and 129 and 145 with 4 ms.
+
+**The target of 90 µs is still missed at this rate.** What is left is mostly the price of a short wait: a log entry costs over 1 ms on its three replicas however few writes it has, and each shard
+logs one every 4 ms. With one host loop a node instead of three, the hosts took 24 µs instead of 38 before this change, but one cannot carry `peak`.

@@ -20,11 +20,9 @@ final class Calls {
   private static final int MAX_CALLS = 100_000;
   private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  private static final long LONG_WAIT_NANOS = Duration.ofMillis(50).toNanos();
-  private static final int CALLS_IN_USUAL_WAIT = 64;
-
   final KeyMaker keys;
   final Door door;
+  final Patience patience = new Patience();
 
   private final Context context;
   private final SequencedSet<Pending> open = new LinkedHashSet<>();
@@ -32,7 +30,6 @@ final class Calls {
   private final Counter taken;
   private final Timer waits;
   private long bytes;
-  private long usualWaitNanos;
 
   Calls(Context context, Hints hints) {
     this.door = new Door(context, hints);
@@ -72,19 +69,14 @@ final class Calls {
     return true;
   }
 
-  void finished(Pending call, Code code) {
+  void finished(Pending call, Result result) {
     if (open.remove(call)) {
       bytes -= call.invocation.arguments().size();
     }
-    answers.get(code).increment();
+    answers.get(result.code()).increment();
     long waitNanos = nanoTime() - call.startedNanos;
     waits.record(waitNanos, NANOSECONDS);
-    usualWaitNanos += (Math.min(waitNanos, LONG_WAIT_NANOS) - usualWaitNanos) / CALLS_IN_USUAL_WAIT;
-  }
-
-  /** A running mean, in which a few very slow calls count for little. */
-  long usualWaitNanos() {
-    return usualWaitNanos;
+    patience.answered(waitNanos, result.owner().equals(context.self().getId()));
   }
 
   void tick() {

@@ -100,12 +100,9 @@ public final class Lane implements Receiver {
     return context.layout().regions();
   }
 
-  /**
-   * How long a request may be left unread, for the sake of reading several at once: so little,
-   * beside what calls take, that clients who wait for each answer lose only a few percent.
-   */
+  /** How long a request may be left unread, for the sake of reading several at once. */
   public long patienceNanos() {
-    return calls.usualWaitNanos() / 8;
+    return calls.patience.nanos();
   }
 
   /** How many calls this lane has shed. Unlike the rest, any thread may call it. */

@@ -101,7 +101,7 @@ abstract class Pending {
 
   private void finish(Result result, Reply reply) {
     finished = true;
-    calls.finished(this, result.code());
+    calls.finished(this, result);
     answered(result, reply);
   }
 }

@@ -8,7 +8,13 @@ import java.util.function.LongSupplier;
  * and is harmless only if it is short beside what their clients wait anyway.
  */
 final class PollPace {
-  static final long LONGEST_PERIOD_NANOS = 1 << 20;
+  /** That of a host's batches. */
+  static final long LONGEST_PERIOD_NANOS = 1 << 22;
+
+  /** A longer pause must not gather more than can be served before the batch leaves. */
+  static final long BUSY_PERIOD_NANOS = 1 << 20;
+
+  private static final int MOST_GATHERED = 40;
   private static final long WINDOW_NANOS = 1 << 25;
 
   private final LongSupplier patienceNanos;
@@ -30,15 +36,22 @@ final class PollPace {
   /** Counted from when the poll began, so a loop that has work for a whole period never pauses. */
   void polled(long begunNanos, int events) {
     if (begunNanos - windowBegunNanos >= WINDOW_NANOS) {
-      Beat allowed = Beat.atMost(Math.min(patienceNanos.getAsLong(), LONGEST_PERIOD_NANOS));
-      boolean gathers = eventsInWindow * allowed.periodNanos() > begunNanos - windowBegunNanos;
-      beat = gathers ? allowed : Beat.NONE;
+      beat = beatFor((begunNanos - windowBegunNanos) / Math.max(1, eventsInWindow));
       windowBegunNanos = begunNanos;
       eventsInWindow = 0;
     }
     eventsInWindow += events;
     if (!beat.isNone() && events > 0) {
-      nextPollNanos = beat.firstAfter(begunNanos);
+      // Hosts send their batches on the beat, so this is in time for what it reads to catch one.
+      long aheadNanos = beat.periodNanos() * 3 / 8;
+      nextPollNanos = beat.firstAfter(begunNanos + aheadNanos) - aheadNanos;
     }
+  }
+
+  private Beat beatFor(long betweenEventsNanos) {
+    long mostNanos =
+        Math.clamp(MOST_GATHERED * betweenEventsNanos, BUSY_PERIOD_NANOS, LONGEST_PERIOD_NANOS);
+    Beat allowed = Beat.atMost(Math.min(patienceNanos.getAsLong(), mostNanos));
+    return allowed.periodNanos() > betweenEventsNanos ? allowed : Beat.NONE;
   }
 }

@@ -1,26 +1,43 @@
 package io.tenure.net;
 
+import static io.tenure.net.PollPace.BUSY_PERIOD_NANOS;
 import static io.tenure.net.PollPace.LONGEST_PERIOD_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.loop.Beat;
 import org.junit.jupiter.api.Test;
 
 class PollPaceTest {
   private static final long MILLISECOND = 1_000_000;
 
   private long nowNanos = -70 * MILLISECOND;
-  private long patienceNanos = 4 * MILLISECOND;
+  private long patienceNanos = 10 * MILLISECOND;
   private final PollPace pace = new PollPace(() -> patienceNanos, nowNanos);
 
   @Test
   void whenManyRequestsComeAndCallsAreSlow_theLoopPausesButBriefly() {
-    assertThat(longestPauseWithRequestsEvery(MILLISECOND / 10))
-        .isBetween(LONGEST_PERIOD_NANOS / 2, LONGEST_PERIOD_NANOS);
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND / 5))
+        .isBetween(LONGEST_PERIOD_NANOS * 3 / 4, LONGEST_PERIOD_NANOS);
+  }
+
+  @Test
+  void whenRequestsAreVeryMany_pausesAreShorter() {
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND / 100))
+        .isBetween(BUSY_PERIOD_NANOS * 3 / 4, BUSY_PERIOD_NANOS);
+  }
+
+  @Test
+  void aPause_endsSomeTimeBeforeTheBeatOfTheBatches() {
+    longestPauseWithRequestsEvery(MILLISECOND / 5);
+
+    long pollNanos = nowNanos + pace.waitNanos(nowNanos);
+    long batchNanos = Beat.atMost(LONGEST_PERIOD_NANOS).firstAtOrAfter(pollNanos);
+    assertThat(batchNanos - pollNanos).isBetween(MILLISECOND, 2 * MILLISECOND);
   }
 
   @Test
   void whenRequestsAreFew_theLoopNeverPauses() {
-    assertThat(longestPauseWithRequestsEvery(2 * MILLISECOND)).isZero();
+    assertThat(longestPauseWithRequestsEvery(5 * MILLISECOND)).isZero();
   }
 
   @Test
