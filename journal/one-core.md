@@ -57,7 +57,7 @@ With an earlier version, at 2,000 writes/s, two clusters at a time:
 
 The price: warm code took 2.5% more CPU under `peak`, in both of two runs. Compiling took 11 to 13 s there, against 20 to 22, so it is on for many cores too.
 
-[The collector](collector.md#on-one-core) has a file of its own.
+[The collector](collector.md#on-one-core) has a file of its own. We later found that the longest of these waits [came from untouched memory](cold-jvms.md).
 
 ## What is left
 
