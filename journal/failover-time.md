@@ -56,8 +56,32 @@ would cost an idle host its objects. So the aim of 3 s leaves a third of a secon
 
 ## At full size
 
-All of the above was measured on small clusters, and we took it that a faster host would do the rest. It did not:
-[at peak](../BENCHMARKS.md#a-host-or-a-region-dies-at-peak) a host's objects take 9 s, and a region's 22. Leaders are elected within 2 s. What follows is slow:
-objects come back at about 12,000 a second, while the survivors refuse calls and clients retry them. We have not profiled it. The suspects are the
-scans for boards and for chats' histories, which hold up a shard's one thread; admission control, which may take the backlog for a flood; and
-standby hosts whose code has never been compiled.
+All of the above was measured on small clusters, and we took it that a faster host would do the rest. It did not. At peak a host's objects
+took 9 s, and a region's 22. Leaders were elected within 2 s, but objects then came back at only 12,000 a second. We read every node's counters
+and the CPU of its threads once a second, and profiled the next region's edge, host and store.
+
+- **The edges took the backlog for a flood.** They refused 150,000 to 300,000 calls a second, the same ones again and again, and
+  answered 10,000 to 20,000. The refusals went on for half a minute, since they kept the lanes behind.
+- **The dead region's shard was bound by its one lock.** Of the time spent applying, 32% went to reading leases that were not in the cache, and 24% to
+  scanning boards for the answers to claims. Loads and missed events were scanned under the same lock.
+- **The lock was fair, and so it starved the shard's inbox.** While entries were waiting, one message got in for each entry applied.
+- **The host spent three cores on collecting.** `dev` gave it the same 2.3 GiB as an edge, for the objects of two regions.
+
+| 166,670 objects, one run each | Requests/s | Half back | Last back |
+|---|---|---|---|
+| As it was | 100,000 | 9.9 s | 19.4 s |
+| With no admission control at all | 100,000 | 9.1 s | 14.4 s |
+| As it was, an earlier run | 50,000 | 9.3 s | 16.4 s |
+| Catching up; many messages for one turn at the lock; more heap for hosts | 50,000 | 8.9 s | 14.5 s |
+| **And no scan in a claim, reads off the lock, a larger cache of leases** | 50,000 | 6.6 s | 9.1 s |
+
+With all of that a host's 33,000 objects were back after 4.7 s at the full rate, and after 4.4 s once `dev` stopped giving each of five hosts three loops. Other work
+shared the machine in these runs. [BENCHMARKS.md](../BENCHMARKS.md#a-host-or-a-region-dies-at-peak) has the final ones.
+
+**Catching up.** When a lane hears that a tenancy has ended which its calls were waiting for, then for 10 s only objects refuse calls, and not the lane or
+the hosts. No client can bring that about. The price is that a real flood which meets a failover is queued for that long, up to the fixed bounds on
+calls and bytes. We thought of letting the backlog in a little at a time instead. That would be kinder to bystanders, but it makes the last object later, and
+that is the one that is promised.
+
+**Wrong guesses.** We suspected standbys whose code had never been compiled. Their compilers took under a core for two seconds. And we blamed
+the 64 loads that a tenancy might have out, but allowing 2,000 changed nothing until the shard could answer them.
