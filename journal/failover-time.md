@@ -83,5 +83,15 @@ the hosts. No client can bring that about. The price is that a real flood which 
 calls and bytes. We thought of letting the backlog in a little at a time instead. That would be kinder to bystanders, but it makes the last object later, and
 that is the one that is promised.
 
+**At the full rate the machine is the limit.** Its 18 processes take 20 of the 24 cores before anything dies, and then there are 300,000 calls and
+167,000 claims to make up. The profiles are flat. Two more tries, each alternating with the version above:
+
+| 100,000 requests/s | Last back, s | Without it |
+|---|---|---|
+| Five loops for the host, not three | 13.9 | 12.6 |
+| Calls that bring an object back overtake the backlog in the host's mailbox (`22e59ff`) | 14.4, 12.3, 10.7 | 15.0, 11.9, 12.1 |
+
+The second may gain a little, but no more than runs differ, and it is a third kind of order in the mailbox. We took it out.
+
 **Wrong guesses.** We suspected standbys whose code had never been compiled. Their compilers took under a core for two seconds. And we blamed
 the 64 loads that a tenancy might have out, but allowing 2,000 changed nothing until the shard could answer them.

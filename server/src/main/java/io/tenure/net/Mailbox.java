@@ -31,7 +31,6 @@ public final class Mailbox implements Receiver {
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
-  private final Queue<Letter> bringingBack = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
   private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicBoolean scheduled = new AtomicBoolean();
@@ -53,8 +52,7 @@ public final class Mailbox implements Receiver {
 
   private boolean offer(Address from, Message message) {
     int bytes = message == null ? 0 : message.getSerializedSize();
-    Queue<Letter> queue = Traffic.bringsBack(message) ? bringingBack : letters;
-    if (waitingBytes.get() > MAX_BYTES || !queue.offer(new Letter(from, message, bytes))) {
+    if (waitingBytes.get() > MAX_BYTES || !letters.offer(new Letter(from, message, bytes))) {
       return false;
     }
     waitingBytes.addAndGet(bytes);
@@ -79,7 +77,6 @@ public final class Mailbox implements Receiver {
   private void drain() {
     scheduled.set(false);
     deliverSome(urgent);
-    deliverSome(bringingBack);
     deliverSome(letters);
     if (!droppedFrom.isEmpty()) {
       for (String node : List.copyOf(droppedFrom)) {
@@ -87,7 +84,7 @@ public final class Mailbox implements Receiver {
         receiver.linkLost(node);
       }
     }
-    if (!letters.isEmpty() || !urgent.isEmpty() || !bringingBack.isEmpty()) {
+    if (!letters.isEmpty() || !urgent.isEmpty()) {
       schedule();
     }
   }

@@ -4,7 +4,6 @@ import com.google.protobuf.Message;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
-import io.tenure.wire.Call;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
@@ -27,16 +26,5 @@ final class Traffic {
         || message instanceof WhoLeads
         || message instanceof Leader
         || message instanceof Ping;
-  }
-
-  /**
-   * A call that will bring an object back after a failover. It overtakes the backlog, since the
-   * promise is about how soon objects are back. Sockets' calls have to keep their place.
-   */
-  static boolean bringsBack(Message message) {
-    return message instanceof Call call
-        && call.getCatchingUp()
-        && call.getChosen()
-        && call.getStreamCase() == Call.StreamCase.STREAM_NOT_SET;
   }
 }
