@@ -5,7 +5,7 @@
 At the baseline a cold write's p99 was 275 ms above the floor, and a cold read's 234. The aim is one more round trip to the nearest
 region: 30 ms from a or b, and 80 from c.
 
-A dormant object met that already. It takes a claim and then a commit, and the claim's answer brings the first 8 KiB of its state.
+A dormant object met that already. It takes a claim and then a commit, and the claim's answer brings the first 8 KiB of its state ([now](large-state.md) only its cells).
 The tail was all new names, a fifth of the cold calls, which took these steps one after another:
 
 | | |

@@ -20,6 +20,7 @@ and its cached state. Recent keys and loads in flight count too. Over 20,000 act
 Over budget, the object that was called longest ago goes (now: of a sample of eight). If it has sockets, or was called in the last 2 s, it loses its state
 and keeps its lease, so a busy object keeps its epoch. A claim takes even such leases if that would be enough, which is what lets a
 failover into a full host succeed. Only when all that is left has calls waiting is a claim or a load refused.
+[Later](large-state.md), all state came to go before any lease, and loads to ask for small pages.
 
 A load is refused rather than kept waiting, because the calls that could make room may themselves be half loaded. Plain fields
 are in no account, so a full collection that leaves the heap three quarters full drops the older half of the idle instances.
