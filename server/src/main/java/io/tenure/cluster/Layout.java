@@ -66,6 +66,12 @@ public final class Layout {
     return nodes.getOrDefault(node, NodeInfo.getDefaultInstance()).getRegion();
   }
 
+  /** Whether the node may be given duties: it is in the map, and neither draining nor removed. */
+  public boolean isServing(String node) {
+    NodeInfo info = nodes.get(node);
+    return info != null && info.getState() == NodeInfo.State.SERVING;
+  }
+
   public SortedSet<String> regions() {
     return Collections.unmodifiableSortedSet(regions);
   }

@@ -45,7 +45,12 @@ public final class Planner {
   private static void noteNodes(ClusterMap.Builder map, Census census) {
     Map<String, NodeInfo> nodes = new TreeMap<>();
     map.getNodesList().forEach(node -> nodes.put(node.getId(), node));
-    census.reports().forEach(report -> nodes.put(report.getNode().getId(), report.getNode()));
+    for (Report report : census.reports()) {
+      NodeInfo said = report.getNode();
+      NodeInfo.State state =
+          nodes.getOrDefault(said.getId(), NodeInfo.getDefaultInstance()).getState();
+      nodes.put(said.getId(), said.toBuilder().setState(state).build());
+    }
     map.clearNodes().addAllNodes(nodes.values());
   }
 
