@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One version of the cluster map, indexed for the questions that roles ask of it. */
 public final class Layout {
@@ -30,6 +31,7 @@ public final class Layout {
   private final Map<String, List<Group>> openShards = new TreeMap<>();
   private final List<Group> partitions = new ArrayList<>();
   private final SortedSet<String> regions = new TreeSet<>();
+  private final Map<Integer, Crew> crews = new ConcurrentHashMap<>();
 
   public Layout(ClusterMap map) {
     this.map = map;
@@ -79,6 +81,10 @@ public final class Layout {
   /** A group with no members and no hosts if it is not in this version of the map. */
   public Group group(int id) {
     return groups.getOrDefault(id, Group.getDefaultInstance());
+  }
+
+  public Crew crew(int shard) {
+    return crews.computeIfAbsent(shard, id -> new Crew(this, group(id)));
   }
 
   public List<Group> groups(Group.Kind kind) {

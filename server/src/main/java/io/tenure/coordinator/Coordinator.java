@@ -25,7 +25,7 @@ public final class Coordinator implements Machine {
   private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Parts parts;
-  private final Policy policy;
+  private final Planner planner;
   private final ClusterMap firstMap;
   private final Leadership leadership;
   private Layout layout;
@@ -36,7 +36,7 @@ public final class Coordinator implements Machine {
   /** The first map is proposed only if the group turns out to have none. */
   public Coordinator(Parts parts, Policy policy, ClusterMap firstMap) {
     this.parts = parts;
-    this.policy = policy;
+    this.planner = new Planner(policy);
     this.firstMap = firstMap;
     this.leadership = new Leadership(parts);
     this.census = new Census(parts.loop().nanoTime());
@@ -77,7 +77,7 @@ public final class Coordinator implements Machine {
     if (!leadership.leads() || waiting) {
       return;
     }
-    ClusterMap next = version() == 0 ? firstMap : Planner.plan(layout.map(), census, policy);
+    ClusterMap next = version() == 0 ? firstMap : planner.plan(layout.map(), census);
     if (!next.equals(layout.map())) {
       proposedVersion = version() + 1;
       proposedNanos = nowNanos;

@@ -13,7 +13,11 @@ import java.util.TreeMap;
 
 /** Works out the next map from the present one and from what the nodes have reported. */
 public final class Planner {
-  private Planner() {}
+  private final Policy policy;
+
+  Planner(Policy policy) {
+    this.policy = policy;
+  }
 
   /** The map of a new cluster: its three coordinators, and their own group. */
   public static ClusterMap firstMap(String cluster, List<NodeInfo> founders) {
@@ -30,7 +34,7 @@ public final class Planner {
         .build();
   }
 
-  static ClusterMap plan(ClusterMap present, Census census, Policy policy) {
+  ClusterMap plan(ClusterMap present, Census census) {
     ClusterMap.Builder map = present.toBuilder();
     noteNodes(map, census);
     noteDistances(map, census);

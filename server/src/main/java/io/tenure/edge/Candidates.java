@@ -1,9 +1,6 @@
 package io.tenure.edge;
 
 import io.tenure.cluster.Context;
-import io.tenure.cluster.Layout;
-import io.tenure.wire.Group;
-import io.tenure.wire.Hashes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,26 +32,12 @@ final class Candidates {
     shunnedSinceNanos.put(new Shunned(shard, host), context.nanoTime());
   }
 
-  /** Of the usable hosts nearest the shard's home, the one that the name hashes highest with. */
   Optional<String> choose(String object, int shard) {
-    Layout layout = context.layout();
-    Group group = layout.group(shard);
-    long objectHash = Hashes.of(object);
-    String best = null;
-    int bestMillis = 0;
-    long bestScore = 0;
-    for (String host : group.getHostsList()) {
-      int millis = layout.roundTripMillis(group.getHome(), layout.regionOf(host));
-      long score = Hashes.mix(objectHash ^ Hashes.of(host));
-      boolean isBetter =
-          best == null || millis < bestMillis || (millis == bestMillis && score > bestScore);
-      if (isBetter && isUsable(shard, host)) {
-        best = host;
-        bestMillis = millis;
-        bestScore = score;
-      }
-    }
-    return Optional.ofNullable(best).filter(host -> !hosts.isDown(host));
+    return context
+        .layout()
+        .crew(shard)
+        .choose(object, host -> isUsable(shard, host))
+        .filter(host -> !hosts.isDown(host));
   }
 
   private boolean isUsable(int shard, String host) {

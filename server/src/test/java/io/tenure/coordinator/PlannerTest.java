@@ -23,6 +23,7 @@ class PlannerTest {
           "ab", 30, "ac", 80, "ad", 100, "ae", 150, "bc", 110, "bd", 125, "be", 130, "cd", 40, "ce",
           140, "de", 120);
 
+  private final Planner planner = new Planner(POLICY);
   private final Census census = new Census(0);
   private final List<String> running = new ArrayList<>();
   private ClusterMap map =
@@ -117,7 +118,7 @@ class PlannerTest {
     for (int i = 0; i < seconds; i++) {
       census.advanceTo(census.nowNanos() + Duration.ofSeconds(1).toNanos());
       running.forEach(id -> census.note(report(id)));
-      map = Planner.plan(map, census, POLICY);
+      map = planner.plan(map, census);
     }
   }
 

@@ -1,0 +1,101 @@
+package io.tenure.cluster;
+
+import static java.util.Comparator.comparingInt;
+
+import io.tenure.wire.Group;
+import io.tenure.wire.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * A shard's hosts, and which of them should own an object. Edges and hosts work that out alike from
+ * the map and the name. It is rendezvous hashing, so a change of weights moves only the objects
+ * that must move.
+ */
+public final class Crew {
+  private record Hand(String host, long hash, int millisFromHome, int weight) {}
+
+  /** The hosts at each distance from home, nearest first. */
+  private final List<List<Hand>> rings = new ArrayList<>();
+
+  Crew(Layout layout, Group shard) {
+    List<Hand> hands = new ArrayList<>();
+    for (int i = 0; i < shard.getHostsCount(); i++) {
+      String host = shard.getHosts(i);
+      int millis = layout.roundTripMillis(shard.getHome(), layout.regionOf(host));
+      int weight = i < shard.getWeightsCount() ? shard.getWeights(i) : 0;
+      hands.add(new Hand(host, Hashes.of(host), millis, weight));
+    }
+    hands.sort(comparingInt(Hand::millisFromHome));
+    for (Hand hand : hands) {
+      if (rings.isEmpty() || rings.getLast().getFirst().millisFromHome != hand.millisFromHome) {
+        rings.add(new ArrayList<>());
+      }
+      rings.getLast().add(hand);
+    }
+  }
+
+  /** The host that should own the object while all is well. Empty if the shard has no hosts. */
+  public Optional<String> ownerOf(String object) {
+    return choose(object, _ -> true);
+  }
+
+  /**
+   * The host that should own the object if only some are usable. The objects of one that is not are
+   * spread evenly over its ring, spares included, and go further only if the whole ring is out.
+   */
+  public Optional<String> choose(String object, Predicate<String> isUsable) {
+    long objectHash = Hashes.of(object);
+    for (List<Hand> ring : rings) {
+      Hand chosen = byWeight(ring, objectHash);
+      if (chosen == null || !isUsable.test(chosen.host)) {
+        chosen = evenly(ring, Hashes.mix(objectHash), isUsable);
+      }
+      if (chosen != null) {
+        return Optional.of(chosen.host);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether the host is among the nearest to home, and so no mere standby. */
+  public boolean isAtFront(String host) {
+    return !rings.isEmpty() && rings.getFirst().stream().anyMatch(hand -> hand.host.equals(host));
+  }
+
+  public boolean choosesLike(Crew other) {
+    return rings.equals(other.rings);
+  }
+
+  /** Each host draws a waiting time whose rate is its weight, and the shortest wins. */
+  private static Hand byWeight(List<Hand> ring, long objectHash) {
+    Hand best = null;
+    double shortest = Double.POSITIVE_INFINITY;
+    for (Hand hand : ring) {
+      if (hand.weight > 0) {
+        double uniform = ((Hashes.mix(objectHash ^ hand.hash) >>> 11) + 1) * 0x1p-53;
+        double wait = -StrictMath.log(uniform) / hand.weight;
+        if (wait < shortest) {
+          best = hand;
+          shortest = wait;
+        }
+      }
+    }
+    return best;
+  }
+
+  private static Hand evenly(List<Hand> ring, long objectHash, Predicate<String> isUsable) {
+    Hand best = null;
+    long highest = 0;
+    for (Hand hand : ring) {
+      long score = Hashes.mix(objectHash ^ hand.hash);
+      if ((best == null || score > highest) && isUsable.test(hand.host)) {
+        best = hand;
+        highest = score;
+      }
+    }
+    return best;
+  }
+}
