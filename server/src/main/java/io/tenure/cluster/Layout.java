@@ -1,6 +1,7 @@
 package io.tenure.cluster;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Distance;
@@ -105,7 +106,10 @@ public final class Layout {
     return partitions.get(Math.floorMod(Hashes.of(object), partitions.size())).getId();
   }
 
-  /** A shard for a new name: in this region, or else in the nearest that has one. */
+  /**
+   * A shard for a new name: in this region, or else in the nearest that has one. It is the one that
+   * the name hashes highest with, so an added shard spoils few of the edges' guesses at old names.
+   */
   public int shardForNew(String object, String region) {
     List<Group> shards = openShards.get(region);
     if (shards == null) {
@@ -113,7 +117,9 @@ public final class Layout {
           Collections.min(openShards.keySet(), comparingInt(home -> roundTripMillis(region, home)));
       shards = openShards.get(nearest);
     }
-    return shards.get(Math.floorMod(Hashes.mix(Hashes.of(object)), shards.size())).getId();
+    long hash = Hashes.of(object);
+    return Collections.max(shards, comparingLong(shard -> Hashes.mix(hash + shard.getId())))
+        .getId();
   }
 
   public int roundTripMillis(String from, String to) {

@@ -2,6 +2,7 @@ package io.tenure.edge;
 
 import io.tenure.cluster.Asker;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Homes;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Group;

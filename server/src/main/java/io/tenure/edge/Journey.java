@@ -9,7 +9,7 @@ import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.Optional;
 
-/** One call's way to its object: by hint, by the directory, by redirect, and again if need be. */
+/** One call's way to its object: by hint, guess or directory, by redirect, and again if need be. */
 final class Journey extends Pending implements Hosts.Listener {
   /** One redirect and one resend are ordinary. After that something is wrong, so back off. */
   private static final int PROMPT_RETRIES = 2;
@@ -55,7 +55,7 @@ final class Journey extends Pending implements Hosts.Listener {
     }
     Hint hint = router.hints.of(object());
     if (hint == null && shard == 0) {
-      router.homes.find(object(), () -> !isFinished(), this::found);
+      guessOrAsk();
       return;
     }
     shard = hint == null ? shard : hint.shard();
@@ -70,8 +70,18 @@ final class Journey extends Pending implements Hosts.Listener {
     }
   }
 
+  private void guessOrAsk() {
+    Optional<Hint> guess = retries == 0 ? router.guesses.make(invocation) : Optional.empty();
+    if (guess.isPresent()) {
+      send(guess.get());
+    } else {
+      router.homes.find(object(), () -> !isFinished(), this::found);
+    }
+  }
+
   private void found(int home) {
     if (home != 0) {
+      router.guesses.score(object(), home, /* wasGuessed= */ false);
       settle(home);
     } else {
       // Only a host can tell whether the call is sound, and whether it writes.
@@ -98,10 +108,15 @@ final class Journey extends Pending implements Hosts.Listener {
 
   private void send(Hint route) {
     Call.Builder call = toCall(route.shard()).setChosen(route.tenancy() == 0).setContests(contests);
+    call.setGuessed(isGuess(route));
     if (subscribe != null) {
       call.setSubscribe(subscribe);
     }
     sent = router.hosts.send(route, call, this);
+  }
+
+  private boolean isGuess(Hint route) {
+    return shard == 0 && route.shard() != 0;
   }
 
   @Override
@@ -113,9 +128,35 @@ final class Journey extends Pending implements Hosts.Listener {
     Hint route = sent.route();
     sent = null;
     Code code = Code.of(reply.getStatus());
-    if (route.shard() == 0) {
+    if (isGuess(route)) {
+      guessAnswered(route, code, reply);
+    } else if (route.shard() == 0) {
       tried(code, reply);
-    } else if (renewKey(reply)) {
+    } else {
+      answeredAtHome(route, code, reply);
+    }
+  }
+
+  private void guessAnswered(Hint route, Code code, Reply reply) {
+    int home = reply.getHome();
+    if (home != 0) {
+      router.guesses.score(object(), home, /* wasGuessed= */ true);
+    }
+    if (home == route.shard()) {
+      shard = home;
+      answeredAtHome(route, code, reply);
+    } else if (home != 0) {
+      settle(home);
+    } else if (reply.getStatus() == Status.NOT_HERE || code == Code.OVERLOADED) {
+      // That host's trouble may be nothing to do with this object.
+      retry();
+    } else {
+      tried(code, reply);
+    }
+  }
+
+  private void answeredAtHome(Hint route, Code code, Reply reply) {
+    if (renewKey(reply)) {
       retry();
     } else if (code != null) {
       if (reply.getEpoch() != 0 && reply.getEpoch() != route.epoch()) {

@@ -3,6 +3,7 @@ package io.tenure.edge;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Asker;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Homes;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Echo;

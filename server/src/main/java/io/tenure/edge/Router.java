@@ -2,6 +2,7 @@ package io.tenure.edge;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Homes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ final class Router {
   final Hosts hosts;
   final Rosters rosters;
   final Candidates candidates;
+  final Guesses guesses;
   final Counter redirects;
   final Counter retries;
   final Counter sharedSocketReads;
@@ -32,6 +34,7 @@ final class Router {
     this.hosts = hosts;
     this.rosters = rosters;
     this.candidates = new Candidates(context, hosts);
+    this.guesses = new Guesses(context, candidates);
     this.redirects = context.meters().counter("tenure.edge.redirects");
     this.retries = context.meters().counter("tenure.edge.retries");
     this.sharedSocketReads = context.meters().counter("tenure.edge.shared.socket.reads");

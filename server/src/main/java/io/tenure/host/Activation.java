@@ -33,6 +33,7 @@ final class Activation extends Line.Member<Activation> {
   /** Null until presence is of use to somebody. */
   private Audience audience;
 
+  private boolean called;
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
@@ -54,6 +55,11 @@ final class Activation extends Line.Member<Activation> {
 
   boolean isGranted() {
     return live != null;
+  }
+
+  /** Only calls that are sure of the name's home get this far. */
+  boolean hasBeenCalled() {
+    return called;
   }
 
   private boolean hasCalls() {
@@ -112,6 +118,7 @@ final class Activation extends Line.Member<Activation> {
   }
 
   void offer(Request request) {
+    called = true;
     long beforeNanos = lastUsedNanos;
     markUsed();
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));

@@ -41,6 +41,7 @@ public final class Host implements Receiver {
   private final Shared shared;
   private final Admission admission;
   private final Trials trials;
+  private final GuessCheck guesses;
   private final Map<Integer, Residence> residences = new TreeMap<>();
   private long mapVersion;
   private volatile int activationCount;
@@ -57,6 +58,7 @@ public final class Host implements Receiver {
     this.shared = new Shared(context, turns, idleRelease, memory);
     this.admission = new Admission(context, shared.subscriptions());
     this.trials = new Trials(turns);
+    this.guesses = new GuessCheck(shared, trials, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
   }
@@ -113,6 +115,8 @@ public final class Host implements Receiver {
       var request = new Request(edge, call, typeName, type, admission::finish);
       if (call.getShard() == 0) {
         trials.run(request);
+      } else if (call.getGuessed()) {
+        guesses.take(request);
       } else {
         residenceOf(call.getShard()).offer(request);
       }
@@ -138,7 +142,11 @@ public final class Host implements Receiver {
   }
 
   private void heardOf(Address from, Leader leader) {
-    if (shared.asker().heardOf(leader)) {
+    boolean isNews = shared.asker().heardOf(leader);
+    if (context.layout().group(leader.getGroup()).getKind() == Group.Kind.PARTITION) {
+      return;
+    }
+    if (isNews) {
       residenceOf(leader.getGroup()).leaderChanged();
     } else if (shared.asker().leaders().guess(leader.getGroup()).orElse("").equals(from.node())
         && !leader.getNode().equals(from.node())) {
@@ -172,6 +180,7 @@ public final class Host implements Receiver {
           .forEach(shard -> residenceOf(shard.getId()));
     }
     shared.asker().tick();
+    guesses.tick();
     residences.values().forEach(Residence::tick);
     shared.memory().tick(residences.values().stream().mapToLong(Residence::recentKeyBytes).sum());
     admission.tick(

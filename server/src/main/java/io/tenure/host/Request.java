@@ -34,6 +34,9 @@ final class Request {
 
   long queuedNanos;
 
+  /** For a guess: the name's home, once it has been found. The reply passes it on. */
+  int home;
+
   private final Replier replier;
 
   Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
@@ -65,7 +68,7 @@ final class Request {
   }
 
   void reply(Reply.Builder reply) {
-    replier.finish(edge, call, reply);
+    replier.finish(edge, call, reply.setHome(home));
   }
 
   void reply(Status status) {

@@ -93,6 +93,12 @@ final class Residence {
     }
   }
 
+  /** A lease alone does not show it: one that was claimed ahead may lie in the wrong shard. */
+  boolean isKnownHomeOf(String object) {
+    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
+    return activation != null && activation.hasBeenCalled();
+  }
+
   /** This only saves time, so it is skipped whenever something is amiss. */
   void claimAhead(String object) {
     if (isReady() && tenancy.activations.get(object) == null && shared.memory().makeRoom()) {

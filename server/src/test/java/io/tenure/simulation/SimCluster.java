@@ -55,6 +55,7 @@ final class SimCluster {
   private final Map<String, Integer> homes = new HashMap<>();
   private final Layout layout;
   private final int loopsPerHost;
+  private int lanesPerEdge = 1;
 
   SimCluster(World world, Weather weather) {
     this(world, weather, 1);
@@ -86,7 +87,14 @@ final class SimCluster {
   }
 
   Lane laneOf(SimNode edge) {
-    return (Lane) edge.mailboxes.get(Address.edgeLane(edge.id(), 0).mailbox());
+    int lane = lanesPerEdge == 1 ? 0 : world.random.nextInt(lanesPerEdge);
+    return (Lane) edge.mailboxes.get(Address.edgeLane(edge.id(), lane).mailbox());
+  }
+
+  /** Each call then goes to one of so many lanes, which share no hints. */
+  void splitEdgesInto(int lanes) {
+    lanesPerEdge = lanes;
+    edges.forEach(this::bootEdge);
   }
 
   private List<SimNode> nodes(Consumer<SimNode> boot, String... ids) {
@@ -127,8 +135,10 @@ final class SimCluster {
   }
 
   private void bootEdge(SimNode node) {
-    Address address = Address.edgeLane(node.id(), 0);
-    node.mailboxes.put(address.mailbox(), new Lane(context(node, address), new Hints(1000)));
+    for (int lane = 0; lane < lanesPerEdge; lane++) {
+      Address address = Address.edgeLane(node.id(), lane);
+      node.mailboxes.put(address.mailbox(), new Lane(context(node, address), new Hints(1000)));
+    }
   }
 
   private void bootHost(SimNode node) {

@@ -18,6 +18,9 @@ public final class Simulation {
   /** From this seed on there are races too, and each host is three behind a switchboard. */
   static final long FIRST_SEED_WITH_LOOPS = 3_000_000_000L;
 
+  /** From this seed on, each edge is several that share no hints, and so guess a lot. */
+  static final long FIRST_SEED_WITH_LANES = 4_000_000_000L;
+
   private static final int STORM_MILLIS = 20_000;
   private static final int RECOVERY_MILLIS = 10_000;
 
@@ -38,6 +41,9 @@ public final class Simulation {
     world = new World(seed);
     weather = Weather.draw(world);
     cluster = new SimCluster(world, weather, seed >= FIRST_SEED_WITH_LOOPS ? 3 : 1);
+    if (seed >= FIRST_SEED_WITH_LANES) {
+      cluster.splitEdgesInto(5);
+    }
     clients = new Clients(world, cluster, weather);
   }
 

@@ -59,6 +59,19 @@ class SimulationTest {
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 10));
   }
 
+  @Test
+  void withEdgesThatSeldomHaveAHint_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_LANES;
+    assertTakes(
+        List.of(
+            "tenure.edge.guesses.wrong",
+            "tenure.host.guesses.known",
+            "tenure.host.guesses.looked.up",
+            "tenure.host.guesses.given.up",
+            "claimed in vain"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 10));
+  }
+
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 

@@ -60,6 +60,9 @@ public enum PlantedBug {
   /** A socket's read that waits to share a call is passed by that socket's next call. */
   CALL_OVERTAKES_READ("edge/SharedReads.java", "follow(read, flights.get(read));", ""),
 
+  /** A guess runs under any lease, even one that was claimed ahead of the directory's word. */
+  GUESS_TRUSTS_ANY_LEASE("host/Residence.java", " && activation.hasBeenCalled()", ""),
+
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
       "replication/RestartGate.java",

@@ -1,7 +1,5 @@
-package io.tenure.edge;
+package io.tenure.cluster;
 
-import io.tenure.cluster.Asker;
-import io.tenure.cluster.Context;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** Asks the directory which shard a name lives in. Each answer is a shard, or 0 for none. */
-final class Homes {
+public final class Homes {
   private record Lookup(String object, boolean creates) {}
 
   private record Waiter(BooleanSupplier wanted, IntConsumer then) {}
@@ -20,20 +18,20 @@ final class Homes {
   private final Asker asker;
   private final Map<Lookup, List<Waiter>> inFlight = new HashMap<>();
 
-  Homes(Context context, Asker asker) {
+  public Homes(Context context, Asker asker) {
     this.context = context;
     this.asker = asker;
   }
 
   /** Asks the nearest replica, which may be behind, so a miss proves nothing. */
-  void find(String object, BooleanSupplier wanted, IntConsumer then) {
+  public void find(String object, BooleanSupplier wanted, IntConsumer then) {
     Question.Builder question =
         Question.newBuilder().setFindHome(Question.Plain.getDefaultInstance());
     share(new Lookup(object, false), question, new Waiter(wanted, then));
   }
 
   /** Gives the name a home in this shard, unless it has one. */
-  void create(String object, int shard, BooleanSupplier wanted, IntConsumer then) {
+  public void create(String object, int shard, BooleanSupplier wanted, IntConsumer then) {
     share(
         new Lookup(object, true),
         Question.newBuilder().setCreateHome(shard),
@@ -41,7 +39,7 @@ final class Homes {
   }
 
   /** A miss is the truth at some moment after this call, so this one is never shared. */
-  void confirm(String object, BooleanSupplier wanted, IntConsumer then) {
+  public void confirm(String object, BooleanSupplier wanted, IntConsumer then) {
     ask(
         object,
         Question.newBuilder().setConfirmHome(Question.Plain.getDefaultInstance()),

@@ -1,0 +1,81 @@
+package io.tenure.host;
+
+import io.micrometer.core.instrument.Counter;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Homes;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.IntFunction;
+
+/**
+ * Takes the calls whose shard is only the edge's guess. None runs or causes a claim until that
+ * shard is known to be the name's home. If the host does not know, it asks the directory in the
+ * edge's place, so that a dormant object or a new name takes no more hops than without the guess.
+ */
+final class GuessCheck {
+  /** Time to try a second replica. After that the edge may have better luck with the directory. */
+  private static final long PATIENCE_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private final Context context;
+  private final Homes homes;
+  private final Trials trials;
+  private final IntFunction<Residence> residences;
+  private final SequencedMap<Request, Long> askedNanos = new LinkedHashMap<>();
+  private final Counter known;
+  private final Counter lookedUp;
+  private final Counter givenUp;
+
+  GuessCheck(Shared shared, Trials trials, IntFunction<Residence> residences) {
+    this.context = shared.context();
+    this.homes = new Homes(context, shared.asker());
+    this.trials = trials;
+    this.residences = residences;
+    this.known = context.meters().counter("tenure.host.guesses.known");
+    this.lookedUp = context.meters().counter("tenure.host.guesses.looked.up");
+    this.givenUp = context.meters().counter("tenure.host.guesses.given.up");
+  }
+
+  void take(Request request) {
+    String object = request.call.getObject();
+    int guess = request.call.getShard();
+    if (residences.apply(guess).isKnownHomeOf(object)) {
+      known.increment();
+      found(request, guess);
+    } else if (!context.layout().canServe()) {
+      request.reply(Status.NOT_HERE);
+    } else {
+      lookedUp.increment();
+      askedNanos.put(request, context.nanoTime());
+      homes.find(
+          object,
+          () -> askedNanos.containsKey(request),
+          home -> {
+            if (askedNanos.remove(request) != null) {
+              found(request, home);
+            }
+          });
+    }
+  }
+
+  private void found(Request request, int home) {
+    request.home = home;
+    if (home == 0) {
+      trials.run(request);
+    } else if (home == request.call.getShard()) {
+      residences.apply(home).offer(request);
+    } else {
+      request.reply(Status.NOT_HERE);
+    }
+  }
+
+  void tick() {
+    long nowNanos = context.nanoTime();
+    while (!askedNanos.isEmpty()
+        && nowNanos - askedNanos.firstEntry().getValue() > PATIENCE_NANOS) {
+      givenUp.increment();
+      askedNanos.pollFirstEntry().getKey().reply(Status.NOT_HERE);
+    }
+  }
+}
