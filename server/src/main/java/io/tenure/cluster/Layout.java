@@ -13,10 +13,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** One version of the cluster map, indexed for the questions that roles ask of it. */
@@ -31,14 +31,14 @@ public final class Layout {
   private final Map<List<String>, Integer> distances = new HashMap<>();
   private final Map<String, List<Group>> openShards = new TreeMap<>();
   private final List<Group> partitions = new ArrayList<>();
-  private final SortedSet<String> regions = new TreeSet<>();
   private final Map<Integer, Crew> crews = new ConcurrentHashMap<>();
+  private final NavigableMap<String, List<NodeInfo>> nodesByRegion = new TreeMap<>();
 
   public Layout(ClusterMap map) {
     this.map = map;
     for (NodeInfo node : map.getNodesList()) {
       nodes.put(node.getId(), node);
-      regions.add(node.getRegion());
+      nodesByRegion.computeIfAbsent(node.getRegion(), _ -> new ArrayList<>()).add(node);
     }
     for (Group group : map.getGroupsList()) {
       groups.put(group.getId(), group);
@@ -76,7 +76,11 @@ public final class Layout {
   }
 
   public SortedSet<String> regions() {
-    return Collections.unmodifiableSortedSet(regions);
+    return Collections.unmodifiableSortedSet(nodesByRegion.navigableKeySet());
+  }
+
+  public List<NodeInfo> nodesIn(String region) {
+    return Collections.unmodifiableList(nodesByRegion.getOrDefault(region, List.of()));
   }
 
   /** A group with no members and no hosts if it is not in this version of the map. */

@@ -9,21 +9,19 @@ import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Question;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Report;
 import io.tenure.wire.ReportAnswer;
-import io.tenure.wire.Role;
+import io.tenure.wire.ReportWanted;
+import io.tenure.wire.Reports;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * A node's membership of the cluster: it gets the map from a seed, then reports to the coordinator
- * and takes newer maps from it. Nothing waits for this once a node has a map.
+ * and takes changes to the map, both by way of {@link Relays}. Nothing waits for this once a node
+ * has a map.
  */
 public final class Member implements Receiver {
   /** What the rest of the node does for, and hears from, its membership. */
@@ -45,7 +43,6 @@ public final class Member implements Receiver {
     void refuse(String why);
   }
 
-  private static final int REGIONS_NEEDED = 3;
   private static final Duration TICK = Duration.ofMillis(100);
   private static final long REPORT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long EAGER_NANOS = Duration.ofSeconds(5).toNanos();
@@ -54,28 +51,37 @@ public final class Member implements Receiver {
   private final Owner owner;
   private final Asker asker;
   private final Surveyor surveyor;
-  private final Map<String, NodeInfo> seedsWithoutMap = new TreeMap<>();
-  private boolean founding;
+  private final Joining joining;
+  private final MapCopy copy;
+  private final Uplink uplink;
+  private final Dependents dependents;
+  private Report lastReport = Report.getDefaultInstance();
   private long reportedNanos;
   private long mapChangedNanos;
-  private long reportCount;
-  private boolean reportIsOut;
+  private long fetchedNanos;
 
   public Member(Context context, Owner owner) {
     this.context = context;
     this.owner = owner;
     this.asker = new Asker(context);
     this.surveyor = new Surveyor(context);
+    this.joining = new Joining(context, owner);
+    this.copy = new MapCopy(context, owner::adopt);
+    this.uplink = new Uplink(context, asker, new UplinkListener());
+    this.dependents = new Dependents(context, copy);
     this.mapChangedNanos = context.nanoTime();
     this.reportedNanos = context.nanoTime() - REPORT_NANOS;
+    this.fetchedNanos = reportedNanos;
     context.loop().every(TICK, this::tick);
   }
 
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case MapWanted _ -> offerMap(from);
-      case MapOffered offer -> consider(offer);
+      case Reports reports -> relay(from, reports);
+      case MapOffered offer -> consider(from, offer);
+      case MapWanted wanted -> offerMap(from, wanted.getVersion());
+      case ReportWanted _ -> reportDirectly(from);
       case Echo echo -> surveyor.receive(from, echo);
       case Answer answer -> asker.answered(answer);
       case Leader leader -> asker.heardOf(leader);
@@ -86,102 +92,124 @@ public final class Member implements Receiver {
   @Override
   public void linkLost(String node) {
     asker.linkLost(node);
+    uplink.linkLost(node);
   }
 
   private void tick() {
     asker.tick();
-    long nowNanos = context.nanoTime();
-    if (version() == 0) {
-      askSeeds();
+    if (copy.version() == 0) {
+      joining.tick();
       return;
     }
     surveyor.tick();
-    // While the map is changing, more changes are likely to follow.
-    boolean eager = !reportIsOut && nowNanos - mapChangedNanos < EAGER_NANOS;
-    if (eager || nowNanos - reportedNanos >= REPORT_NANOS) {
-      if (reportIsOut) {
-        // The coordinator may have moved to nodes that our map does not name.
-        askSeeds();
+    uplink.tick();
+    if (isReportDue()) {
+      reportedNanos = context.nanoTime();
+      lastReport = report();
+      uplink.send(bundle().addAllReports(dependents.takeReports()).addReports(lastReport).build());
+    }
+  }
+
+  private boolean isReportDue() {
+    long nowNanos = context.nanoTime();
+    long sinceNanos = nowNanos - reportedNanos;
+    if (sinceNanos < Cadence.nanos(context.layout()) / 3) {
+      return false;
+    }
+    // While the map is changing, the next change is likely to wait for what we have to say.
+    boolean isEager = nowNanos - mapChangedNanos < EAGER_NANOS;
+    return sinceNanos >= REPORT_NANOS || dependents.haveReports() || (isEager && hasNews());
+  }
+
+  private boolean hasNews() {
+    return !report().toBuilder()
+        .setMapVersion(lastReport.getMapVersion())
+        .build()
+        .equals(lastReport);
+  }
+
+  private Report report() {
+    return Report.newBuilder()
+        .setNode(context.self())
+        .setMapVersion(copy.version())
+        .addAllLed(owner.groupsLed())
+        .addAllDistances(surveyor.findings())
+        .build();
+  }
+
+  private Reports.Builder bundle() {
+    return Reports.newBuilder().setMapVersion(copy.soundVersion());
+  }
+
+  private void reportDirectly(Address leader) {
+    context.outbox().send(leader, bundle().addReports(report()).build());
+    uplink.doubt();
+  }
+
+  private void relay(Address from, Reports reports) {
+    if (copy.version() > 0) {
+      dependents.receive(from, reports);
+    }
+    fetchIfBehind(from.node(), reports.getMapVersion());
+  }
+
+  private void offerMap(Address to, long theirs) {
+    MapOffered.Builder offer = copy.since(theirs);
+    context
+        .outbox()
+        .send(to, (copy.version() == 0 ? offer.setNode(context.self()) : offer).build());
+  }
+
+  private void consider(Address from, MapOffered offer) {
+    if (offer.hasNode()) {
+      if (copy.version() == 0) {
+        joining.hasNoMap(offer.getNode());
       }
-      report();
-    }
-  }
-
-  private void askSeeds() {
-    for (NodeInfo seed : owner.seedsMet()) {
-      context.outbox().send(Address.member(seed.getId()), MapWanted.getDefaultInstance());
-    }
-  }
-
-  private void offerMap(Address to) {
-    MapOffered offer =
-        MapOffered.newBuilder().setNode(context.self()).setMap(context.layout().map()).build();
-    context.outbox().send(to, offer);
-  }
-
-  private void consider(MapOffered offer) {
-    adoptIfNewer(offer.getMap());
-    if (version() > 0 || founding || !context.self().getRolesList().contains(Role.COORDINATOR)) {
       return;
     }
-    seedsWithoutMap.put(offer.getNode().getId(), offer.getNode());
-    if (seedsWithoutMap.size() == owner.seedCount()) {
-      found();
+    if (from.equals(Address.member(from.node()))) {
+      uplink.heardFrom(from.node());
     }
-  }
-
-  private void found() {
-    List<NodeInfo> founders =
-        seedsWithoutMap.values().stream()
-            .filter(seed -> seed.getRolesList().contains(Role.COORDINATOR))
-            .toList();
-    var regions = new TreeSet<>(founders.stream().map(NodeInfo::getRegion).toList());
-    founding = true;
-    if (founders.size() != REGIONS_NEEDED || regions.size() != REGIONS_NEEDED) {
-      owner.refuse(
-          "a cluster needs three regions, with one coordinator in each among the seeds;"
-              + " these seeds have %d in the regions %s".formatted(founders.size(), regions));
-    } else if (seedsWithoutMap.containsKey(context.self().getId())) {
-      owner.found(founders);
+    if (copy.take(offer)) {
+      mapChangedNanos = context.nanoTime();
+      uplink.mapChanged();
+      dependents.mapChanged();
     }
+    offer.getAnswersList().forEach(this::answered);
+    fetchIfBehind(from.node(), offer.getVersion());
   }
 
-  private void report() {
-    Report report =
-        Report.newBuilder()
-            .setNode(context.self())
-            .setMapVersion(version())
-            .addAllLed(owner.groupsLed())
-            .addAllDistances(surveyor.findings())
-            .build();
-    long number = ++reportCount;
-    reportIsOut = true;
-    reportedNanos = context.nanoTime();
-    asker.ask(
-        Layout.MAP_GROUP,
-        Question.newBuilder().setReport(report),
-        () -> number == reportCount,
-        answer -> reported(answer.getReport()));
-  }
-
-  private void reported(ReportAnswer answer) {
-    reportIsOut = false;
-    if (answer.getRefusal().isEmpty()) {
-      adoptIfNewer(answer.getMap());
-    } else {
+  private void answered(ReportAnswer answer) {
+    if (!answer.getNode().equals(context.self().getId())) {
+      dependents.passDown(answer);
+    } else if (!answer.getRefusal().isEmpty()) {
       owner.refuse(answer.getRefusal());
     }
   }
 
-  private void adoptIfNewer(ClusterMap map) {
-    boolean isOurs = version() == 0 || map.getCluster().equals(context.layout().map().getCluster());
-    if (isOurs && map.getVersion() > version()) {
-      mapChangedNanos = context.nanoTime();
-      owner.adopt(map);
+  private void fetchIfBehind(String node, long theirs) {
+    if (theirs > copy.version() && context.nanoTime() - fetchedNanos >= REPORT_NANOS) {
+      fetchedNanos = context.nanoTime();
+      MapWanted wanted = MapWanted.newBuilder().setVersion(copy.soundVersion()).build();
+      context.outbox().send(Address.member(node), wanted);
     }
   }
 
-  private long version() {
-    return context.layout().map().getVersion();
+  private final class UplinkListener implements Uplink.Listener {
+    @Override
+    public void answered(MapOffered answer) {
+      String leader = asker.leaders().guess(Layout.MAP_GROUP).orElseThrow();
+      consider(Address.replica(leader, Layout.MAP_GROUP), answer);
+    }
+
+    @Override
+    public void rerouted() {
+      reportedNanos = context.nanoTime() - REPORT_NANOS;
+    }
+
+    @Override
+    public void stranded() {
+      joining.askNextSeed(copy.soundVersion());
+    }
   }
 }

@@ -16,6 +16,8 @@ final class Surveyor {
   /** The first sample pays for the connection, and any may meet a pause, so the least counts. */
   private static final int SAMPLES = 3;
 
+  private static final int SURVEYORS_PER_REGION = 2;
+
   private record Samples(int count, long leastNanos) {}
 
   private final Context context;
@@ -28,12 +30,17 @@ final class Surveyor {
   void tick() {
     Layout layout = context.layout();
     for (String region : layout.regions()) {
-      if (isMissing(region) && !isMeasured(region)) {
-        List<NodeInfo> there =
-            layout.map().getNodesList().stream().filter(n -> n.getRegion().equals(region)).toList();
+      if (isMissing(region) && !isMeasured(region) && isOurTurn(layout)) {
+        List<NodeInfo> there = layout.nodesIn(region);
         send(Address.member(there.get(context.random().nextInt(there.size())).getId()));
       }
     }
+  }
+
+  /** One measurement is enough, and a new region's first node must not get a thousand. */
+  private boolean isOurTurn(Layout layout) {
+    int here = layout.nodesIn(context.self().getRegion()).size();
+    return context.random().nextDouble() * here < SURVEYORS_PER_REGION;
   }
 
   void receive(Address from, Echo echo) {

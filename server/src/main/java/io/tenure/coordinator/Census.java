@@ -15,6 +15,7 @@ final class Census {
 
   private final Map<String, Report> reports = new TreeMap<>();
   private final Map<String, Long> heardNanos = new TreeMap<>();
+  private final Map<String, Long> excusedNanos = new TreeMap<>();
   private final long startedNanos;
   private long nowNanos;
 
@@ -32,8 +33,24 @@ final class Census {
   }
 
   void note(Report report) {
-    reports.put(report.getNode().getId(), report);
-    heardNanos.put(report.getNode().getId(), nowNanos);
+    String node = report.getNode().getId();
+    // Reports take more than one way here, so an old one can come after a newer.
+    if (isAlive(node) && report.getMapVersion() < reports.get(node).getMapVersion()) {
+      return;
+    }
+    reports.put(node, report);
+    heardNanos.put(node, nowNanos);
+    excusedNanos.remove(node);
+  }
+
+  /** The node's silence until then may have been another's fault, and is not held against it. */
+  void excuse(String node, long untilNanos) {
+    excusedNanos.put(node, untilNanos);
+  }
+
+  /** When its last report came, or else when the census began. */
+  long heardNanos(String node) {
+    return heardNanos.getOrDefault(node, startedNanos);
   }
 
   /** Why a node may not join under its id, if there is a reason. */
@@ -51,10 +68,14 @@ final class Census {
   }
 
   boolean isAlive(String node) {
-    return heardNanos.containsKey(node) && nowNanos - heardNanos.get(node) < ALIVE_NANOS;
+    return heardNanos.containsKey(node) && silenceNanos(node) < ALIVE_NANOS;
   }
 
   boolean isSilentFor(String node, Duration silence) {
-    return nowNanos - heardNanos.getOrDefault(node, startedNanos) > silence.toNanos();
+    return silenceNanos(node) > silence.toNanos();
+  }
+
+  private long silenceNanos(String node) {
+    return nowNanos - excusedNanos.getOrDefault(node, heardNanos(node));
   }
 }

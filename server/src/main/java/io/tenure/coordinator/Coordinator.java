@@ -2,17 +2,21 @@ package io.tenure.coordinator;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.cluster.Cadence;
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.MapChanges;
 import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.MapChange;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
 import io.tenure.wire.Report;
 import io.tenure.wire.ReportAnswer;
+import io.tenure.wire.Reports;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.Optional;
@@ -28,10 +32,12 @@ public final class Coordinator implements Machine {
   private final Planner planner;
   private final ClusterMap firstMap;
   private final Leadership leadership;
+  private final Inquiry inquiry;
+  private ByteString bytes;
   private Layout layout;
   private Census census;
   private long proposedVersion;
-  private long proposedNanos;
+  private long plannedNanos;
 
   /** The first map is proposed only if the group turns out to have none. */
   public Coordinator(Parts parts, Policy policy, ClusterMap firstMap) {
@@ -40,20 +46,36 @@ public final class Coordinator implements Machine {
     this.firstMap = firstMap;
     this.leadership = new Leadership(parts);
     this.census = new Census(parts.loop().nanoTime());
-    publish(Records.parse(ClusterMap.parser(), parts.table().get(MAP_ROW)));
+    this.inquiry = new Inquiry(parts.outbox());
+    this.plannedNanos = parts.loop().nanoTime();
+    byte[] stored = parts.table().get(MAP_ROW);
+    this.bytes = stored == null ? ByteString.EMPTY : ByteString.copyFrom(stored);
+    publish(MapOffered.newBuilder());
     parts.loop().every(TICK, this::tick);
   }
 
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Question question when question.hasReport() && leadership.leads() ->
+      case Question question when question.hasReports() && leadership.leads() ->
           leadership.answer(
-              from, question.getId(), Answer.newBuilder().setReport(hear(question.getReport())));
+              from, question.getId(), Answer.newBuilder().setReported(hear(question.getReports())));
+      case Reports reports when leadership.leads() -> parts.outbox().send(from, hear(reports));
       case Question question -> leadership.decline(from, question);
       case WhoLeads _ -> leadership.tell(from);
       default -> {}
     }
+  }
+
+  private MapOffered hear(Reports reports) {
+    MapOffered.Builder offer = MapOffered.newBuilder().setVersion(version());
+    for (Report report : reports.getReportsList()) {
+      ReportAnswer.Builder answer = hear(report);
+      if (answer.build().getSerializedSize() > 0) {
+        offer.addAnswers(answer.setNode(report.getNode().getId()));
+      }
+    }
+    return offer.build();
   }
 
   private ReportAnswer.Builder hear(Report report) {
@@ -63,7 +85,7 @@ public final class Coordinator implements Machine {
       return answer.setRefusal(objection.get());
     }
     census.note(report);
-    return report.getMapVersion() < version() ? answer.setMap(layout.map()) : answer;
+    return answer;
   }
 
   private void tick() {
@@ -73,35 +95,44 @@ public final class Coordinator implements Machine {
       census = new Census(nowNanos);
     }
     census.advanceTo(nowNanos);
-    boolean waiting = proposedVersion > version() && nowNanos - proposedNanos < PROPOSE_AGAIN_NANOS;
-    if (!leadership.leads() || waiting) {
+    if (!leadership.leads()) {
       return;
     }
+    inquiry.tick(census, layout);
+    long pauseNanos = proposedVersion > version() ? PROPOSE_AGAIN_NANOS : Cadence.nanos(layout);
+    if (nowNanos - plannedNanos < pauseNanos) {
+      return;
+    }
+    plannedNanos = nowNanos;
     ClusterMap next = version() == 0 ? firstMap : planner.plan(layout.map(), census);
-    if (!next.equals(layout.map())) {
+    if (next.equals(layout.map())) {
+      proposedVersion = 0;
+    } else {
       proposedVersion = version() + 1;
-      proposedNanos = nowNanos;
-      parts.log().propose(next.toBuilder().setVersion(proposedVersion).build().toByteString());
+      ClusterMap numbered = next.toBuilder().setVersion(proposedVersion).build();
+      parts.log().propose(MapChanges.between(bytes, numbered).toByteString());
     }
   }
 
   @Override
   public void apply(long index, ByteString entry) {
-    ClusterMap map = Records.parse(ClusterMap.parser(), entry);
+    MapChange change = Records.parse(MapChange.parser(), entry);
     // Of two maps planned from the same one, the first counts.
-    if (map.getVersion() == version() + 1) {
-      parts.table().put(MAP_ROW, entry.toByteArray());
-      publish(map);
+    if (change.getVersion() == version() + 1) {
+      bytes =
+          MapChanges.apply(bytes, change)
+              .orElseThrow(() -> new IllegalStateException("this replica's map is not its peers'"));
+      parts.table().put(MAP_ROW, bytes.toByteArray());
+      publish(MapOffered.newBuilder().addChanges(change));
     }
     parts.table().commit(index);
   }
 
-  private void publish(ClusterMap map) {
-    layout = new Layout(map);
-    if (map.getVersion() > 0) {
-      parts
-          .outbox()
-          .send(Address.member(parts.node()), MapOffered.newBuilder().setMap(map).build());
+  /** Nodes get the map from this node's member, and never from here. */
+  private void publish(MapOffered.Builder offer) {
+    layout = new Layout(Records.parse(ClusterMap.parser(), bytes));
+    if (version() > 0) {
+      parts.outbox().send(Address.member(parts.node()), offer.setMap(layout.map()).build());
     }
   }
 

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** A node's folder. It says whose it is, and only one process at a time may have it. */
 final class DataFolder {
   private static final Logger log = LoggerFactory.getLogger(DataFolder.class);
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   private final Path path;
 
