@@ -5,6 +5,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -134,10 +135,11 @@ public final class Asker {
 
   private Optional<String> nearestReplica(int group) {
     Layout layout = context.layout();
-    List<String> members =
-        layout.nearestFirst(context.self().getRegion(), layout.group(group).getMembersList());
-    return members.stream()
-        .filter(member -> !silentSinceNanos.containsKey(member))
+    // Learners win a tie, since one stands beside a member only if that is silent or still empty.
+    List<String> replicas = new ArrayList<>(layout.group(group).getLearnersList());
+    replicas.addAll(layout.group(group).getMembersList());
+    return layout.nearestFirst(context.self().getRegion(), replicas).stream()
+        .filter(replica -> !silentSinceNanos.containsKey(replica))
         .findFirst()
         .or(() -> leaders.guess(group));
   }

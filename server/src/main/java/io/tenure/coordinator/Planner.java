@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /** Works out the next map from the present one and from what the nodes have reported. */
 public final class Planner {
   private final Policy policy;
+  private final Learners learners = new Learners();
 
   Planner(Policy policy) {
     this.policy = policy;
@@ -42,6 +43,7 @@ public final class Planner {
     var placer = new Placer(map, census, policy);
     placer.addGroups();
     placer.repair();
+    learners.place(map, census);
     new Staffing(map, census, policy).assignHosts();
     return map.build();
   }

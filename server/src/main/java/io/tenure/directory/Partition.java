@@ -24,8 +24,8 @@ import java.util.Set;
 /**
  * One replica of a directory partition.
  *
- * <p>A home is written once and never changes, so a hit is right on any replica. A miss is right
- * only once an entry that was proposed after the question arrived has been applied.
+ * <p>A home is written once and never changes, so a hit is right on any replica, even a learner. A
+ * miss is right only once an entry that was proposed after the question arrived has been applied.
  */
 public final class Partition implements Machine {
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(5);
@@ -37,6 +37,7 @@ public final class Partition implements Machine {
   private final Log log;
   private final Leadership leadership;
   private final Pacer pacer;
+  private final Lookups lookups;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final DirectoryEntry.Builder nextEntry = DirectoryEntry.newBuilder();
   private long nextNumber = 1;
@@ -46,11 +47,13 @@ public final class Partition implements Machine {
     this.log = parts.log();
     this.leadership = new Leadership(parts);
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
+    this.lookups = new Lookups(parts, leadership, this::homeOf);
   }
 
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
+      case Question question when question.hasFindHome() -> lookups.add(from, question);
       case Question question -> consider(from, question);
       case WhoLeads _ -> leadership.tell(from);
       default -> {}
@@ -59,7 +62,7 @@ public final class Partition implements Machine {
 
   private void consider(Address asker, Question question) {
     int shard = homeOf(question.getObject());
-    if (shard != 0 || question.hasFindHome()) {
+    if (shard != 0) {
       leadership.answer(asker, question.getId(), Answer.newBuilder().setHome(shard));
     } else if (!leadership.leads()) {
       leadership.decline(asker, question);

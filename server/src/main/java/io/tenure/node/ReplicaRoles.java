@@ -55,9 +55,16 @@ final class ReplicaRoles {
   void follow(ClusterMap map) {
     for (Group group : map.getGroupsList()) {
       int id = group.getId();
-      if (group.getMembersList().contains(options.id) || group.getLeaving().equals(options.id)) {
+      if (group.getMembersList().contains(options.id)
+          || group.getLeaving().equals(options.id)
+          || group.getLearnersList().contains(options.id)) {
         var placement =
-            new Placement(id, group.getMembersList(), group.getFounded(), group.getRevision());
+            new Placement(
+                id,
+                group.getMembersList(),
+                group.getFounded(),
+                group.getRevision(),
+                group.getLearnersList());
         transport.register(
             Address.replica(options.id, id), replicas.ensure(placement, machinesFor(group, map)));
       } else if (group.getLeaving().isEmpty()

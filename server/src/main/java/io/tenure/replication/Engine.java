@@ -30,7 +30,7 @@ final class Engine implements AutoCloseable {
   final RaftNode raft;
   final Syncs syncs;
   final CheckpointSchedule schedule;
-  private final Slack slack = new Slack();
+  final Slack slack = new Slack();
   private VoteFile vote;
   private RaftLog log;
   private Applier applier;

@@ -33,6 +33,7 @@ final class Leadership {
   private final long term;
   private final Map<String, Peer> peers = new HashMap<>();
   private final Contact contact;
+  private final Teaching teaching;
   private long idleUntilNanos;
   private long stuckSinceNanos;
   private volatile boolean changingVoters;
@@ -50,6 +51,7 @@ final class Leadership {
     this.self = engine.seat.shared().node();
     this.term = engine.term();
     this.contact = new Contact(self, nowNanos);
+    this.teaching = new Teaching(engine);
     oldMark = engine.raft.lastApplied();
     newMark = oldMark;
     markedNanos = nowNanos;
@@ -86,6 +88,7 @@ final class Leadership {
       markedNanos = nowNanos;
     }
     List<String> voters = engine.raft.settledVoters();
+    teaching.update(placement, changingVoters ? List.of() : voters);
     boolean asMapped = Set.copyOf(voters).equals(Set.copyOf(placement.members()));
     boolean stuck = engine.isStuck();
     if (stuck) {

@@ -9,10 +9,17 @@ import java.util.List;
  *     for elections.
  * @param founded whether some replica has led before
  * @param revision rises each time the members change
+ * @param learners are sent the log too, but are not voters and count for nothing
  */
-public record Placement(int group, List<String> members, boolean founded, long revision) {
+public record Placement(
+    int group, List<String> members, boolean founded, long revision, List<String> learners) {
   public Placement {
     members = List.copyOf(members);
+    learners = List.copyOf(learners);
+  }
+
+  public Placement(int group, List<String> members, boolean founded, long revision) {
+    this(group, members, founded, revision, List.of());
   }
 
   String home() {
@@ -27,6 +34,7 @@ public record Placement(int group, List<String> members, boolean founded, long r
   /** The later word of the two. A group that was founded stays so. */
   Placement updatedBy(Placement other) {
     Placement newer = other.revision >= revision ? other : this;
-    return new Placement(group, newer.members, founded || other.founded, newer.revision);
+    return new Placement(
+        group, newer.members, founded || other.founded, newer.revision, newer.learners);
   }
 }

@@ -4,10 +4,12 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.ReadOnlyService;
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.ReplicatorType;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -155,6 +157,34 @@ final class RaftNode {
   /** Newcomers catch up first; then old and new voters decide jointly; then the new alone. */
   void changeVoters(List<String> voters, Closure done) {
     node.changePeers(configuration(voters), done);
+  }
+
+  /**
+   * Sends the log to a node that is not a voter, for as long as this term's leadership lasts. It
+   * stays out of Raft's configuration, so nothing asks for its vote or counts its answers.
+   */
+  void startTeaching(String learner) {
+    lock.lock();
+    try {
+      if (leads()) {
+        replicators().addReplicator(peer(learner), ReplicatorType.Learner);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void stopTeaching(String learner) {
+    lock.lock();
+    try {
+      replicators().stopReplicator(peer(learner));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private ReplicatorGroup replicators() {
+    return Internals.field(node, "replicatorGroup");
   }
 
   /** Appends and sends the entry on this thread, which spares three others a wake-up. */

@@ -3,6 +3,7 @@ package io.tenure.replication;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Says what a leader may put off without making a commit wait. A commit needs two disks of three,
@@ -20,9 +21,19 @@ final class Slack {
 
   private final Map<String, Long> roundTripsNanos = new HashMap<>();
   private final Map<String, Long> savedIndexes = new HashMap<>();
+  private Set<String> learners = Set.of();
+
+  /** No commit waits for these, and none is helped by them, however near they are. */
+  synchronized void setLearners(Set<String> peers) {
+    learners = Set.copyOf(peers);
+    roundTripsNanos.keySet().removeAll(learners);
+  }
 
   synchronized void answeredHeartbeat(String peer, long roundTripNanos) {
-    roundTripsNanos.merge(peer, roundTripNanos, (old, now) -> Math.min(old + MOST_RISE_NANOS, now));
+    if (!learners.contains(peer)) {
+      roundTripsNanos.merge(
+          peer, roundTripNanos, (old, now) -> Math.min(old + MOST_RISE_NANOS, now));
+    }
   }
 
   synchronized void saved(String peer, long index) {
@@ -31,6 +42,9 @@ final class Slack {
 
   /** How far apart messages to this peer may be: zero unless a nearer one is at least as far on. */
   synchronized long sendIntervalNanos(String peer) {
+    if (learners.contains(peer)) {
+      return MOST_NANOS;
+    }
     long ownNanos = roundTripsNanos.getOrDefault(peer, 0L);
     long ownIndex = savedIndexes.getOrDefault(peer, 0L);
     long spareNanos = 0;

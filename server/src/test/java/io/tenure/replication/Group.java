@@ -86,6 +86,11 @@ final class Group implements AutoCloseable {
     placement = new Placement(id, List.of(members), true, placement.revision() + 1);
   }
 
+  void setLearners(String... learners) {
+    placement =
+        new Placement(id, placement.members(), true, placement.revision(), List.of(learners));
+  }
+
   void tell(String... names) {
     Stream.of(names).forEach(node -> place(node, placement));
   }

@@ -2,6 +2,7 @@ package io.tenure.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,17 @@ class SlackTest {
     assertThat(slack.sendIntervalNanos("near")).isZero();
     assertThat(slack.sendIntervalNanos("far")).isEqualTo(20 * MILLI);
     assertThat(slack.syncIntervalNanos()).isEqualTo(10 * MILLI);
+  }
+
+  @Test
+  void aLearnerIsNearestOfAll_onlyItWaitsMore() {
+    slack.answeredHeartbeat("learner", 2 * MILLI);
+    slack.setLearners(Set.of("learner"));
+    slack.answeredHeartbeat("learner", 2 * MILLI);
+    slack.saved("learner", 11);
+
+    assertThat(slack.sendIntervalNanos("near")).isZero();
+    assertThat(slack.sendIntervalNanos("learner")).isEqualTo(25 * MILLI);
   }
 
   @Test

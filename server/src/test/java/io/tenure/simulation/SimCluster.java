@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 final class SimCluster {
   static final long PLENTY_OF_BYTES = 1 << 30;
 
+  /** It has a copy of the partition too, which region c asks first. */
+  private static final String LEARNER = "c-host";
+
   private static final ObjectType TAPE = Application.of(Tape.class).type("tape").orElseThrow();
   private static final ObjectType LOBBY = Application.of(Lobby.class).type("lobby").orElseThrow();
 
@@ -79,7 +82,8 @@ final class SimCluster {
       map.addDistances(
           Distance.newBuilder().setFromRegion(from).setToRegion(to).setRoundTripMillis(millis));
     }
-    map.addGroups(addGroup(1, Group.Kind.PARTITION, 1, 0, 2));
+    map.addGroups(addGroup(1, Group.Kind.PARTITION, 1, 0, 2).toBuilder().addLearners(LEARNER));
+    groups.getFirst().addLearner(network.nodes.get(LEARNER));
     map.addGroups(addGroup(2, Group.Kind.SHARD, 0, 1, 2));
     map.addGroups(addGroup(3, Group.Kind.SHARD, 2, 0, 1));
     layout = new Layout(map.build());
@@ -145,6 +149,9 @@ final class SimCluster {
     Address address = Address.host(node.id());
     List<Host> loops = Stream.generate(() -> newHost(node, address)).limit(loopsPerHost).toList();
     node.mailboxes.put(address.mailbox(), new Switchboard(loops));
+    if (node.id().equals(LEARNER)) {
+      groups.getFirst().boot(node);
+    }
   }
 
   private Host newHost(SimNode node, Address address) {

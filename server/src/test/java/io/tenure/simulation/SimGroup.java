@@ -34,6 +34,7 @@ final class SimGroup {
   private final Machine.Factory machines;
   private final ObjLongConsumer<ByteString> onCommit;
   private final Map<SimNode, Replica> replicas = new LinkedHashMap<>();
+  private final List<SimNode> voters;
   private final List<Proposal> committed = new ArrayList<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private SimNode leader;
@@ -52,8 +53,22 @@ final class SimGroup {
     this.id = id;
     this.machines = machines;
     this.onCommit = onCommit;
+    this.voters = members;
     members.forEach(member -> replicas.put(member, new Replica()));
     world.after(0, this::tick);
+  }
+
+  /** It hears of what has committed, up to a second late, and has no other part. */
+  void addLearner(SimNode node) {
+    replicas.put(node, new Replica());
+    teach(node);
+  }
+
+  private void teach(SimNode learner) {
+    world.after(world.nanosBetween(100, 1000), () -> teach(learner));
+    if (canLead(leader) && learner.isRunning() && network.connects(leader, learner)) {
+      inform(learner, network.oneWayNanos(leader, learner));
+    }
   }
 
   /** A restarted replica either still has its table, or builds it again from the log. */
@@ -139,7 +154,7 @@ final class SimGroup {
 
   /** Some of what the old leader had proposed survives it. */
   void elect() {
-    List<SimNode> able = replicas.keySet().stream().filter(this::canLead).toList();
+    List<SimNode> able = voters.stream().filter(this::canLead).toList();
     if (able.isEmpty()) {
       return;
     }
@@ -178,7 +193,7 @@ final class SimGroup {
   }
 
   private List<SimNode> followersOf(SimNode node) {
-    return replicas.keySet().stream()
+    return voters.stream()
         .filter(other -> !other.equals(node) && other.isRunning() && network.connects(node, other))
         .toList();
   }
