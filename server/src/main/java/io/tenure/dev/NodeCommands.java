@@ -34,9 +34,7 @@ record NodeCommands(
       command.add("-XX:+ExitOnOutOfMemoryError");
     } else if (hostsBeside(node) > 1) {
       // Each would otherwise start loops enough for the whole machine, and all would keep waking.
-      int cores = Runtime.getRuntime().availableProcessors();
-      long share = Math.max(Math.min(cores, 2), cores / hostsBeside(node));
-      command.add("-XX:ActiveProcessorCount=" + share);
+      command.add("-XX:ActiveProcessorCount=" + coresSeenBy(node));
     }
     if (!hasCoresToSpare(Runtime.getRuntime().availableProcessors(), nodes.size())) {
       command.add("-Dtenure.heapReserveMib=0");
@@ -60,6 +58,10 @@ record NodeCommands(
     Collections.addAll(flags, "--listen", node.peerAddress());
     Collections.addAll(flags, "--http", node.httpAddress());
     Collections.addAll(flags, "--seeds", seeds());
+    if (nodeOptions.stream().noneMatch(option -> option.startsWith("--cores"))) {
+      long share = Math.ceilDiv(coresSeenBy(node), Layout.REGIONS.size());
+      Collections.addAll(flags, "--cores", Long.toString(share));
+    }
     if (roundTrips.any()) {
       Collections.addAll(flags, "--rtt", roundTrips.asNodeOption());
     }
@@ -81,6 +83,11 @@ record NodeCommands(
         .filter(node -> node.has("coordinator"))
         .map(DevNode::peerAddress)
         .collect(joining(","));
+  }
+
+  private long coresSeenBy(DevNode node) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return node.has("host") ? Math.max(Math.min(cores, 2), cores / hostsBeside(node)) : cores;
   }
 
   private long hostsBeside(DevNode node) {

@@ -1,7 +1,7 @@
 package io.tenure.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -10,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.loop.Fatal;
 import io.tenure.wire.Dismissal;
+import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.NodeInfo;
@@ -18,19 +19,18 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One TCP connection: the exchange of hellos, then frames, and a watch for silence. */
+/**
+ * One TCP connection: the exchange of hellos, then frames and a watch for silence, then farewells.
+ */
 final class Connection extends SimpleChannelInboundHandler<Frame> implements Incumbency.Claim {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
 
-  // Silence is counted in ticks of a second, not by the clock, so that a process which was itself
-  // frozen does not wake up and blame its peers.
-  private static final int TICKS_FOR_HELLO = 3;
-  private static final int TICKS_WHEN_IDLE = 10;
-  private static final int TICKS_FOR_ANSWER = 3;
+  private static final long TICK_NANOS = 1_000_000_000;
 
   private final Transport transport;
   private final Consumer<NodeInfo> met;
   private final long sinceNanos = System.nanoTime();
+  private final Silence silence = new Silence();
   private Channel channel;
   private Link link;
   private String peer;
@@ -38,9 +38,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
   private long peerProcess;
   private boolean isConfirmed;
   private long roundTripNanos;
-  private int silentTicks;
-  private int unansweredTicks = -1;
-  private boolean sentSinceHeard;
+  private boolean saidFarewell;
+  private boolean hasParted;
 
   /** If we dialled, {@code met} hears who answered. It is null if the peer dialled. */
   Connection(Transport transport, Consumer<NodeInfo> met) {
@@ -53,7 +52,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     return channel;
   }
 
-  /** As the kernel last estimated it, or 0 if it does not say. */
+  /** The least of the kernel's estimates, since late answers swell them. 0 if it makes none. */
   long roundTripNanos() {
     return roundTripNanos;
   }
@@ -73,14 +72,23 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     askForSignOfLife(KeepAlive.newBuilder().setRival(rival).build());
   }
 
+  boolean isUnused() {
+    return silence.isUnused();
+  }
+
+  boolean isParting() {
+    return saidFarewell;
+  }
+
   void write(ByteBuf frames) {
-    sentSinceHeard = true;
+    silence.sent();
     channel.writeAndFlush(frames, channel.voidPromise());
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    Sockets.avoidProbingPauses(channel);
     if (met != null) {
       ByteBuf preface = context.alloc().buffer();
       String self = transport.hello().getNode().getId();
@@ -88,14 +96,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
       channel.write(preface, channel.voidPromise());
       send(Frame.of(transport.hello()));
     }
-    context.executor().schedule(this::tick, 1, SECONDS);
+    scheduleTick();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-    silentTicks = 0;
-    unansweredTicks = -1;
-    sentSinceHeard = false;
+    silence.heard();
     if (!channel.isActive()) {
       return;
     }
@@ -117,7 +123,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     switch (frame.message()) {
       case KeepAlive keepAlive -> keptAlive(keepAlive);
       case Dismissal notice -> transport.dismissedBy(peer, notice);
-      default -> transport.deliver(peer, frame);
+      case Farewell farewell -> heardFarewell(farewell);
+      default -> {
+        silence.used();
+        transport.deliver(peer, frame);
+      }
     }
   }
 
@@ -126,6 +136,24 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
       send(Frame.of(keepAlive.toBuilder().setAnswer(true).build()));
     } else if (keepAlive.getRival() != 0) {
       transport.incumbencyOf(peer).dismiss(keepAlive.getRival());
+    }
+  }
+
+  private void heardFarewell(Farewell farewell) {
+    if (farewell.getAnswer()) {
+      hasParted = saidFarewell;
+      channel.close();
+    } else {
+      sayFarewell();
+      send(Frame.of(Farewell.newBuilder().setAnswer(true).build()));
+    }
+  }
+
+  private void sayFarewell() {
+    if (!saidFarewell) {
+      saidFarewell = true;
+      silence.asked();
+      send(Frame.of(Farewell.getDefaultInstance()));
     }
   }
 
@@ -143,6 +171,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
       switch (transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {
           link = transport.admit(hello);
+          measureRoundTrip();
           link.connected(this, hello.getNode().getRegion());
         }
         case DISMISSED -> {
@@ -173,27 +202,38 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     if (!channel.isActive()) {
       return;
     }
-    silentTicks++;
-    roundTripNanos = Sockets.roundTripNanos(channel);
-    if (link == null ? silentTicks >= TICKS_FOR_HELLO : isDead()) {
+    silence.tick();
+    if (link == null ? silence.isTooLongForHello() : silence.meansDeath()) {
       channel.close();
-    } else {
-      channel.eventLoop().schedule(this::tick, 1, SECONDS);
+      return;
+    }
+    measureRoundTrip();
+    // Only the end that dialled can know that it wants the connection for later.
+    if (met != null && isUnused() && transport.canDoWithout(peer)) {
+      sayFarewell();
+    } else if (link != null && silence.callsForQuestion()) {
+      askForSignOfLife(KeepAlive.getDefaultInstance());
+    }
+    scheduleTick();
+  }
+
+  private void measureRoundTrip() {
+    long nanos = Sockets.roundTripNanos(channel);
+    if (nanos > 0 && (roundTripNanos == 0 || nanos < roundTripNanos)) {
+      roundTripNanos = nanos;
+      transport.measured(nanos);
     }
   }
 
-  private boolean isDead() {
-    if (unansweredTicks >= 0) {
-      return ++unansweredTicks >= TICKS_FOR_ANSWER;
-    }
-    if (silentTicks >= (sentSinceHeard ? 2 : TICKS_WHEN_IDLE)) {
-      askForSignOfLife(KeepAlive.getDefaultInstance());
-    }
-    return false;
+  /** On the whole second, so that hundreds of connections wake the thread once. */
+  private void scheduleTick() {
+    long nowNanos = channel.eventLoop().ticker().nanoTime();
+    long pastNanos = Math.floorMod(nowNanos + TICK_NANOS / 2, TICK_NANOS) - TICK_NANOS / 2;
+    channel.eventLoop().schedule(this::tick, TICK_NANOS - pastNanos, NANOSECONDS);
   }
 
   private void askForSignOfLife(KeepAlive question) {
-    unansweredTicks = Math.max(unansweredTicks, 0);
+    silence.asked();
     send(Frame.of(question));
   }
 
@@ -210,7 +250,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
       transport.incumbencyOf(peer).ended(this);
     }
     if (link != null) {
-      link.closed(this);
+      link.closed(this, hasParted);
     }
   }
 

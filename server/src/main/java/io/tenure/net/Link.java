@@ -50,6 +50,14 @@ final class Link {
     return queuedBytes.get();
   }
 
+  boolean isConnected() {
+    return connection != null && !connection.isParting();
+  }
+
+  boolean isInUse() {
+    return connection != null && !connection.isUnused();
+  }
+
   /** Any thread may call this. */
   void send(Frame frame) {
     if (queuedBytes.get() > MAX_QUEUED_BYTES) {
@@ -76,10 +84,12 @@ final class Link {
 
   void drain() {
     if (connection == null) {
-      dial();
+      if (!isEmpty()) {
+        dial();
+      }
       return;
     }
-    while (connection != null && connection.channel().isWritable() && !isEmpty()) {
+    while (isConnected() && connection.channel().isWritable() && !isEmpty()) {
       long nowNanos = System.nanoTime();
       long dueNanos = nowNanos - delayNanos;
       long ordinaryNanos = Math.max(waitNanos(ordinary, dueNanos), restUntilNanos - nowNanos);
@@ -129,8 +139,9 @@ final class Link {
     }
   }
 
-  private void dial() {
-    if (dialling || isEmpty()) {
+  /** Does nothing if there is a connection, or one is being made. */
+  void dial() {
+    if (dialling || connection != null) {
       return;
     }
     dialling = true;
@@ -163,8 +174,12 @@ final class Link {
     drain();
   }
 
-  void closed(Connection closed) {
-    if (connection == closed) {
+  void closed(Connection closed, boolean afterFarewells) {
+    if (afterFarewells) {
+      // What was sent since has waited, so that it could not overtake on a new connection.
+      connection = connection == closed ? null : connection;
+      drain();
+    } else if (connection == closed) {
       connection = null;
       lose();
     } else {

@@ -1,9 +1,11 @@
 package io.tenure.net;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -17,6 +19,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +31,8 @@ import java.util.function.ToLongFunction;
 public final class Sockets {
   private static final int BACKLOG = 4096;
   private static final int ACCEPTS_PER_PASS = 512;
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_CONGESTION = 13;
 
   private Sockets() {}
 
@@ -53,6 +58,26 @@ public final class Sockets {
 
   static Channel newChannel() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  /**
+   * Where BBR is the kernel's default, it holds a connection to four packets in flight every ten
+   * seconds, to measure the path. Over a distance, small messages then wait for a round trip.
+   */
+  static void avoidProbingPauses(Channel channel) {
+    if (channel instanceof EpollSocketChannel && !setCongestionControl(channel, "cubic")) {
+      setCongestionControl(channel, "reno"); // Anybody may choose this one.
+    }
+  }
+
+  private static boolean setCongestionControl(Channel channel, String name) {
+    var option =
+        new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length());
+    try {
+      return channel.config().setOption(option, US_ASCII.encode(name));
+    } catch (ChannelException _) {
+      return false;
+    }
   }
 
   static long roundTripNanos(Channel channel) {

@@ -20,6 +20,7 @@ import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -32,9 +33,13 @@ public final class Transport {
   private static final Logger log = LoggerFactory.getLogger(Transport.class);
   private static final int CONNECT_MILLIS = 1500;
   private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
+  private static final long LONGEST_PAUSE_NANOS = 1 << 20;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long BACKED_UP_BYTES = Math.min(32 << 20, HEAP_BYTES / 16);
   static final long MAX_QUEUED_BYTES = Math.max(128 << 20, HEAP_BYTES / 4);
+
+  /** So many are cheap to keep, and a small cluster then never waits for a new connection. */
+  static final int LINKS_ALWAYS_KEPT = 32;
 
   private final NodeInfo self;
   private final EventLoop loop;
@@ -47,6 +52,8 @@ public final class Transport {
   private final CompletableFuture<String> dismissal = new CompletableFuture<>();
   private volatile String cluster = "";
   private String lastStranger = "";
+  private Set<String> warm = Set.of();
+  private long nearestNanos;
 
   /** The delays make regions on one machine seem far apart; in production they are zero. */
   public Transport(NodeInfo self, EventLoop loop, ToLongFunction<String> delayNanosByRegion) {
@@ -88,6 +95,39 @@ public final class Transport {
                 && mailbox.waitingBytes() > BACKED_UP_BYTES;
       }
     };
+  }
+
+  /**
+   * How long the loop may leave its sockets unread, when it is busy. A lone client's calls come
+   * further apart than this, so it never waits. Only the loop's own thread may ask.
+   */
+  public long patienceNanos() {
+    return Math.min(2 * nearestNanos, LONGEST_PAUSE_NANOS);
+  }
+
+  void measured(long roundTripNanos) {
+    nearestNanos = nearestNanos == 0 ? roundTripNanos : Math.min(nearestNanos, roundTripNanos);
+  }
+
+  /** Which peers have lately been sent a message, or have sent one. For the loop's thread only. */
+  public boolean isInUse(String peer) {
+    Link link = links.get(peer);
+    return link != null && link.isInUse();
+  }
+
+  /** Connects to these, and spares their links until the next call. For the loop's thread only. */
+  public void keepWarm(Set<String> peers) {
+    warm = peers;
+    peers.forEach(peer -> linkTo(peer).dial());
+  }
+
+  boolean canDoWithout(String peer) {
+    return !warm.contains(peer)
+        && links.values().stream()
+            .filter(Link::isConnected)
+            .skip(LINKS_ALWAYS_KEPT)
+            .findAny()
+            .isPresent();
   }
 
   /** Each link is bounded, but there may be hundreds. The one that is furthest behind goes. */

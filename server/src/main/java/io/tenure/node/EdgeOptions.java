@@ -6,13 +6,21 @@ import picocli.CommandLine.Option;
 
 /** What an operator can set on an edge. */
 final class EdgeOptions {
+  private static final int MOST_THREADS = 256;
+
   @Option(
       names = "--edge-threads",
       paramLabel = "N",
-      description = "Edge: threads for clients. Default: one for every six cores.")
-  int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 6);
+      description = "Edge: threads for clients. Default: one for every two cores.")
+  private Integer threads;
+
+  int threads(int cores) {
+    return threads == null ? Math.min(Math.ceilDiv(cores, 2), MOST_THREADS) : threads;
+  }
 
   void check() {
-    require(threads > 0 && threads <= 256, "--edge-threads must be positive, and at most 256");
+    require(
+        threads == null || (threads > 0 && threads <= MOST_THREADS),
+        "--edge-threads must be positive, and at most 256");
   }
 }

@@ -6,7 +6,6 @@ import io.tenure.edge.Lane;
 import io.tenure.http.HttpServer;
 import io.tenure.http.NodeControls;
 import io.tenure.net.NettyLoop;
-import io.tenure.net.Sockets;
 import io.tenure.wire.Address;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -20,23 +19,20 @@ final class EdgeRole {
 
   private final Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
 
-  EdgeRole(EdgeOptions options, Wiring wiring, InetSocketAddress http, NodeControls node) {
-    EventLoopGroup loops = Sockets.newNappingLoops("http", options.threads, this::patienceNanosOf);
+  EdgeRole(SocketLoops sockets, Wiring wiring, InetSocketAddress http, NodeControls node) {
+    EventLoopGroup loops = sockets.http;
     var hints = new Hints(HINTS);
-    for (int i = 0; i < options.threads; i++) {
+    for (int i = 0; i < sockets.httpThreads; i++) {
       var loop = new NettyLoop(loops.next());
       Address address = Address.edgeLane(wiring.self.getId(), i);
-      lanes.put(loop.events(), wiring.start(address, loop, context -> new Lane(context, hints)));
+      Lane lane = wiring.start(address, loop, context -> new Lane(context, hints));
+      lanes.put(loop.events(), lane);
+      sockets.allowPauses(loop.events(), lane::patienceNanos);
     }
     HttpServer.start(http, loops, lanes, node, wiring.meters);
   }
 
   long refusedCalls() {
     return lanes.values().stream().mapToLong(Lane::refusedCalls).sum();
-  }
-
-  private long patienceNanosOf(Executor loop) {
-    Lane lane = lanes.get(loop);
-    return lane == null ? 0 : lane.patienceNanos();
   }
 }

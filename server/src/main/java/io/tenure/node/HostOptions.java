@@ -34,16 +34,21 @@ final class HostOptions {
       names = "--host-threads",
       paramLabel = "N",
       description =
-          "Host: threads for objects. Default: one for every eight cores and GiB of heap.")
-  int threads =
-      Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 8, HEAP_BYTES >> 30), 1, 16);
+          "Host: threads for objects. Default: three for every eight cores, if each has a GiB.")
+  private Integer threads;
+
+  int threads(int cores) {
+    return threads == null
+        ? Math.clamp(Math.min(cores * 3L / 8, HEAP_BYTES >> 30), 1, 16)
+        : threads;
+  }
 
   long objectBytes(boolean isOnlyRole) {
     return objectBytes == null ? HEAP_BYTES / (isOnlyRole ? 2 : 4) : objectBytes;
   }
 
   void check() {
-    require(threads > 0, "--host-threads must be positive");
+    require(threads == null || threads > 0, "--host-threads must be positive");
     require(objectBytes == null || objectBytes > 0, "--object-bytes must be positive");
   }
 }

@@ -35,10 +35,11 @@ final class HostRole {
   HostRole(NodeOptions options, Wiring wiring, Application types, Heap heap) {
     this.types = types;
     HostOptions own = options.host;
-    long loopBytes = own.objectBytes(options.roles.size() == 1) / own.threads;
+    int threads = own.threads(options.cores);
+    long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
-    var rollCall = new RollCall(own.threads);
-    for (int i = 0; i < own.threads; i++) {
+    var rollCall = new RollCall(threads);
+    for (int i = 0; i < threads; i++) {
       int number = i;
       var loop = new HostLoop("host-" + number);
       var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait);

@@ -9,11 +9,13 @@ import io.tenure.app.Application;
 import io.tenure.app.Heap;
 import io.tenure.http.HttpServer;
 import io.tenure.http.NodeControls;
+import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** One process: starts its roles in order, and answers for them to an operator. */
 final class Node implements NodeControls {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
+  private static final Duration WARMING_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeOptions options;
   private final PrometheusMeterRegistry meters =
@@ -32,6 +35,7 @@ final class Node implements NodeControls {
   private final Heap heap = Heap.watch();
   private final Optional<Application> application;
   private final DataFolder folder;
+  private final SocketLoops sockets;
   private final Wiring wiring;
   private final Membership membership;
   private volatile Optional<EdgeRole> edge = Optional.empty();
@@ -46,8 +50,10 @@ final class Node implements NodeControls {
             ? Optional.of(Application.load(options.host.apps))
             : Optional.empty();
     folder = new DataFolder(options.data, self);
-    EventLoop links = Sockets.newLoops("links", 1).next();
+    sockets = new SocketLoops(options);
+    EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
+    sockets.allowPauses(links, transport::patienceNanos);
     wiring = new Wiring(self, transport, meters);
     membership = new Membership(wiring, folder, new Seeds(options.seeds, transport, links));
   }
@@ -65,6 +71,7 @@ final class Node implements NodeControls {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
     CompletableFuture<String> refusal = membership.join(replicas);
+    new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     return refusal.join();
   }
@@ -72,9 +79,9 @@ final class Node implements NodeControls {
   /** Without an edge, the port is only for health and metrics. */
   private void listenForHttp(InetSocketAddress address) {
     if (options.has(Role.EDGE)) {
-      edge = Optional.of(new EdgeRole(options.edge, wiring, address, this));
+      edge = Optional.of(new EdgeRole(sockets, wiring, address, this));
     } else {
-      HttpServer.start(address, Sockets.newLoops("http", 1), Map.of(), this, meters);
+      HttpServer.start(address, sockets.http, Map.of(), this, meters);
     }
   }
 

@@ -71,6 +71,12 @@ final class NodeOptions {
       description = "For trials on one machine: pretend that regions are so far apart.")
   Map<String, Integer> pretendRoundTrips = Map.of();
 
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "How many cores to start threads for, on a shared machine. Default: all.")
+  int cores = Runtime.getRuntime().availableProcessors();
+
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
   @Mixin StoreOptions store;
@@ -112,6 +118,7 @@ final class NodeOptions {
         !has(Role.COORDINATOR) || seeds.size() >= 3,
         "a cluster needs three regions: --seeds must name a coordinator in each");
     require(!has(Role.HOST) || !host.apps.isEmpty(), "a host needs object types: give --app JAR");
+    require(cores > 0, "--cores must be positive");
     edge.check();
     host.check();
     store.check();

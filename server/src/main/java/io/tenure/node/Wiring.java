@@ -3,6 +3,7 @@ package io.tenure.node;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Standbys;
 import io.tenure.loop.Loop;
 import io.tenure.net.GatheringOutbox;
 import io.tenure.net.Mailbox;
@@ -35,6 +36,11 @@ final class Wiring {
 
   void publish(Layout newest) {
     layout = newest;
+  }
+
+  /** Only the links' thread may call this. */
+  void warmStandbyLinks() {
+    transport.keepWarm(Standbys.of(self, layout, transport::isInUse));
   }
 
   /** Builds logic on its loop, and has it receive all that is sent to the address. */

@@ -1,0 +1,66 @@
+package io.tenure.net;
+
+/**
+ * How long a connection has been quiet. It counts ticks of a second, not time, so that a process
+ * which was itself frozen does not wake up and blame its peers.
+ */
+final class Silence {
+  static final int TICKS_WHEN_UNUSED = 120;
+
+  private static final int TICKS_FOR_HELLO = 3;
+  private static final int TICKS_WHEN_IDLE = 10;
+  private static final int TICKS_AFTER_SENDING = 2;
+  private static final int TICKS_FOR_ANSWER = 3;
+
+  private int silentTicks;
+  private int unansweredTicks = -1;
+  private int unusedTicks;
+  private boolean sentSinceHeard;
+
+  /** Anything at all has come from the peer. */
+  void heard() {
+    silentTicks = 0;
+    unansweredTicks = -1;
+    sentSinceHeard = false;
+  }
+
+  /** A message for a mailbox has gone one way or the other. */
+  void used() {
+    unusedTicks = 0;
+  }
+
+  void sent() {
+    sentSinceHeard = true;
+    used();
+  }
+
+  /** The peer has been sent something that it must answer. */
+  void asked() {
+    unansweredTicks = Math.max(unansweredTicks, 0);
+  }
+
+  void tick() {
+    silentTicks++;
+    unusedTicks++;
+    if (unansweredTicks >= 0) {
+      unansweredTicks++;
+    }
+  }
+
+  boolean isTooLongForHello() {
+    return silentTicks >= TICKS_FOR_HELLO;
+  }
+
+  boolean callsForQuestion() {
+    return unansweredTicks < 0
+        && silentTicks >= (sentSinceHeard ? TICKS_AFTER_SENDING : TICKS_WHEN_IDLE);
+  }
+
+  boolean meansDeath() {
+    return unansweredTicks >= TICKS_FOR_ANSWER;
+  }
+
+  boolean isUnused() {
+    return unusedTicks >= TICKS_WHEN_UNUSED;
+  }
+}

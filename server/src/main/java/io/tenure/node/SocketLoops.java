@@ -1,0 +1,40 @@
+package io.tenure.node;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.tenure.net.Sockets;
+import io.tenure.wire.Role;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * The threads that serve a node's sockets. A small edge has one for its clients and its links
+ * together, so that a call wakes no second thread. Beside other roles the links always have their
+ * own, or a flood of requests would hold up Raft and the tenancies.
+ */
+final class SocketLoops {
+  final int httpThreads;
+  final EventLoopGroup http;
+  final EventLoop links;
+
+  private final Map<Executor, LongSupplier> patience = new ConcurrentHashMap<>();
+
+  SocketLoops(NodeOptions options) {
+    httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
+    http = Sockets.newNappingLoops("http", httpThreads, this::patienceNanosOf);
+    boolean isSmallEdge = httpThreads == 1 && options.roles.stream().allMatch(Role.EDGE::equals);
+    links =
+        (isSmallEdge ? http : Sockets.newNappingLoops("links", 1, this::patienceNanosOf)).next();
+  }
+
+  /** Says how long a busy loop may leave its sockets unread. The last word counts. */
+  void allowPauses(EventLoop loop, LongSupplier patienceNanos) {
+    patience.put(loop, patienceNanos);
+  }
+
+  private long patienceNanosOf(Executor loop) {
+    return patience.getOrDefault(loop, () -> 0).getAsLong();
+  }
+}
