@@ -12,7 +12,9 @@ import java.util.concurrent.TimeUnit;
 final class NodeProcesses {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(15);
-  private static final Duration GRACE = Duration.ofSeconds(3);
+
+  /** For whatever a JVM option wants written at exit. There is nobody to hand work over to. */
+  private static final Duration GRACE = Duration.ofMillis(500);
 
   private final PrintWriter notices;
   private final List<NodeProcess> started = new ArrayList<>();
@@ -82,7 +84,7 @@ final class NodeProcesses {
     }
   }
 
-  /** Returns once every node is gone. One that is frozen or stuck ignores all but SIGKILL. */
+  /** Returns once every node is gone. All that was acknowledged is on disk, so SIGKILL is safe. */
   void stop() {
     synchronized (this) {
       stopped = true;

@@ -43,6 +43,7 @@ final class Candidates {
   private boolean isUsable(int shard, String host) {
     Long sinceNanos = shunnedSinceNanos.get(new Shunned(shard, host));
     return (sinceNanos == null || context.nanoTime() - sinceNanos > SHUN_NANOS)
+        && !hosts.isStopping(host)
         && hosts.downForNanos(host) < WAIT_FOR_DOWN_NANOS;
   }
 }

@@ -86,6 +86,10 @@ final class Hosts {
     return peerOf(host).pulse().downForNanos(context.nanoTime());
   }
 
+  boolean isStopping(String host) {
+    return peerOf(host).pulse().isStopping();
+  }
+
   boolean isCutOff(String host) {
     return downForNanos(host) > CUT_OFF_NANOS;
   }
@@ -134,6 +138,9 @@ final class Hosts {
   void receive(String host, Message message) {
     Peer peer = peerOf(host);
     peer.pulse().heard(context.nanoTime());
+    if (message instanceof Reply reply) {
+      peer.pulse().saidStopping(reply.getHostIsStopping());
+    }
     switch (message) {
       case Reply reply when peer.attempts().containsKey(reply.getId()) ->
           peer.attempts().remove(reply.getId()).listener().replied(reply);

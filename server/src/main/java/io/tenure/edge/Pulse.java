@@ -15,6 +15,7 @@ final class Pulse {
   private boolean pinged;
   private boolean down;
   private boolean doubted;
+  private boolean stopping;
 
   Pulse(long nowNanos) {
     heardNanos = nowNanos;
@@ -31,7 +32,18 @@ final class Pulse {
   void heard(long nowNanos) {
     heardNanos = nowNanos;
     pinged = false;
+    // Whoever speaks after a break may be the next process. If not, its next reply says so.
+    stopping &= !down;
     down = false;
+  }
+
+  /** It has said that it is about to end, and has not come back since. */
+  boolean isStopping() {
+    return stopping;
+  }
+
+  void saidStopping(boolean isStopping) {
+    stopping = isStopping;
   }
 
   /** Until the next tick, it counts as if calls were waiting on it. */

@@ -35,6 +35,7 @@ final class Admission {
   private final Counter refusals;
   private int calls;
   private long bytes;
+  private boolean isStopping;
 
   Admission(Context context, Subscriptions subscriptions) {
     this.subscriptions = subscriptions;
@@ -50,6 +51,15 @@ final class Admission {
     double level =
         Math.max(lag.sampleNanos() / LAG_AIM_NANOS, commitDelayNanos / COMMIT_DELAY_AIM_NANOS);
     pressure.observe(level, context.nanoTime());
+  }
+
+  /** Every reply from now on says so. */
+  void announceStop() {
+    isStopping = true;
+  }
+
+  boolean isStopping() {
+    return isStopping;
   }
 
   boolean admit(Call call) {
@@ -71,9 +81,8 @@ final class Admission {
 
   /** For a call that was never admitted. */
   void send(Address edge, Call call, Reply.Builder reply) {
-    context
-        .outbox()
-        .send(edge, reply.setId(call.getId()).setHostPressure(pressure.percent()).build());
+    reply.setId(call.getId()).setHostPressure(pressure.percent()).setHostIsStopping(isStopping);
+    context.outbox().send(edge, reply.build());
     if (reply.getStatus() == Status.OVERLOADED) {
       refusals.increment();
       if (call.hasOrder()) {

@@ -45,6 +45,7 @@ public final class Host implements Receiver {
   private final Map<Integer, Residence> residences = new TreeMap<>();
   private long mapVersion;
   private volatile int activationCount;
+  private volatile boolean hasLeft;
   private volatile Optional<String> obstacle = Optional.of("no shard has been given to this host");
 
   public Host(
@@ -66,6 +67,17 @@ public final class Host implements Receiver {
   /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
   public Optional<String> obstacle() {
     return obstacle;
+  }
+
+  /** Has edges choose other hosts, and gives up every lease and tenancy. There is no way back. */
+  public void leave() {
+    admission.announceStop();
+    residences.values().forEach(Residence::leave);
+  }
+
+  /** Whether the process could now end without keeping anybody waiting. Any thread may ask. */
+  public boolean hasLeft() {
+    return hasLeft;
   }
 
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
@@ -168,7 +180,11 @@ public final class Host implements Receiver {
   }
 
   private Residence residenceOf(int shard) {
-    return residences.computeIfAbsent(shard, _ -> new Residence(shared, shard));
+    Residence residence = residences.computeIfAbsent(shard, _ -> new Residence(shared, shard));
+    if (admission.isStopping()) {
+      residence.leave();
+    }
+    return residence;
   }
 
   private void tick() {
@@ -186,6 +202,7 @@ public final class Host implements Receiver {
     admission.tick(
         residences.values().stream().mapToLong(Residence::commitDelayNanos).max().orElse(0));
     activationCount = residences.values().stream().mapToInt(Residence::activationCount).sum();
+    hasLeft = admission.isStopping() && residences.values().stream().allMatch(Residence::hasLeft);
     if (!residences.isEmpty()) {
       obstacle =
           residences.entrySet().stream()

@@ -36,6 +36,10 @@ final class Residence {
   private final List<Request> awaitingTenancy = new ArrayList<>();
   private Tenancy tenancy;
   private Sweep sweep;
+
+  /** Null unless the host is stopping. */
+  private Departure departure;
+
   private boolean opening;
   private long openingSinceNanos;
   private long lastClaimNanos;
@@ -80,7 +84,9 @@ final class Residence {
       request.reply(Status.SHARD_UNREACHABLE);
     } else if (activation != null) {
       activation.offer(request);
-    } else if (request.call.hasOrder() || !(request.call.getChosen() || isAtHome())) {
+    } else if (departure != null
+        || request.call.hasOrder()
+        || !(request.call.getChosen() || isAtHome())) {
       request.reply(Status.NOT_HERE);
     } else if (tenancy == null) {
       awaitingTenancy.add(request);
@@ -101,7 +107,10 @@ final class Residence {
 
   /** This only saves time, so it is skipped whenever something is amiss. */
   void claimAhead(String object) {
-    if (isReady() && tenancy.activations.get(object) == null && shared.memory().makeRoom()) {
+    if (isReady()
+        && departure == null
+        && tenancy.activations.get(object) == null
+        && shared.memory().makeRoom()) {
       lastClaimNanos = nanoTime();
       tenancy.claim(object, /* contests= */ false);
     }
@@ -194,9 +203,26 @@ final class Residence {
     }
   }
 
+  /** From now on it claims nothing, and gives up what it has. */
+  void leave() {
+    departure = departure != null ? departure : new Departure(shared, shard);
+  }
+
+  boolean hasLeft() {
+    return tenancy == null && !opening && !departure.awaitsShard();
+  }
+
   void tick() {
     if (isUnreachable()) {
       turnAwayClaimants();
+    }
+    if (departure != null) {
+      if (tenancy != null && departure.windDown(tenancy)) {
+        Tenancy ended = tenancy;
+        tenancy = null;
+        departure.end(ended);
+      }
+      return;
     }
     if (tenancy == null) {
       if (isAtHome()) {

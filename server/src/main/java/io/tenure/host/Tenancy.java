@@ -170,6 +170,14 @@ final class Tenancy {
     }
   }
 
+  /**
+   * Ends it before its time. Not even a turn that is queued on another thread starts after this.
+   */
+  void giveUp() {
+    clock.runDown(nanoTime());
+    end();
+  }
+
   /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
   void end() {
     gate.abandon();

@@ -25,6 +25,10 @@ final class TenancyClock {
     validUntilNanos = firstSentNanos + RELIED_ON_NANOS;
   }
 
+  void runDown(long nowNanos) {
+    validUntilNanos = nowNanos;
+  }
+
   boolean isValid(long nowNanos) {
     return nowNanos - validUntilNanos < 0;
   }

@@ -61,6 +61,11 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
     report();
   }
 
+  /** Whether a part of a request has come. */
+  boolean isReading() {
+    return readBytes > 0;
+  }
+
   /** An answer of this size has just been written. */
   void wrote(int bytes) {
     if (!channel.isWritable()) {

@@ -33,6 +33,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   /** Moving costs about as much as a request, so it is for connections that will stay. */
   private static final int SERVED_BEFORE_MOVING = 4;
 
+  /**
+   * Closing an idle connection races with the client's next request, and saying so in a response
+   * does not. So one that is in use gets half a second to send another.
+   */
+  private static final int BELLS_BEFORE_CLOSING = 500 / Curfew.BELL_MILLIS;
+
   final Client share = new Client();
   final Holding holding;
 
@@ -47,6 +53,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean inputEnded;
   private Ending ending;
   private boolean wantsBody;
+  private int bells;
 
   HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
     super(false);
@@ -117,6 +124,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   void respond(Response response) {
+    ending = bells > 0 ? Ending.CLOSE : ending;
     ByteBuf encoded = response.encode(context.alloc(), ending, wantsBody);
     int bytes = encoded.readableBytes();
     if (ending != Ending.CLOSE) {
@@ -183,7 +191,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
       closeIfDone();
+    } else if (event instanceof Curfew.Bell && ++bells > BELLS_BEFORE_CLOSING && isIdle()) {
+      context.close();
     }
+  }
+
+  private boolean isIdle() {
+    return !busy && waiting.isEmpty() && !holding.isReading() && !hasUnsentBytes();
   }
 
   private void closeIfDone() {

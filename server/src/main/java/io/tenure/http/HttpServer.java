@@ -37,7 +37,7 @@ public final class HttpServer {
   private HttpServer() {}
 
   /** An edge has a lane for each of the loops, and any other node has none. */
-  public static void start(
+  public static Curfew start(
       InetSocketAddress address,
       EventLoopGroup loops,
       Map<Executor, Lane> lanes,
@@ -52,6 +52,7 @@ public final class HttpServer {
     if (all.size() > 1) {
       LoopUsage.watch(all, spread::observe);
     }
+    var curfew = new Curfew();
     var room = new Semaphore(maxConnections());
     var initializer =
         new ChannelInitializer<>() {
@@ -59,6 +60,7 @@ public final class HttpServer {
           protected void initChannel(Channel channel) {
             if (room.tryAcquire()) {
               channel.closeFuture().addListener(_ -> room.release());
+              curfew.watch(channel);
               int home = all.indexOf(channel.eventLoop());
               int lot = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
               install(channel, routes.get(home), () -> routes.get(spread.loopFor(home, lot)));
@@ -67,12 +69,14 @@ public final class HttpServer {
             }
           }
         };
-    Sockets.bind(
-        new ServerBootstrap()
-            .group(loops)
-            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childHandler(initializer),
-        address);
+    curfew.watchListener(
+        Sockets.bind(
+            new ServerBootstrap()
+                .group(loops)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(initializer),
+            address));
+    return curfew;
   }
 
   private static void measure(List<Holdings> all, MeterRegistry meters) {

@@ -68,6 +68,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private long restNanos;
   private boolean isResting;
 
+  /** The edge is stopping. Calls are ignored, so all that go unanswered are safe to send again. */
+  private boolean isDismissed;
+
   Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher, boolean wantsViews)
       throws Refusal {
     HttpHeaders headers = request.headers();
@@ -162,7 +165,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     switch (frame) {
       case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
       case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
-      case WebSocketFrame _ when writer.isClosing() -> {}
+      case WebSocketFrame _ when writer.isClosing() || isDismissed -> {}
       case TextWebSocketFrame _ when restNanos > 0 && refuseUnread(frame.content()) -> {}
       case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()));
       case PingWebSocketFrame _ -> {
@@ -222,6 +225,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private void countUnanswered(int change) {
     unanswered += change;
     readIfAllowed();
+    closeIfDismissed();
+  }
+
+  private void closeIfDismissed() {
+    if (isDismissed && unanswered == 0) {
+      writer.close(WebSocketCloseStatus.SERVICE_RESTART, "this edge stops; resume with ?after=");
+    }
   }
 
   /**
@@ -260,6 +270,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (event instanceof Holding.Shed) {
       writer.closeNow(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));
       context.close();
+    } else if (event instanceof Curfew.Bell) {
+      isDismissed = true;
+      closeIfDismissed();
     }
   }
 

@@ -86,7 +86,7 @@ public final class Sockets {
         : 0;
   }
 
-  public static void bind(ServerBootstrap server, InetSocketAddress address) {
+  public static Channel bind(ServerBootstrap server, InetSocketAddress address) {
     ChannelFuture bound =
         server
             .channel(
@@ -105,6 +105,7 @@ public final class Sockets {
           "cannot listen on %s; is the port in use? (%s)".formatted(where, bound.cause()),
           new IOException(bound.cause()));
     }
+    return bound.channel();
   }
 
   /** Reads HOST:PORT, without looking the host up. */

@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import static io.tenure.node.NodeOptions.require;
 
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** What an operator can set on an edge. */
@@ -17,6 +18,14 @@ final class EdgeOptions {
   int threads(int cores) {
     return threads == null ? Math.min(Math.ceilDiv(cores, 2), MOST_THREADS) : threads;
   }
+
+  @Option(
+      names = "--stop-notice",
+      paramLabel = "TIME",
+      defaultValue = "1s",
+      description =
+          "Edge: after SIGTERM, how long it fails /readyz and yet serves as usual. Default: ${DEFAULT-VALUE}.")
+  Duration stopNotice;
 
   void check() {
     require(

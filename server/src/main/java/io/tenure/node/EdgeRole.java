@@ -1,16 +1,22 @@
 package io.tenure.node;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.channel.EventLoopGroup;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
+import io.tenure.http.Curfew;
 import io.tenure.http.HttpServer;
 import io.tenure.http.NodeControls;
 import io.tenure.net.NettyLoop;
 import io.tenure.wire.Address;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** The edge role: one {@link Lane} on each loop of the HTTP port. */
 final class EdgeRole {
@@ -18,6 +24,8 @@ final class EdgeRole {
   private static final long HINTS = Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 2500);
 
   private final Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
+  private final Duration notice;
+  private final Curfew curfew;
 
   EdgeRole(SocketLoops sockets, Wiring wiring, InetSocketAddress http, NodeControls node) {
     EventLoopGroup loops = sockets.http;
@@ -29,7 +37,16 @@ final class EdgeRole {
       lanes.put(loop.events(), lane);
       sockets.allowPauses(loop.events(), lane::patienceNanos);
     }
-    HttpServer.start(http, loops, lanes, node, wiring.meters);
+    notice = options.stopNotice;
+    curfew = HttpServer.start(http, loops, lanes, node, wiring.meters);
+  }
+
+  /**
+   * Serves on for its notice, then sends its clients away. The result says whether all have gone.
+   */
+  BooleanSupplier leave() {
+    CompletableFuture.delayedExecutor(notice.toMillis(), MILLISECONDS).execute(curfew::begin);
+    return curfew::isOver;
   }
 
   long refusedCalls() {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,12 @@ final class HostRole {
 
   Optional<String> obstacle() {
     return running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst();
+  }
+
+  /** Begins to give up every object. The result says whether that is done. */
+  BooleanSupplier leave() {
+    running.forEach(it -> it.loop().execute(it.host()::leave));
+    return () -> running.stream().allMatch(it -> it.host().hasLeft());
   }
 
   private void reloadCode() {

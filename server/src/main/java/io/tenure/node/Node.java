@@ -41,6 +41,7 @@ final class Node implements NodeControls {
   private volatile Optional<EdgeRole> edge = Optional.empty();
   private volatile Optional<HostRole> host = Optional.empty();
   private volatile Optional<ReplicaRoles> replicas = Optional.empty();
+  private volatile boolean isStopping;
 
   Node(NodeOptions options) {
     this.options = options;
@@ -58,8 +59,8 @@ final class Node implements NodeControls {
     membership = new Membership(wiring, folder, new Seeds(options.seeds, transport, links));
   }
 
-  /** Returns only if the cluster refuses this node, with the reason. */
-  String run() {
+  /** The result comes only if the cluster refuses this node, and is the reason. */
+  CompletableFuture<String> start() {
     HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
@@ -73,7 +74,13 @@ final class Node implements NodeControls {
     CompletableFuture<String> refusal = membership.join(replicas);
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
-    return refusal.join();
+    return refusal;
+  }
+
+  /** Returns once the process may end. */
+  void handOver() {
+    isStopping = true;
+    new HandOver().take(edge, options.edge.stopNotice, host, replicas);
   }
 
   /** Without an edge, the port is only for health and metrics. */
@@ -87,6 +94,9 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> obstacles() {
+    if (isStopping) {
+      return List.of("this node is stopping");
+    }
     List<String> obstacles = new ArrayList<>();
     membership.obstacle().ifPresent(obstacles::add);
     replicas.map(ReplicaRoles::obstacles).ifPresent(obstacles::addAll);

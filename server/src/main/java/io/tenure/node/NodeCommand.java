@@ -4,6 +4,7 @@ import io.tenure.app.ApplicationException;
 import io.tenure.app.OwnThreads;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,9 +28,24 @@ final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::uncaught);
     try {
       options.check();
-      return fail(new Node(options).run());
+      return fail(run(new Node(options)));
     } catch (IllegalArgumentException | UncheckedIOException | ApplicationException e) {
       return fail(e.getMessage());
+    }
+  }
+
+  /** Returns only if the cluster refuses the node, with the reason. */
+  private static String run(Node node) {
+    CompletableFuture<String> refusal = node.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
+    return refusal.join();
+  }
+
+  private static void stop(Node node, CompletableFuture<String> refusal) {
+    if (!refusal.isDone()) {
+      node.handOver();
+      // A signal is how a node is meant to end, so it is no failure.
+      Runtime.getRuntime().halt(0);
     }
   }
 

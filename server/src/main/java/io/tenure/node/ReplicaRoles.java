@@ -17,7 +17,10 @@ import io.tenure.wire.Report;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
 /** The store and coordinator roles: this node's replicas, kept in step with the cluster map. */
@@ -101,6 +104,22 @@ final class ReplicaRoles {
       }
     }
     return obstacles;
+  }
+
+  /** Begins to hand over what it leads. The result says whether every heir has taken over. */
+  BooleanSupplier stopLeading() {
+    replicas.stopLeading();
+    Set<Integer> led = new HashSet<>();
+    return () -> {
+      for (ReplicaStatus replica : replicas.status()) {
+        if (leads(replica)) {
+          led.add(replica.group());
+        } else if (!replica.leader().isEmpty()) {
+          led.remove(replica.group());
+        }
+      }
+      return led.isEmpty();
+    };
   }
 
   List<Integer> vouch() {

@@ -100,7 +100,7 @@ final class Leadership {
       }
     }
     Set<String> toProbe = new LinkedHashSet<>(List.of(placement.home()));
-    if (stuck || !asMapped) {
+    if (stuck || !asMapped || isStopping()) {
       toProbe.addAll(placement.members());
       toProbe.addAll(voters);
     }
@@ -120,8 +120,8 @@ final class Leadership {
   }
 
   private void improve(Placement placement, List<String> voters, boolean asMapped, long nowNanos) {
-    if (!placement.members().contains(self)) {
-      // Its heir removes it, which spares the group an election and a leader outside its quorums.
+    if (!placement.members().contains(self) || isStopping()) {
+      // An heir spares the group an election, and a leader that is outside its quorums.
       List<String> staying = placement.members().stream().filter(voters::contains).toList();
       firstFit(staying, nowNanos).ifPresent(heir -> handOver(heir, "it is leaving", nowNanos));
     } else if (!asMapped && isAgreed(placement, voters, nowNanos)) {
@@ -152,6 +152,10 @@ final class Leadership {
                         .map(Peer::answer)
                         .filter(it -> it.getAdmitted() && it.getPlacementRevision() == revision)
                         .isPresent());
+  }
+
+  private boolean isStopping() {
+    return engine.seat.shared().stopping().get();
   }
 
   private boolean handOver(String heir, String why, long nowNanos) {

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** All of one node's replicas, and the receiver for its Raft address. Any thread may call it. */
@@ -59,7 +60,8 @@ public final class Replicas implements Receiver, AutoCloseable {
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
             new SendWindow(),
-            new CheckpointSender(node));
+            new CheckpointSender(node),
+            new AtomicBoolean());
   }
 
   /**
@@ -88,6 +90,11 @@ public final class Replicas implements Receiver, AutoCloseable {
           group,
           stopped.thenRunAsync(() -> Replica.deleteFiles(shared, group), shared.background()));
     }
+  }
+
+  /** From now on, each replica hands over as soon as a peer is fit to lead, and never stands. */
+  public void stopLeading() {
+    shared.stopping().set(true);
   }
 
   /** In the order of the groups, and at most a quarter of a second old. */

@@ -4,6 +4,7 @@ import io.tenure.kv.Rocks;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -12,6 +13,7 @@ import java.util.function.Function;
  * @param outbox sends from the node's Raft address
  * @param background for work that may take minutes: making, checking and fetching checkpoints, and
  *     slow syncs
+ * @param stopping the process is about to end, so none of them should lead
  */
 record Shared(
     String node,
@@ -21,4 +23,5 @@ record Shared(
     Rocks rocks,
     ExecutorService background,
     SendWindow window,
-    CheckpointSender checkpointSender) {}
+    CheckpointSender checkpointSender,
+    AtomicBoolean stopping) {}

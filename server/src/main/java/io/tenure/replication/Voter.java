@@ -46,7 +46,7 @@ final class Voter {
   }
 
   boolean isFitToLead() {
-    return gate.mayStand() && !engine.isStuck();
+    return gate.mayStand() && !engine.isStuck() && !engine.seat.shared().stopping().get();
   }
 
   /** How long it has been without a leader's word. */

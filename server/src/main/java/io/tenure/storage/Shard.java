@@ -17,6 +17,7 @@ import io.tenure.wire.Contested;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,8 +88,23 @@ public final class Shard implements Machine {
               .setHost(asker.node())
               .setQuestion(question.getId())
               .setOpen(question.getOpenTenancy()));
+    } else if (question.hasEndTenancy()) {
+      endEarly(asker, question);
     } else if (!queries.answer(question, it -> leadership.answer(asker, question.getId(), it))) {
       leadership.decline(asker, question);
+    }
+  }
+
+  /** A batch that is still on its way voids this end, and the host then asks again. */
+  private void endEarly(Address host, Question question) {
+    TenancyRecord tenancy = ledger.tenancies.find(question.getEndTenancy());
+    if (tenancy == null) {
+      leadership.answer(host, question.getId(), Answer.newBuilder());
+    } else {
+      Command.End.Builder end =
+          Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(tenancy.getLastBatch());
+      intake.add(Command.newBuilder().setEnd(end));
+      leadership.decline(host, question);
     }
   }
 

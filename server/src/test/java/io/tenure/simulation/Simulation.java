@@ -21,6 +21,9 @@ public final class Simulation {
   /** From this seed on, each edge is several that share no hints, and so guess a lot. */
   static final long FIRST_SEED_WITH_LANES = 4_000_000_000L;
 
+  /** From this seed on, hosts are also stopped gracefully. */
+  static final long FIRST_SEED_WITH_RESTARTS = 9_000_000_000L;
+
   private static final int STORM_MILLIS = 20_000;
   private static final int RECOVERY_MILLIS = 10_000;
 
@@ -45,6 +48,9 @@ public final class Simulation {
       cluster.splitEdgesInto(5);
     }
     clients = new Clients(world, cluster, weather);
+    if (seed >= FIRST_SEED_WITH_RESTARTS) {
+      new Restarts(world, cluster).scatterOver(STORM_MILLIS);
+    }
   }
 
   /** Throws an AssertionError whose message starts with the promise that was broken. */

@@ -72,6 +72,14 @@ class SimulationTest {
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 10));
   }
 
+  @Test
+  void withHostsHandingOverAmidFaults_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_RESTARTS;
+    assertTakes(
+        List.of("handed over", "stopped at the limit"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 4));
+  }
+
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 

@@ -62,6 +62,15 @@ public final class Node {
     Signals.kill(List.of(process));
   }
 
+  /** SIGTERM. Returns at once, while the node hands its work over. */
+  public void terminate() {
+    Signals.send("TERM", process);
+  }
+
+  public void awaitEnd() {
+    Patience.await("the end of " + id()).until(() -> !isAlive());
+  }
+
   public void freeze() {
     Signals.send("STOP", process);
   }
@@ -87,6 +96,14 @@ public final class Node {
   private void requireDead() {
     if (isAlive()) {
       throw new IllegalStateException(id() + " is still running");
+    }
+  }
+
+  public boolean isReady() {
+    try {
+      return client().get("/readyz").isOk();
+    } catch (UncheckedIOException silent) {
+      return false;
     }
   }
 

@@ -51,6 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
         connected -> {
           if (!connected.isSuccess()) {
             lane.troubled(pool.edge() + ": " + connected.cause());
+            lane.pools().balancer.refusedBy(pool.edge());
             // Later, or a dead edge with a long queue would be tried in one deep recursion.
             lane.loop().execute(this::closed);
           } else if (first.done) {

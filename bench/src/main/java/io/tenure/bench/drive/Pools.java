@@ -4,6 +4,7 @@ import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A lane's HTTP connections, by the region of their clients.
@@ -12,6 +13,8 @@ import java.util.stream.IntStream;
  * theirs, and so do not stand in line behind such calls.
  */
 final class Pools {
+  final Balancer balancer = new Balancer();
+
   private final Lane lane;
   private final Plan plan;
   private final List<List<HttpPool>> usual;
@@ -41,7 +44,7 @@ final class Pools {
 
   HttpPool pick(Call call) {
     int region = call.request.region();
-    HttpPool pool = anyOf(usual.get(region));
+    HttpPool pool = anyInService(region);
     boolean down = plan.outage().isDown(call.request.object(), call.dueNanos);
     // Set-up opens both kinds.
     boolean opening = call.owner instanceof Sweep && pool.isAllOpen();
@@ -55,7 +58,21 @@ final class Pools {
   }
 
   URI pickEdge(int region) {
-    return anyOf(usual.get(region)).edge();
+    return anyInService(region).edge();
+  }
+
+  /** In this region, or else in the nearest that has one. A planned kill has its own notice. */
+  private HttpPool anyInService(int region) {
+    HttpPool pool = anyOf(usual.get(region));
+    if (!balancer.isOut(pool.edge()) || plan.outage().takes(pool.edge())) {
+      return pool;
+    }
+    return nearestFirst(region)
+        .map(other -> usual.get(other).stream().filter(it -> !balancer.isOut(it.edge())).toList())
+        .filter(pools -> !pools.isEmpty())
+        .findFirst()
+        .map(this::anyOf)
+        .orElse(pool);
   }
 
   /** The clients of each dead edge move to another in their region, or else in the nearest. */
@@ -69,12 +86,16 @@ final class Pools {
     }
   }
 
-  private List<URI> nearestSurvivors(int region) {
+  private Stream<Integer> nearestFirst(int region) {
     return IntStream.range(0, usual.size())
         .boxed()
         .sorted(
             Comparator.comparingLong(
-                other -> other == region ? -1 : plan.geography().readFloorNanos(region, other)))
+                other -> other == region ? -1 : plan.geography().readFloorNanos(region, other)));
+  }
+
+  private List<URI> nearestSurvivors(int region) {
+    return nearestFirst(region)
         .map(other -> survivorsOf(plan.edges().get(other)))
         .filter(edges -> !edges.isEmpty())
         .findFirst()

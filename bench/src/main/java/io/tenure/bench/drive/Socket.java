@@ -2,6 +2,7 @@ package io.tenure.bench.drive;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
@@ -11,7 +12,9 @@ import io.tenure.bench.report.Count;
 import io.tenure.bench.workload.Seating.Seat;
 import io.tenure.bench.workload.Type;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** One client's WebSocket. If it is lost, it connects again and resumes after its last event. */
@@ -28,6 +31,10 @@ final class Socket {
   private Channel channel;
   private Runnable onFirstHello;
   private boolean greeted;
+
+  /** The calls that wait while it reconnects at once, or null. */
+  private List<Call> held;
+
   private boolean unflushed;
   private int lastId;
 
@@ -49,7 +56,15 @@ final class Socket {
     edge = lane.pools().pickEdge(seat.region());
     String path = "/v1/objects/" + plan.population().path(seat.object()) + query;
     String home = plan.geography().name(plan.population().home(seat.object()));
-    channel = Transport.connectSocket(lane.loop(), edge, path, home, new Receiver()).channel();
+    ChannelFuture connecting =
+        Transport.connectSocket(lane.loop(), edge, path, home, new Receiver());
+    connecting.addListener(
+        connected -> {
+          if (!connected.isSuccess()) {
+            lane.pools().balancer.refusedBy(edge);
+          }
+        });
+    channel = connecting.channel();
     channel.closeFuture().addListener(_ -> closed());
   }
 
@@ -61,6 +76,10 @@ final class Socket {
 
   void greeted() {
     greeted = true;
+    if (held != null) {
+      held.stream().filter(call -> !call.done).forEach(this::send);
+      held = null;
+    }
     if (onFirstHello != null) {
       Runnable once = onFirstHello;
       onFirstHello = null;
@@ -69,6 +88,10 @@ final class Socket {
   }
 
   void send(Call call) {
+    if (!greeted && held != null) {
+      held.add(call);
+      return;
+    }
     if (!greeted) {
       lane.retry(call, 0);
       return;
@@ -100,11 +123,18 @@ final class Socket {
     if (greeted) {
       lane.recorder().count(Count.SOCKETS_LOST, lane.nowNanos());
     }
+    // An edge that stops by itself has already spread its sockets' leaving over time.
+    boolean isPrompt = greeted && !lane.plan().outage().takes(edge);
     greeted = false;
     calls.values().forEach(call -> lane.retry(call, 0));
     calls.clear();
     Runnable again = () -> connect(onFirstHello == null ? "?after=" + subscription.lastSeq() : "");
-    lane.runSoon(again);
+    if (isPrompt) {
+      held = new ArrayList<>();
+      again.run();
+    } else {
+      lane.runSoon(again);
+    }
   }
 
   private final class Receiver extends SimpleChannelInboundHandler<TextWebSocketFrame> {

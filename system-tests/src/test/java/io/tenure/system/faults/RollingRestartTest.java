@@ -1,0 +1,89 @@
+package io.tenure.system.faults;
+
+import static io.tenure.system.Quillroom.add;
+import static io.tenure.system.Quillroom.assertEvent;
+import static io.tenure.system.Quillroom.assertHello;
+import static io.tenure.system.Quillroom.post;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.system.Clusters;
+import io.tenure.testkit.Client;
+import io.tenure.testkit.Cluster;
+import io.tenure.testkit.Keys;
+import io.tenure.testkit.Name;
+import io.tenure.testkit.Node;
+import io.tenure.testkit.Patience;
+import io.tenure.testkit.Socket;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+/** Each node in turn gets SIGTERM, and is started again. How long calls wait is for a benchmark. */
+@Order(2)
+class RollingRestartTest {
+  private static final int SERVICE_RESTART = 1012;
+  private static final Duration PAUSE = Duration.ofMillis(20);
+
+  @AutoClose private final Cluster cluster = Clusters.start("rolling-restart", Clusters.FAR_APART);
+  private final Map<Name, Long> totals = new HashMap<>();
+
+  @Test
+  void everyNodeRestartsInTurn_noCallFailsAndAllIsHandedOver() {
+    List<Node> nodes = cluster.nodes();
+    for (Node node : nodes) {
+      Client other = nodes.get((nodes.indexOf(node) + 1) % nodes.size()).client();
+      Name counter = Name.fresh("counter");
+      assertThat(other.send(add(counter, 0).withHome(node.region())).isOk()).isTrue();
+      assertThat(cluster.ownerOf(counter)).isEqualTo(node);
+      totals.put(counter, 0L);
+
+      restartUnderLoad(node, other);
+
+      assertThat(node.log())
+          .content()
+          .contains("All leases are handed", "All groups are handed", "All clients are handed")
+          .doesNotContain("TENANCY_ENDED");
+    }
+  }
+
+  private void restartUnderLoad(Node node, Client other) {
+    Name chat = Name.fresh("chat");
+    try (Socket leaving = node.client().open(chat);
+        Socket staying = other.open(chat)) {
+      assertHello(leaving, 0);
+      assertHello(staying, 0);
+
+      node.terminate();
+      Patience.await("a failing /readyz")
+          .until(() -> node.client().get("/readyz").body().contains("stopping"));
+      while (node.isAlive()) {
+        addToAllThrough(other);
+      }
+
+      assertThat(leaving.awaitCloseCode()).isEqualTo(SERVICE_RESTART);
+      assertThat(cluster.admin().shards())
+          .allSatisfy(shard -> assertThat(shard.leader()).isPresent());
+      assertThat(other.send(post(chat, "still here")).isOk()).isTrue();
+      assertEvent(staying, 1);
+    }
+    node.restart();
+    do {
+      addToAllThrough(other);
+    } while (!node.isReady());
+  }
+
+  /** Nothing is ever tried twice. */
+  private void addToAllThrough(Client edge) {
+    totals.replaceAll(
+        (counter, total) -> {
+          long answer = edge.send(add(counter, 1).withKey(Keys.timed())).value().longValue();
+          assertThat(answer).isEqualTo(total + 1);
+          return answer;
+        });
+    Patience.letPass(PAUSE);
+  }
+}
