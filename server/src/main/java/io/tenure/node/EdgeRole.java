@@ -24,7 +24,6 @@ final class EdgeRole {
   private static final long HINTS = Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 2500);
 
   private final Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
-  private final Duration notice;
   private final Curfew curfew;
 
   EdgeRole(SocketLoops sockets, Wiring wiring, InetSocketAddress http, NodeControls node) {
@@ -37,14 +36,13 @@ final class EdgeRole {
       lanes.put(loop.events(), lane);
       sockets.allowPauses(loop.events(), lane::patienceNanos);
     }
-    notice = options.stopNotice;
     curfew = HttpServer.start(http, loops, lanes, node, wiring.meters);
   }
 
   /**
    * Serves on for its notice, then sends its clients away. The result says whether all have gone.
    */
-  BooleanSupplier leave() {
+  BooleanSupplier leave(Duration notice) {
     CompletableFuture.delayedExecutor(notice.toMillis(), MILLISECONDS).execute(curfew::begin);
     return curfew::isOver;
   }

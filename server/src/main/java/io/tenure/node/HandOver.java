@@ -33,7 +33,7 @@ final class HandOver {
       Optional<HostRole> host,
       Optional<ReplicaRoles> replicas) {
     log.info("Stopping");
-    Optional<BooleanSupplier> clientsHaveGone = edge.map(EdgeRole::leave);
+    Optional<BooleanSupplier> clientsHaveGone = edge.map(it -> it.leave(edgeNotice));
     await(host.map(HostRole::leave), "leases", elapsed().plus(HOST_LIMIT));
     await(replicas.map(ReplicaRoles::stopLeading), "groups", elapsed().plus(STORE_LIMIT));
     await(clientsHaveGone, "clients", edgeNotice.plus(EDGE_LIMIT));
