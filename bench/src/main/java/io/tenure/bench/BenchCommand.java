@@ -1,15 +1,18 @@
 package io.tenure.bench;
 
+import io.tenure.bench.drive.Books;
 import io.tenure.bench.drive.Plan;
 import io.tenure.bench.drive.Processes;
 import io.tenure.bench.drive.Run;
 import io.tenure.bench.report.Report;
 import io.tenure.bench.scenario.Scenario;
 import io.tenure.bench.workload.Settings;
+import io.tenure.bench.workload.Usage;
 import io.tenure.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -41,6 +44,7 @@ final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin WorkloadOptions workload;
   @Mixin ClusterOptions target;
+  @Mixin SharingOptions sharing;
   @Mixin Output output;
 
   @Option(
@@ -48,18 +52,6 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Repeats an earlier run's requests. Names are fresh all the same.")
   Long seed;
-
-  @Option(
-      names = "--part",
-      paramLabel = "I/N",
-      description = "Takes one of N equal parts of the workload, with objects of its own.")
-  String part = "1/1";
-
-  @Option(
-      names = "--start-at",
-      paramLabel = "TIME",
-      description = "When the warm-up begins: seconds since 1970, or like 2027-01-04T16:00:00Z.")
-  String startAt;
 
   @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: up to 8.")
   int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -90,13 +82,14 @@ final class BenchCommand implements Callable<Integer> {
       seed = seed == null ? fresh.nextLong(1L << 48) : seed;
       Scenario.Means means =
           new Scenario.Means(root, freshPrefix(), seed, threads, clock, this::log);
-      return output.publish(Scenarios.play(settings, target, means), spec.commandLine().getOut());
+      return output.publish(
+          Scenarios.play(settings, target, sharing, means), spec.commandLine().getOut());
     }
     // Mistakes should show before a cluster has been started for nothing.
-    Workload.of(settings.sharedAmong(Part.parse(part).count()));
+    Workload.of(settings.sharedAmong(sharing.part().count()));
     workload.requireFitting(settings);
     if (!workload.rates.isEmpty()) {
-      if (startAt != null) {
+      if (sharing.start() != null) {
         throw new IllegalArgumentException("--start-at is for one rate, not for --rates");
       }
       output.expectSeveral();
@@ -121,8 +114,11 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private int drive(Settings settings, Path description) throws IOException, InterruptedException {
-    Instant start = startAt == null ? null : parseTime(startAt);
+    Instant start = sharing.start();
     Cluster cluster = target.resolve(description);
+    if (sharing.store != null) {
+      return store(plan(settings, cluster, sharing.part()));
+    }
     Workload whole = Workload.of(settings);
     try (Generator generator = newGenerator(settings, cluster, description)) {
       Conductor conductor = new Conductor(generator, whole, cluster, clock);
@@ -139,9 +135,20 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
+  private int store(Plan plan) throws IOException, InterruptedException {
+    Instant begun = clock.instant();
+    try (Run run = new Run(plan, threads, clock, this::log)) {
+      run.store();
+    }
+    Books.of(plan, Usage.ofSetUp()).write(sharing.books());
+    long seconds = Duration.between(begun, clock.instant()).toSeconds();
+    log("stored %d objects in %d s".formatted(plan.workload().census().named(), seconds));
+    return 0;
+  }
+
   private Generator newGenerator(Settings settings, Cluster cluster, Path description)
       throws IOException {
-    Plan plan = plan(settings, cluster, Part.parse(part));
+    Plan plan = plan(settings, cluster, sharing.part());
     int sockets = plan.seating().seats().size();
     int count =
         processes == null
@@ -159,7 +166,11 @@ final class BenchCommand implements Callable<Integer> {
                 plan.seating().deliveriesPerSecond(),
                 count));
     if (count <= 1) {
-      return local(settings, cluster, Part.parse(part), plan, threads);
+      LocalGenerator local = local(settings, cluster, sharing.part(), plan, threads);
+      return sharing.stored == null ? local : new StoredGenerator(local, plan, sharing.books());
+    }
+    if (sharing.stored != null) {
+      throw new IllegalArgumentException("a stored part must fit one process: store more parts");
     }
     List<String> arguments = new ArrayList<>(spec.commandLine().getParseResult().originalArgs());
     if (!spec.commandLine().getParseResult().hasMatchedOption("--seed")) {
@@ -173,7 +184,7 @@ final class BenchCommand implements Callable<Integer> {
 
   private void obeyParent(Settings settings) throws IOException, InterruptedException {
     Cluster cluster = target.resolve(childCluster);
-    Part own = Part.parse(part).split(Part.parse(child));
+    Part own = sharing.part().split(Part.parse(child));
     int ownThreads = Math.ceilDiv(threads, Part.parse(child).count());
     try (Generator generator =
         local(settings, cluster, own, plan(settings, cluster, own), ownThreads)) {
@@ -182,20 +193,23 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Plan plan(Settings settings, Cluster cluster, Part own) {
-    return Plan.of(
-        Workload.of(settings.sharedAmong(own.count())),
-        cluster.geography(),
-        cluster.edges(),
-        cluster.victims(Workload.of(settings).fault()),
-        freshPrefix(),
-        seed + ((own.number() - 1L) << 48));
+    Workload share = Workload.of(settings.sharedAmong(own.count()));
+    long ownSeed = seed + ((own.number() - 1L) << 48);
+    if (sharing.stored == null) {
+      Books.Origin origin = new Books.Origin(freshPrefix(), ~ownSeed);
+      return Plan.of(share, cluster.ground(share), origin, Usage.NONE, ownSeed);
+    }
+    Books books = Books.read(sharing.books());
+    Plan plan = Plan.of(share, cluster.ground(share), books.origin(), books.usage(), ownSeed);
+    books.handTo(plan);
+    return plan;
   }
 
   private String freshPrefix() {
     return "bench-" + Long.toString(fresh.nextLong(1L << 46), 36) + "-";
   }
 
-  private Generator local(Settings settings, Cluster cluster, Part own, Plan plan, int lanes) {
+  private LocalGenerator local(Settings settings, Cluster cluster, Part own, Plan plan, int lanes) {
     double seconds = plan.workload().times().measured().toMillis() / 1e3;
     return new LocalGenerator(
         new Run(plan, Math.max(1, lanes), clock, this::log),
@@ -204,16 +218,6 @@ final class BenchCommand implements Callable<Integer> {
         seed,
         plan.population().prefix(),
         cluster.pids());
-  }
-
-  private static Instant parseTime(String time) {
-    if (time.matches("\\d+")) {
-      return Instant.ofEpochSecond(Long.parseLong(time));
-    }
-    if (!time.matches("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d.+")) {
-      throw new IllegalArgumentException("--start-at is not a time: " + time);
-    }
-    return Instant.parse(time);
   }
 
   private void log(String line) {

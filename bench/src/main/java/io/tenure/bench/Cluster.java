@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.bench.drive.Outage;
+import io.tenure.bench.drive.Plan;
 import io.tenure.bench.scenario.Site;
 import io.tenure.bench.workload.Geography;
+import io.tenure.bench.workload.Incident;
 import io.tenure.bench.workload.Workload;
 import java.net.URI;
 import java.util.List;
@@ -14,9 +16,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** {@code edges} are those that clients use, by region. Only a cluster.json names the nodes. */
+/**
+ * {@code edges} are by region. The clients sit in {@code clientRegions}. Only a cluster.json names
+ * the nodes.
+ */
 record Cluster(
-    Map<String, List<URI>> edges, Geography geography, String roundTrips, List<Node> nodes) {
+    Map<String, List<URI>> edges,
+    Set<String> clientRegions,
+    Geography geography,
+    String roundTrips,
+    List<Node> nodes) {
 
   /** {@code pid} is 0 for a node on another machine. */
   record Node(String id, String region, List<String> roles, URI url, long pid) {}
@@ -26,33 +35,61 @@ record Cluster(
   }
 
   List<Node> killedBy(Workload.Fault fault) {
-    List<Node> killed =
-        nodes.stream()
-            .filter(node -> List.of(node.id(), node.region()).contains(fault.victim()))
-            .toList();
-    if (fault.isPlanned() && (killed.isEmpty() || killed.stream().anyMatch(n -> n.pid() == 0))) {
-      throw new IllegalArgumentException(
-          "'%s' is no node or region on this machine; the nodes are %s"
-              .formatted(fault.victim(), pids().keySet()));
+    List<Node> killed = fault.isPlanned() ? named(fault.victim()) : List.of();
+    if (killed.stream().anyMatch(node -> node.pid() == 0)) {
+      throw new IllegalArgumentException("'%s' is not on this machine".formatted(fault.victim()));
     }
     return killed;
   }
 
-  Outage.Victims victims(Workload.Fault fault) {
-    List<Node> killed = killedBy(fault);
-    Set<URI> urls = killed.stream().map(Node::url).collect(toSet());
-    if (edges.values().stream().allMatch(urls::containsAll)) {
-      throw new IllegalArgumentException("the kill would leave the clients no edge");
+  private List<Node> named(String victim) {
+    List<Node> named =
+        nodes.stream().filter(node -> List.of(node.id(), node.region()).contains(victim)).toList();
+    if (named.isEmpty()) {
+      throw new IllegalArgumentException(
+          "'%s' is no node or region; the nodes are %s".formatted(victim, pids().keySet()));
     }
-    return new Outage.Victims(killed.stream().map(Node::id).collect(toSet()), urls);
+    return named;
+  }
+
+  Plan.Ground ground(Workload workload) {
+    killedBy(workload.fault());
+    List<Outage.Victims> victims =
+        workload.incidents().stream()
+            // Clients that are cut off with their region have nowhere to go, and nothing to see.
+            .filter(each -> !(each.withClients() && clientRegions.equals(Set.of(each.victim()))))
+            .map(this::victims)
+            .toList();
+    Set<URI> lost = victims.stream().flatMap(each -> each.edges().stream()).collect(toSet());
+    if (edges.values().stream().allMatch(lost::containsAll)) {
+      throw new IllegalArgumentException("the faults would leave the clients no edge");
+    }
+    List<Integer> clients =
+        IntStream.range(0, geography.size())
+            .filter(region -> clientRegions.contains(geography.name(region)))
+            .boxed()
+            .toList();
+    return new Plan.Ground(geography, edgesInOrder(), clients, victims);
+  }
+
+  private Outage.Victims victims(Incident incident) {
+    List<Node> lost = named(incident.victim());
+    return new Outage.Victims(
+        incident,
+        lost.stream().map(Node::id).collect(toSet()),
+        lost.stream().map(Node::url).collect(toSet()));
+  }
+
+  private List<List<URI>> edgesInOrder() {
+    return IntStream.range(0, geography.size())
+        .mapToObj(region -> edges.getOrDefault(geography.name(region), List.of()))
+        .toList();
   }
 
   Site site() {
     return new Site(
         geography,
-        IntStream.range(0, geography.size())
-            .mapToObj(region -> edges.getOrDefault(geography.name(region), List.of()))
-            .toList(),
+        edgesInOrder(),
         pids(),
         new TreeMap<>(nodes.stream().collect(toMap(Node::id, Node::url))));
   }

@@ -73,14 +73,12 @@ final class ClusterOptions {
     }
     edges.forEach(edge -> addEdge(urls, edge));
     regions.addAll(urls.keySet());
-    if (region != null) {
-      urls.keySet().retainAll(Set.of(region));
-    }
-    if (urls.isEmpty()) {
+    Set<String> clientRegions = region == null ? urls.keySet() : Set.of(region);
+    if (urls.isEmpty() || !urls.keySet().containsAll(clientRegions)) {
       throw new IllegalArgumentException("there is no edge for the clients to use");
     }
     String trips = roundTrips == null ? roundTripsIn(json) : roundTrips;
-    return new Cluster(urls, Geography.of(regions, trips), trips, nodes);
+    return new Cluster(urls, clientRegions, Geography.of(regions, trips), trips, nodes);
   }
 
   private static Cluster.Node node(JsonNode json) {

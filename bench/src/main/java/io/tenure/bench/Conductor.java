@@ -16,6 +16,7 @@ import java.util.Map;
 final class Conductor {
   // Long enough to wake the objects, and too short for a host to release them again.
   private static final Duration WAKE_AHEAD = Duration.ofSeconds(30);
+  private static final Duration TOO_LATE_TO_WAKE = Duration.ofSeconds(10);
   private static final Duration NOTICE = Duration.ofMillis(500);
 
   private final Generator generator;
@@ -43,8 +44,11 @@ final class Conductor {
     if (appointed != null) {
       Thread.sleep(Duration.between(clock.instant(), appointed.minus(WAKE_AHEAD)));
     }
-    generator.wake();
-    List<Cluster.Node> survivors = new ArrayList<>(cluster.nodes());
+    if (appointed == null || clock.instant().isBefore(appointed.minus(TOO_LATE_TO_WAKE))) {
+      generator.wake();
+    }
+    // Generators that start together would all ask every node, and all get the same figures.
+    List<Cluster.Node> survivors = new ArrayList<>(appointed == null ? cluster.nodes() : List.of());
     survivors.removeAll(cluster.killedBy(workload.fault()));
     Meters meters = new Meters(survivors);
     Instant start = appointed == null ? clock.instant().plus(NOTICE) : appointed;

@@ -2,6 +2,7 @@ package io.tenure.bench;
 
 import io.tenure.bench.flood.Flood;
 import io.tenure.bench.room.Room;
+import io.tenure.bench.room.Wing;
 import io.tenure.bench.scenario.Findings;
 import io.tenure.bench.scenario.Scenario;
 import io.tenure.bench.workload.Settings;
@@ -11,12 +12,13 @@ import java.io.IOException;
 final class Scenarios {
   private Scenarios() {}
 
-  static Findings play(Settings settings, ClusterOptions target, Scenario.Means means)
+  static Findings play(
+      Settings settings, ClusterOptions target, SharingOptions sharing, Scenario.Means means)
       throws IOException, InterruptedException {
     Scenario scenario =
         switch (settings.text("scenario")) {
           case "flood" -> new Flood(settings, means);
-          case "room" -> new Room(settings, means);
+          case "room" -> room(settings, sharing, means);
           default ->
               throw new IllegalArgumentException(
                   "there is no scenario '%s'".formatted(settings.text("scenario")));
@@ -33,5 +35,16 @@ final class Scenarios {
       }
       return findings;
     }
+  }
+
+  private static Scenario room(Settings settings, SharingOptions sharing, Scenario.Means means) {
+    Part part = sharing.part();
+    if (part.count() == 1) {
+      return new Room(settings, means);
+    }
+    if (sharing.start() == null) {
+      throw new IllegalArgumentException("the parts of a room need the same --start-at");
+    }
+    return new Wing(settings, means, part.number() - 1, part.count(), sharing.start());
   }
 }

@@ -59,8 +59,8 @@ final class WorkloadOptions {
     }
     long sum = (long) Math.ceil(rates.stream().mapToDouble(each -> each).sum());
     Workload together = Workload.of(settings.with(Map.of("rate", Long.toString(sum))));
-    if (together.clients() > 0 || together.fault().isPlanned()) {
-      throw new IllegalArgumentException("--rates needs an open loop, and no kill");
+    if (together.clients() > 0 || !together.incidents().isEmpty()) {
+      throw new IllegalArgumentException("--rates needs an open loop, and no kill or faults");
     }
     Schedule.requireEnoughDormant(together);
   }

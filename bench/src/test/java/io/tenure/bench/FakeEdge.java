@@ -90,6 +90,11 @@ final class FakeEdge implements AutoCloseable {
     return "http://localhost:" + ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
+  /** Every object is gone, as if it had never been written. */
+  void loseEverything() {
+    objects.clear();
+  }
+
   /** An object's owner is named after its type. */
   void refuseCountersOverHttpWhile(BooleanSupplier down) {
     countersAreDown = down;

@@ -55,11 +55,11 @@ class KillTest {
     // So slowly that most counters are written by their probes alone.
     Report report = run("counter-host", "host", NOWHERE, "--rate=20", "--set=share.socket=0");
 
-    Waits recovery = report.tally().recovery();
+    Waits recovery = report.tally().aftermath("counter-host").recovery();
     assertThat(recovery.count()).isEqualTo(30);
     assertThat(recovery.failed()).isZero();
     assertThat(recovery.percentileMillis(1)).isGreaterThan(1000);
-    assertThat(report.tally().bystanders().count()).isPositive();
+    assertThat(report.tally().aftermath("counter-host").bystanders().count()).isPositive();
     assertThat(report.figures()).isEqualTo(Map.of(Figure.TENANCIES_LOST, 3L));
   }
 
@@ -70,8 +70,8 @@ class KillTest {
     Report report =
         run("counter-host", "host", NOWHERE, "--set=share.socket=0", "--set=timeout=3s");
 
-    assertThat(report.tally().recovery().failed()).isEqualTo(30);
-    assertThat(report.tally().bystanders().failed()).isZero();
+    assertThat(report.tally().aftermath("counter-host").recovery().failed()).isEqualTo(30);
+    assertThat(report.tally().aftermath("counter-host").bystanders().failed()).isZero();
   }
 
   @Test

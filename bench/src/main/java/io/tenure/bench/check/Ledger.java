@@ -13,18 +13,38 @@ public final class Ledger {
   private static final int DUE_LOW = 4;
 
   private final int object;
-  private final int settled;
+  private final int inOrder;
+  private final int earlierOrdinals;
+  private int settled;
   private int sent;
   private int highestSeq;
 
   private final Rows rows = new Rows(DUE_LOW + 1);
 
-  /** The first {@code settled} writes were made one at a time, so their seq is their ordinal. */
-  public Ledger(int object, int settled) {
+  /** The first {@code inOrder} writes were made one at a time, so their seq is their ordinal. */
+  public Ledger(int object, int inOrder) {
+    this(object, inOrder, inOrder, inOrder);
+  }
+
+  /**
+   * Earlier runs may have used any of {@code earlierOrdinals}, and saw {@code knownSeq}. Nothing
+   * may be written until a read has shown where they left off, and {@link #settle} has followed.
+   */
+  public Ledger(int object, int inOrder, int earlierOrdinals, int knownSeq) {
     this.object = object;
-    this.settled = settled;
-    this.sent = settled;
-    this.highestSeq = settled;
+    this.inOrder = inOrder;
+    this.earlierOrdinals = earlierOrdinals;
+    this.settled = earlierOrdinals;
+    this.sent = earlierOrdinals;
+    this.highestSeq = knownSeq;
+  }
+
+  /** A read has been answered. If nothing was sent yet, it showed all that earlier runs wrote. */
+  public synchronized void settle() {
+    if (sent == settled) {
+      settled = highestSeq;
+      sent = highestSeq;
+    }
   }
 
   public int object() {
@@ -46,7 +66,7 @@ public final class Ledger {
     rows.set(row, REGION, region);
     rows.set(row, DUE_HIGH, (int) (dueNanos >> 32));
     rows.set(row, DUE_LOW, (int) dueNanos);
-    return ++sent;
+    return ++sent - settled + earlierOrdinals;
   }
 
   /** A write was acknowledged. {@code knownSeq} is {@link #highestSeq} when it was sent. */
@@ -74,7 +94,11 @@ public final class Ledger {
       throw new WrongAnswer("write %d has seq %d".formatted(ordinal, seq));
     }
     reached(seq);
-    int knownSeq = seqOf(ordinal);
+    boolean earlier = ordinal > inOrder && ordinal <= earlierOrdinals;
+    if (earlier != (seq > inOrder && seq <= settled)) {
+      throw new WrongAnswer("write %d and seq %d are of different runs".formatted(ordinal, seq));
+    }
+    int knownSeq = earlier ? seq : seqOf(ordinal);
     if (knownSeq == seq) {
       return;
     }
@@ -85,7 +109,7 @@ public final class Ledger {
       throw new WrongAnswer(
           "seq %d belongs to both write %d and %d".formatted(seq, ordinalOf(seq), ordinal));
     }
-    rows.set(row(seq), ORDINAL, ordinal);
+    rows.set(rowOfSeq(seq), ORDINAL, ordinal);
     rows.set(row(ordinal), SEQ, seq);
   }
 
@@ -119,15 +143,21 @@ public final class Ledger {
     highestSeq = Math.max(highestSeq, seq);
   }
 
+  /** For a write of an earlier run, the least that it can be. */
   private int seqOf(int ordinal) {
-    if (ordinal > sent) {
+    if (ordinal - earlierOrdinals > sent - settled) {
       throw new WrongAnswer("write %d was seen, but never sent".formatted(ordinal));
     }
-    return ordinal <= settled ? ordinal : rows.get(row(ordinal), SEQ);
+    return ordinal <= earlierOrdinals
+        ? Math.min(ordinal, inOrder + 1)
+        : rows.get(row(ordinal), SEQ);
   }
 
   public synchronized int ordinalOf(int seq) {
-    return seq <= settled ? seq : rows.get(row(seq), ORDINAL);
+    if (seq <= settled) {
+      return seq <= inOrder ? seq : UNKNOWN;
+    }
+    return rows.get(rowOfSeq(seq), ORDINAL);
   }
 
   public synchronized long dueNanos(int ordinal) {
@@ -140,7 +170,11 @@ public final class Ledger {
   }
 
   /** The rows start after the settled writes. */
-  private int row(int seqOrOrdinal) {
-    return seqOrOrdinal - settled - 1;
+  private int rowOfSeq(int seq) {
+    return seq - settled - 1;
+  }
+
+  private int row(int ordinal) {
+    return ordinal - earlierOrdinals - 1;
   }
 }

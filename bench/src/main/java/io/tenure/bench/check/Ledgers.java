@@ -30,10 +30,20 @@ public final class Ledgers {
     return ledgers.get(object);
   }
 
+  /** Puts an object's ledger in place of the one that set-up would have left. */
+  public void inherit(int object, int earlierOrdinals, int knownSeq) {
+    int inOrder = population.initialWrites(object);
+    ledgers.set(object, new Ledger(object, inOrder, earlierOrdinals, knownSeq));
+  }
+
   /** Notes the epoch of an answer, and returns the highest that was seen before it. */
   public long noteEpoch(int object, long epoch) {
     return epoch == NO_EPOCH || object >= epochs.length()
         ? NO_EPOCH
         : epochs.getAndAccumulate(object, epoch, Math::max);
+  }
+
+  public long epoch(int object) {
+    return epochs.get(object);
   }
 }

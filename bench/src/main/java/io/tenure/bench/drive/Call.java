@@ -30,6 +30,9 @@ final class Call {
   boolean done;
   int seq;
 
+  /** The owner that an answer over HTTP named, in a run that has outages. */
+  String answeredBy = "";
+
   /** The HTTP connection that is waiting for this call's answer, if any. */
   Channel connection;
 

@@ -100,10 +100,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     int status = response.status().code();
     switch (status) {
       case 200 -> {
-        Outage outage = lane.plan().outage();
-        if (outage.watches(answered.request.object())) {
-          String owner = response.headers().get(OWNER, "");
-          outage.noteOwner(answered.request.object(), owner, lane.nowNanos());
+        for (Outage outage : lane.plan().outages()) {
+          answered.answeredBy = response.headers().get(OWNER, "");
+          outage.noteOwner(answered.request.object(), answered.answeredBy, lane.nowNanos());
         }
         String epoch = response.headers().get(EPOCH);
         try (JsonParser json = Json.open(lane.copyOf(body), body.readableBytes())) {

@@ -19,16 +19,26 @@ final class HttpPool {
   private final ArrayDeque<HttpConnection> idle = new ArrayDeque<>();
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
   private final Set<HttpConnection> all = new HashSet<>();
+  private final URI firstEdge;
   private URI edge;
 
   HttpPool(Lane lane, URI edge, int size) {
     this.lane = lane;
+    this.firstEdge = edge;
     this.edge = edge;
     this.size = size;
   }
 
   URI edge() {
     return edge;
+  }
+
+  URI firstEdge() {
+    return firstEdge;
+  }
+
+  boolean isBusy() {
+    return idle.isEmpty() && isAllOpen();
   }
 
   boolean isAllOpen() {

@@ -150,9 +150,14 @@ final class Lane {
     }
   }
 
-  void leaveDeadEdges() {
-    pools.leaveDeadEdges();
-    sockets.forEach(Socket::leaveDeadEdge);
+  void leaveEdgesOf(Outage outage) {
+    pools.leaveEdgesOf(outage);
+    sockets.forEach(Socket::followPool);
+  }
+
+  void returnToEdgesOf(Outage outage) {
+    pools.returnToEdgesOf(outage);
+    sockets.forEach(Socket::followPool);
   }
 
   /** At some time in the next half second, so that thousands of tasks do not hold up the lane. */

@@ -1,46 +1,60 @@
 package io.tenure.bench.drive;
 
+import io.tenure.bench.workload.Incident;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
- * The nodes that a run will kill, if any, and which active objects go down with them: those whose
- * last answer over HTTP named one as their owner. All lanes share it.
+ * The nodes that an incident takes, and which active objects go down with them: those whose last
+ * answer over HTTP named one as their owner. All lanes share it.
  */
 public final class Outage {
   /** The signal has this long to take effect. Only a write that is sent later shows a recovery. */
   public static final Duration GRACE = Duration.ofMillis(250);
+
+  /** An owner that acknowledges a write within this time is not down. */
+  static final long PROMPT_NANOS = 1_000_000_000;
 
   private static final int SPARED = 0;
   private static final int OWNED = 1;
   private static final int SETTLED = 2;
 
   /** {@code edges} are the URLs of those of the nodes that clients use. */
-  public record Victims(Set<String> nodes, Set<URI> edges) {
-    public static final Victims NONE = new Victims(Set.of(), Set.of());
-  }
+  public record Victims(Incident incident, Set<String> nodes, Set<URI> edges) {}
 
   private final Victims victims;
+  private final List<Boolean> losesEdge;
   private final AtomicIntegerArray states;
-  private volatile long killNanos = Long.MAX_VALUE;
+  private volatile long dueNanos = Long.MAX_VALUE;
+  private volatile long onsetNanos = Long.MAX_VALUE;
 
-  Outage(Victims victims, int activeObjects) {
+  Outage(Victims victims, List<List<URI>> edges, int activeObjects) {
     this.victims = victims;
-    this.states = new AtomicIntegerArray(victims.nodes().isEmpty() ? 0 : activeObjects);
+    this.losesEdge = edges.stream().map(region -> region.stream().anyMatch(this::takes)).toList();
+    this.states = new AtomicIntegerArray(activeObjects);
   }
 
-  void killsAt(long nanos) {
-    killNanos = nanos;
+  Incident incident() {
+    return victims.incident();
   }
 
-  long nanosSinceKill(long nanos) {
-    return nanos - killNanos;
+  void isDueAt(long nanos) {
+    dueNanos = nanos;
+  }
+
+  void beginsAt(long nanos) {
+    onsetNanos = nanos;
+  }
+
+  long nanosSinceOnset(long nanos) {
+    return nanos - onsetNanos;
   }
 
   boolean hasBegunAt(long nanos) {
-    return nanos >= killNanos;
+    return nanos >= onsetNanos;
   }
 
   boolean takes(URI edge) {
@@ -52,22 +66,34 @@ public final class Outage {
   }
 
   void noteOwner(int object, String owner, long nowNanos) {
-    if (!hasBegunAt(nowNanos)) {
+    if (watches(object) && !hasBegunAt(nowNanos)) {
       states.set(object, victims.nodes().contains(owner) ? OWNED : SPARED);
     }
   }
 
-  boolean spares(int object) {
-    return watches(object) && states.get(object) == SPARED;
+  /** Whether the call lost neither its object's host nor a near edge. */
+  boolean spares(Call call) {
+    int object = call.request.object();
+    return watches(object) && states.get(object) == SPARED && !losesEdge.get(call.request.region());
   }
 
   boolean isDown(int object, long nowNanos) {
-    return hasBegunAt(nowNanos) && watches(object) && states.get(object) == OWNED;
+    return nowNanos >= dueNanos && watches(object) && states.get(object) == OWNED;
   }
 
-  /** A write, due at this time, has had its outcome. True if it is the first to tell anything. */
-  boolean settle(int object, long dueNanos) {
-    return isDown(object, dueNanos - GRACE.toNanos())
+  /** Whether a write's acknowledgement shows that the fault has yet to reach its owner. */
+  boolean isStillServedByVictim(Call call, long nowNanos) {
+    return victims.nodes().contains(call.answeredBy)
+        && call.attempts == 1
+        && nowNanos - call.dueNanos < PROMPT_NANOS;
+  }
+
+  /** A write has had its outcome. True if it is the first to tell anything. */
+  boolean settle(Call call, long nowNanos) {
+    int object = call.request.object();
+    return hasBegunAt(call.dueNanos - GRACE.toNanos())
+        && isDown(object, call.dueNanos)
+        && !isStillServedByVictim(call, nowNanos)
         && states.compareAndSet(object, OWNED, SETTLED);
   }
 }

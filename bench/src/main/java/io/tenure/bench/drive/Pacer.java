@@ -1,5 +1,6 @@
 package io.tenure.bench.drive;
 
+import io.tenure.bench.report.Count;
 import io.tenure.bench.workload.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +29,17 @@ final class Pacer implements Runnable {
   static CompletableFuture<Void> start(Lane lane, long startNanos, double rate) {
     lane.draws().resumeAt(rate);
     Pacer pacer = new Pacer(lane, startNanos);
+    pacer.skipThePast();
     pacer.run();
     return pacer.finished;
+  }
+
+  /** A generator that is late joins the others where they are, and does not flood the cluster. */
+  private void skipThePast() {
+    while (startNanos + next.dueNanos() < lane.nowNanos() && !isOver()) {
+      lane.recorder().count(Count.UNSENT, startNanos + next.dueNanos());
+      next = lane.draws().next(lengthNanos);
+    }
   }
 
   @Override

@@ -7,55 +7,60 @@ import io.tenure.bench.workload.Geography;
 import io.tenure.bench.workload.Population;
 import io.tenure.bench.workload.Schedule;
 import io.tenure.bench.workload.Seating;
+import io.tenure.bench.workload.Usage;
 import io.tenure.bench.workload.Workload;
 import java.net.URI;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /** What all the lanes of one generator share. {@code edges} has a list for every region. */
 public record Plan(
     Workload workload,
     Geography geography,
     List<List<URI>> edges,
+    List<Integer> clientRegions,
+    Books.Origin origin,
+    Usage earlier,
     Population population,
     Seating seating,
     Payloads payloads,
     Answers answers,
     Ledgers ledgers,
-    Outage outage,
+    List<Outage> outages,
     long scheduleSeed) {
 
-  /** Clients sit in the regions that have edges in {@code edgesByRegion}. */
-  public static Plan of(
-      Workload workload,
+  /** The cluster as one generator sees it. Its clients sit in {@code clientRegions}. */
+  public record Ground(
       Geography geography,
-      Map<String, List<URI>> edgesByRegion,
-      Outage.Victims victims,
-      String namePrefix,
-      long seed) {
+      List<List<URI>> edges,
+      List<Integer> clientRegions,
+      List<Outage.Victims> victims) {}
+
+  public static Plan of(
+      Workload workload, Ground ground, Books.Origin origin, Usage earlier, long seed) {
     Schedule.requireEnoughDormant(workload);
-    List<List<URI>> edges =
-        IntStream.range(0, geography.size())
-            .mapToObj(region -> edgesByRegion.getOrDefault(geography.name(region), List.of()))
-            .toList();
-    List<Integer> clientRegions =
-        IntStream.range(0, edges.size()).filter(i -> !edges.get(i).isEmpty()).boxed().toList();
     SplittableRandom random = new SplittableRandom(seed);
-    Population population = new Population(workload, namePrefix, geography.size(), clientRegions);
+    Population population =
+        new Population(workload, origin.prefix(), ground.edges().size(), ground.clientRegions());
     Workload.Content content = workload.content();
-    Payloads payloads = new Payloads(content.medianBytes(), content.p99Bytes(), random);
+    Payloads payloads =
+        new Payloads(
+            content.medianBytes(), content.p99Bytes(), new SplittableRandom(origin.payloadSeed()));
     return new Plan(
         workload,
-        geography,
-        edges,
+        ground.geography(),
+        ground.edges(),
+        ground.clientRegions(),
+        origin,
+        earlier,
         population,
         new Seating(workload, population, random),
         payloads,
         new Answers(payloads, content),
         new Ledgers(population, workload.census().named()),
-        new Outage(victims, workload.census().active()),
+        ground.victims().stream()
+            .map(victims -> new Outage(victims, ground.edges(), workload.census().active()))
+            .toList(),
         random.nextLong());
   }
 
@@ -63,10 +68,11 @@ public record Plan(
   int edgesInUse() {
     Workload.Shares shares = workload.shares();
     int homes = shares.remote() + shares.fresh() > 0 ? edges.size() : workload.census().named();
-    return edges.stream().mapToInt(List::size).filter(count -> count > 0).limit(homes).sum();
+    return clientRegions.stream().mapToInt(region -> edges.get(region).size()).limit(homes).sum();
   }
 
   Schedule newSchedule() {
-    return new Schedule(workload, population, seating, new SplittableRandom(scheduleSeed));
+    return new Schedule(workload, population, seating, new SplittableRandom(scheduleSeed))
+        .after(earlier);
   }
 }

@@ -3,68 +3,68 @@ package io.tenure.bench.drive;
 import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A lane's HTTP connections, by the region of their clients.
+ * A lane's HTTP connections, by the region of their clients. Each call goes to any of the region's
+ * edges.
  *
  * <p>Calls to objects that are down wait on connections of their own. Real clients do not share
  * theirs, and so do not stand in line behind such calls.
  */
 final class Pools {
+  // With many edges, each has few connections, and by chance one of them runs out.
+  private static final int FURTHER_DRAWS = 3;
+
   final Balancer balancer = new Balancer();
 
   private final Lane lane;
   private final Plan plan;
   private final List<List<HttpPool>> usual;
   private final List<List<HttpPool>> forTheDown;
-  private final List<HttpPool> anyForTheDown;
 
   Pools(Lane lane) {
     this.lane = lane;
     this.plan = lane.plan();
-    usual = open(plan.edges(), plan.workload().connections(), plan.edgesInUse());
-    List<List<URI>> survivors = plan.edges().stream().map(this::survivorsOf).toList();
-    int edges = survivors.stream().mapToInt(List::size).sum();
-    forTheDown = open(survivors, plan.workload().fault().connections(), edges);
-    anyForTheDown = forTheDown.stream().flatMap(List::stream).toList();
+    usual = open(plan.edges()::get, plan.workload().connections(), plan.edgesInUse());
+    int survivors = plan.clientRegions().stream().mapToInt(i -> nearestSurvivors(i).size()).sum();
+    forTheDown = open(this::nearestSurvivors, plan.workload().fault().connections(), survivors);
   }
 
-  private List<List<HttpPool>> open(List<List<URI>> edges, int connections, int sharedAmong) {
-    int size = Math.ceilDiv(connections, lane.share().count() * sharedAmong);
-    return edges.stream()
+  private List<List<HttpPool>> open(IntFunction<List<URI>> edges, int connections, int among) {
+    int size = Math.ceilDiv(connections, lane.share().count() * among);
+    return IntStream.range(0, plan.edges().size())
+        .mapToObj(
+            region -> plan.clientRegions().contains(region) ? edges.apply(region) : List.<URI>of())
         .map(region -> region.stream().map(edge -> new HttpPool(lane, edge, size)).toList())
         .toList();
-  }
-
-  private List<URI> survivorsOf(List<URI> edges) {
-    return edges.stream().filter(edge -> !plan.outage().takes(edge)).toList();
   }
 
   HttpPool pick(Call call) {
     int region = call.request.region();
     HttpPool pool = anyInService(region);
-    boolean down = plan.outage().isDown(call.request.object(), call.dueNanos);
-    // Set-up opens both kinds.
-    boolean opening = call.owner instanceof Sweep && pool.isAllOpen();
-    if (!plan.workload().fault().isPlanned() || !(down || opening)) {
+    if (plan.outages().isEmpty()) {
       return pool;
     }
-    if (forTheDown.get(region).isEmpty()) {
-      return down ? anyOf(anyForTheDown) : pool;
+    // Set-up opens both kinds.
+    if (call.owner instanceof Sweep && pool.isAllOpen()) {
+      HttpPool spare = anyOf(forTheDown.get(region));
+      return spare.isAllOpen() ? pool : spare;
     }
-    return anyOf(forTheDown.get(region));
+    for (Outage outage : plan.outages()) {
+      if (outage.isDown(call.request.object(), call.dueNanos)) {
+        return anyFreeOf(forTheDown.get(region));
+      }
+    }
+    return pool;
   }
 
-  URI pickEdge(int region) {
-    return anyInService(region).edge();
-  }
-
-  /** In this region, or else in the nearest that has one. A planned kill has its own notice. */
-  private HttpPool anyInService(int region) {
-    HttpPool pool = anyOf(usual.get(region));
-    if (!balancer.isOut(pool.edge()) || plan.outage().takes(pool.edge())) {
+  /** In this region, or else in the nearest that has one. A planned fault has its own notice. */
+  HttpPool anyInService(int region) {
+    HttpPool pool = anyFreeOf(usual.get(region));
+    if (!balancer.isOut(pool.edge()) || !survives(pool.edge())) {
       return pool;
     }
     return nearestFirst(region)
@@ -76,33 +76,55 @@ final class Pools {
   }
 
   /** The clients of each dead edge move to another in their region, or else in the nearest. */
-  void leaveDeadEdges() {
-    for (int region = 0; region < usual.size(); region++) {
+  void leaveEdgesOf(Outage outage) {
+    for (int region : plan.clientRegions()) {
+      List<URI> survivors = nearestSurvivors(region);
+      int turn = lane.random().nextInt(survivors.size());
       for (HttpPool pool : usual.get(region)) {
-        if (plan.outage().takes(pool.edge())) {
-          pool.moveTo(anyOf(nearestSurvivors(region)));
+        if (outage.takes(pool.edge())) {
+          pool.moveTo(survivors.get(turn++ % survivors.size()));
         }
       }
     }
   }
 
+  void returnToEdgesOf(Outage outage) {
+    usual.stream()
+        .flatMap(List::stream)
+        .filter(pool -> outage.takes(pool.firstEdge()) && !outage.takes(pool.edge()))
+        .forEach(pool -> pool.moveTo(pool.firstEdge()));
+  }
+
   private Stream<Integer> nearestFirst(int region) {
-    return IntStream.range(0, usual.size())
+    return IntStream.range(0, plan.edges().size())
         .boxed()
         .sorted(
             Comparator.comparingLong(
                 other -> other == region ? -1 : plan.geography().readFloorNanos(region, other)));
   }
 
+  /** Of the edges that no outage of the run takes. */
   private List<URI> nearestSurvivors(int region) {
     return nearestFirst(region)
-        .map(other -> survivorsOf(plan.edges().get(other)))
+        .map(other -> plan.edges().get(other).stream().filter(this::survives).toList())
         .filter(edges -> !edges.isEmpty())
         .findFirst()
         .orElseThrow();
   }
 
-  private <T> T anyOf(List<T> choices) {
-    return choices.get(lane.random().nextInt(choices.size()));
+  boolean survives(URI edge) {
+    return plan.outages().stream().noneMatch(outage -> outage.takes(edge));
+  }
+
+  private HttpPool anyFreeOf(List<HttpPool> pools) {
+    HttpPool pool = anyOf(pools);
+    for (int draws = 0; draws < FURTHER_DRAWS && pool.isBusy(); draws++) {
+      pool = anyOf(pools);
+    }
+    return pool;
+  }
+
+  private HttpPool anyOf(List<HttpPool> pools) {
+    return pools.get(lane.random().nextInt(pools.size()));
   }
 }

@@ -2,19 +2,21 @@ package io.tenure.bench.drive;
 
 import io.tenure.bench.check.Ledger;
 import io.tenure.bench.check.Ledgers;
+import io.tenure.bench.report.Aftermath;
 import io.tenure.bench.report.Count;
 import io.tenure.bench.report.Kind;
 import io.tenure.bench.report.Tally;
+import io.tenure.bench.report.Waits;
 import io.tenure.bench.workload.Geography;
 import io.tenure.bench.workload.Request;
 import io.tenure.bench.workload.Request.Target;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /** The rules of measurement: what counts, as which kind, and above which floor. */
 final class Recorder implements Call.Owner {
   private final Plan plan;
   private final LongSupplier clockNanos;
-  private final boolean[] losesEdge;
   private Tally tally = new Tally();
   private final Tally[] measuredAndNot = {tally, new Tally()};
   private long startNanos;
@@ -24,10 +26,6 @@ final class Recorder implements Call.Owner {
   Recorder(Plan plan, LongSupplier clockNanos) {
     this.plan = plan;
     this.clockNanos = clockNanos;
-    losesEdge = new boolean[plan.edges().size()];
-    for (int region = 0; region < losesEdge.length; region++) {
-      losesEdge[region] = plan.edges().get(region).stream().anyMatch(plan.outage()::takes);
-    }
   }
 
   Tally tally() {
@@ -43,6 +41,7 @@ final class Recorder implements Call.Owner {
   }
 
   void startAt(long nanos) {
+    plan.workload().incidents().forEach(incident -> tally.aftermath(incident.label()));
     startNanos = nanos;
     measuredFromNanos = nanos + plan.workload().times().warmUp().toNanos();
     measuredToNanos = nanos + plan.workload().times().total().toNanos();
@@ -81,24 +80,32 @@ final class Recorder implements Call.Owner {
     if (request.write() && !cold) {
       tally.timeline().warmWritesAt(call.dueNanos - startNanos).record(waitNanos - floorNanos);
       noteRecovery(call);
-      if (isBystander(call)) {
-        tally.bystanders().record(waitNanos - floorNanos);
-      }
+      bystanders(call).ifPresent(waits -> waits.record(waitNanos - floorNanos));
     }
   }
 
   /** A write was acknowledged, perhaps its object's first since the outage. */
   void noteRecovery(Call call) {
-    if (plan.outage().settle(call.request.object(), call.dueNanos)) {
-      tally.recovery().record(plan.outage().nanosSinceKill(clockNanos.getAsLong()));
+    for (Outage outage : plan.outages()) {
+      long nowNanos = clockNanos.getAsLong();
+      if (outage.settle(call, nowNanos)) {
+        aftermath(outage).recovery().record(outage.nanosSinceOnset(nowNanos));
+      }
     }
   }
 
-  /** Whether it is a call after the kill which lost neither its object's host nor a near edge. */
-  private boolean isBystander(Call call) {
-    return plan.outage().hasBegunAt(call.dueNanos)
-        && plan.outage().spares(call.request.object())
-        && !losesEdge[call.request.region()];
+  Aftermath aftermath(Outage outage) {
+    return tally.aftermath(outage.incident().label());
+  }
+
+  /** Where a call counts if the latest outage before it has spared it. */
+  private Optional<Waits> bystanders(Call call) {
+    for (Outage outage : plan.outages().reversed()) {
+      if (outage.hasBegunAt(call.dueNanos)) {
+        return outage.spares(call) ? Optional.of(aftermath(outage).bystanders()) : Optional.empty();
+      }
+    }
+    return Optional.empty();
   }
 
   /**
@@ -129,9 +136,7 @@ final class Recorder implements Call.Owner {
         .failed(Kind.of(call.request.write(), call.request.target() != Target.ACTIVE));
     if (call.request.write() && call.request.target() == Target.ACTIVE) {
       tally.timeline().warmWritesAt(call.dueNanos - startNanos).fail();
-      if (isBystander(call)) {
-        tally.bystanders().fail();
-      }
+      bystanders(call).ifPresent(Waits::fail);
     }
   }
 

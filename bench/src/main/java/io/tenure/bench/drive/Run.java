@@ -20,6 +20,7 @@ import java.util.function.Supplier;
  */
 public final class Run implements AutoCloseable {
   private static final String SELF = "generator";
+  private static final Duration SOCKET_PATIENCE = Duration.ofMinutes(1);
 
   /** {@code serverCores} is by node, and empty if the servers could not be watched. */
   public record Outcome(Tally tally, double generatorCores, Map<String, Double> serverCores) {}
@@ -51,6 +52,18 @@ public final class Run implements AutoCloseable {
     }
   }
 
+  /** Only creates the objects, for later runs to take over. */
+  public void store() throws InterruptedException {
+    sweep("creating dormant objects", true, census.active(), census.named());
+    sweep("creating active objects", true, 0, census.active());
+  }
+
+  /** In place of set-up: learns where earlier runs left the active objects. */
+  public void takeOver() throws InterruptedException {
+    wake();
+    openSockets();
+  }
+
   /** Reads every active object, so that all are live however long set-up has taken. */
   public void wake() throws InterruptedException {
     // However few they are, there must be reads enough to open every connection.
@@ -65,8 +78,10 @@ public final class Run implements AutoCloseable {
       throws InterruptedException {
     long startNanos = lanes.nowNanos() + Duration.between(wallClock.instant(), start).toNanos();
     if (startNanos < lanes.nowNanos()) {
-      throw new IllegalStateException("set-up was not over by the time to start, " + start);
+      log.accept("late by %d ms".formatted((lanes.nowNanos() - startNanos) / 1_000_000));
     }
+    plan.outages()
+        .forEach(each -> new Response(lanes, plan.workload(), each, startNanos).schedule());
     List<CompletableFuture<Void>> sending = lanes.ask(lane -> begin(lane, startNanos, rate));
     lanes.awaitTime(() -> "waiting to start", startNanos);
     long measuredFromNanos = startNanos + times.warmUp().toNanos();
@@ -86,13 +101,6 @@ public final class Run implements AutoCloseable {
 
   private CompletableFuture<Void> begin(Lane lane, long startNanos, double rate) {
     lane.recorder().startAt(startNanos);
-    Workload.Fault fault = plan.workload().fault();
-    if (fault.isPlanned()) {
-      long killNanos = startNanos + fault.at().toNanos();
-      plan.outage().killsAt(killNanos);
-      lane.runAt(killNanos + Outage.GRACE.toNanos(), new Probes(lane));
-      lane.runAt(killNanos + fault.notice().toNanos(), lane::leaveDeadEdges);
-    }
     return plan.workload().clients() > 0
         ? ClosedLoop.start(lane, startNanos)
         : Pacer.start(lane, startNanos, rate);
@@ -123,7 +131,7 @@ public final class Run implements AutoCloseable {
   private void openSockets() throws InterruptedException {
     AtomicInteger unopened = new AtomicInteger(plan.seating().seats().size());
     lanes.tell(lane -> new SocketOpener(lane.sockets().iterator(), unopened).start());
-    if (!lanes.awaitNone("sockets to open", unopened::get, times.timeout())) {
+    if (!lanes.awaitNone("sockets to open", unopened::get, SOCKET_PATIENCE)) {
       throw new IllegalStateException(unopened + " sockets could not be opened");
     }
   }

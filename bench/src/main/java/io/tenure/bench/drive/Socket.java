@@ -22,11 +22,12 @@ final class Socket {
   final Seat seat;
   final Type type;
   final Ledger ledger;
-  final Subscription subscription;
+  Subscription subscription;
 
   private final Lane lane;
   // Not Netty's map of ints, where removing one of a run of ids takes as long as the run is.
   private final Map<Integer, Call> calls = new LinkedHashMap<>();
+  private HttpPool pool;
   private URI edge;
   private Channel channel;
   private Runnable onFirstHello;
@@ -43,17 +44,18 @@ final class Socket {
     this.seat = seat;
     this.type = lane.plan().population().type(seat.object());
     this.ledger = lane.plan().ledgers().of(seat.object());
-    this.subscription = new Subscription(ledger, type.hasEvents());
   }
 
   void open(Runnable onFirstHello) {
     this.onFirstHello = onFirstHello;
+    subscription = new Subscription(ledger, type.hasEvents());
     connect("");
   }
 
   private void connect(String query) {
     Plan plan = lane.plan();
-    edge = lane.pools().pickEdge(seat.region());
+    pool = lane.pools().anyInService(seat.region());
+    edge = pool.edge();
     String path = "/v1/objects/" + plan.population().path(seat.object()) + query;
     String home = plan.geography().name(plan.population().home(seat.object()));
     ChannelFuture connecting =
@@ -68,8 +70,9 @@ final class Socket {
     channel.closeFuture().addListener(_ -> closed());
   }
 
-  void leaveDeadEdge() {
-    if (lane.plan().outage().takes(edge)) {
+  /** Moves if the other clients of its edge have. */
+  void followPool() {
+    if (!edge.equals(pool.edge())) {
       lane.runSoon(channel::close);
     }
   }
@@ -124,7 +127,7 @@ final class Socket {
       lane.recorder().count(Count.SOCKETS_LOST, lane.nowNanos());
     }
     // An edge that stops by itself has already spread its sockets' leaving over time.
-    boolean isPrompt = greeted && !lane.plan().outage().takes(edge);
+    boolean isPrompt = greeted && lane.pools().survives(edge);
     greeted = false;
     calls.values().forEach(call -> lane.retry(call, 0));
     calls.clear();

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Sweep implements Call.Owner {
   private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(180);
   private static final int SMALLEST_WINDOW = 16;
 
   private final Lane lane;
@@ -70,6 +70,9 @@ final class Sweep implements Call.Owner {
   public void answered(Call call, long epoch) {
     int object = call.request.object();
     lane.plan().ledgers().noteEpoch(object, epoch);
+    if (!creating) {
+      call.ledger.settle();
+    }
     boolean strained = call.attempts > 1 || lane.nowNanos() - call.dueNanos > SLOW_NANOS;
     int connections = lane.plan().workload().connections() / lane.share().count();
     double largest = Math.max(SMALLEST_WINDOW, connections);

@@ -13,6 +13,8 @@ public enum Count {
   ANSWERED_IN_TIME("answeredInTime"),
   /** Requests that found every HTTP connection busy, with no more allowed. */
   QUEUED("queuedForConnection"),
+  /** Requests that were due before their generator had begun. They count nowhere else. */
+  UNSENT("unsent"),
   /** Waits shorter than their floor, which suggests that the round trips were given wrongly. */
   BELOW_FLOOR("belowFloor"),
   /** Active objects that answered from a new epoch: released in between, or failed over. */

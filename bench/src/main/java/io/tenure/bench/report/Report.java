@@ -66,6 +66,12 @@ public record Report(
         : Double.parseDouble(subject.settings().get("rate"));
   }
 
+  /** How many parts of the workload the generators did not cover, if all parts are equal. */
+  public int missingParts() {
+    String part = generators.getFirst().part();
+    return Integer.parseInt(part.substring(part.indexOf('/') + 1)) - generators.size();
+  }
+
   public boolean isScored() {
     return tally.wrongAnswers() == 0;
   }

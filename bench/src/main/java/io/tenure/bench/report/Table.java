@@ -22,7 +22,7 @@ public final class Table {
     if (report.isScored()) {
       table.addWaits();
       table.addCircumstances();
-      table.addOutage();
+      table.tally.aftermaths().forEach(table::addOutage);
       table.addWarnings();
       table.addHeadline();
     } else {
@@ -100,21 +100,25 @@ public final class Table {
     line(servers.setEmptyValue("servers    CPU not measured: elsewhere, or one died").toString());
   }
 
-  private void addOutage() {
-    String victim = report.subject().settings().get("kill");
-    if (victim.isEmpty()) {
-      return;
-    }
-    Waits recovery = tally.recovery();
+  private void addOutage(String victim, Aftermath aftermath) {
+    Waits recovery = aftermath.recovery();
     line(
-        "killed     %s, with %d active objects: half back after %s s, 99%% after %s, the last after %s"
+        "lost       %s, with %d active objects: half back after %s s, 99%% after %s, the last after %s"
             .formatted(
                 victim,
                 recovery.count(),
                 decimal(recovery.percentileMillis(50) / 1000, 2),
                 decimal(recovery.percentileMillis(99) / 1000, 2),
                 decimal(recovery.percentileMillis(100) / 1000, 2)));
-    Waits others = tally.bystanders();
+    if (aftermath.delay().count() > 0) {
+      line(
+          "           counted from when it struck: %s to %s s after it was due, as %d generators saw it"
+              .formatted(
+                  decimal(aftermath.delay().percentileMillis(0) / 1000, 2),
+                  decimal(aftermath.delay().percentileMillis(100) / 1000, 2),
+                  aftermath.delay().count()));
+    }
+    Waits others = aftermath.bystanders();
     line(
         "others     %d warm writes since, %d failed; p50 %s and p99 %s ms above the floor"
             .formatted(
@@ -128,10 +132,14 @@ public final class Table {
     if (tally.lateness().percentileMillis(99) > TOLERABLE_LATENESS_MILLIS) {
       line("warning    the generator ran late, and its lateness is part of every wait");
     }
+    if (report.missingParts() > 0) {
+      line("warning    %d generators' reports are missing".formatted(report.missingParts()));
+    }
+    warn(Count.UNSENT, "requests were not sent, since their generator began late");
     warn(Count.QUEUED, "requests waited for a free connection (the setting 'connections')");
     warn(Count.NOT_DORMANT, "dormant objects had not been released, and count as warm");
     // After a kill, clients and objects may be nearer to each other than the workload put them.
-    if (report.subject().settings().get("kill").isEmpty()) {
+    if (tally.aftermaths().isEmpty()) {
       warn(Count.BELOW_FLOOR, "waits were below their floor: are the round trips right?");
     }
   }

@@ -2,6 +2,7 @@ package io.tenure.bench.report;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
@@ -15,8 +16,7 @@ public final class Tally {
   private final Map<Kind, Waits> excess = new EnumMap<>(Kind.class);
   private final long[] counts = new long[Count.values().length];
   private final Waits lateness = new Waits(3);
-  private final Waits recovery = new Waits(3);
-  private final Waits bystanders = new Waits(3);
+  private final Map<String, Aftermath> aftermaths = new LinkedHashMap<>();
   private final Timeline timeline = new Timeline();
   private final List<String> wrongExamples = new ArrayList<>();
   private long wrongAnswers;
@@ -83,14 +83,13 @@ public final class Tally {
     return lateness;
   }
 
-  /** For each object that a kill took down, the time from then until it acknowledged a write. */
-  public Waits recovery() {
-    return recovery;
+  public Aftermath aftermath(String fault) {
+    return aftermaths.computeIfAbsent(fault, _ -> new Aftermath());
   }
 
-  /** The warm writes, from the kill on, that it did not touch directly: above the floor. */
-  public Waits bystanders() {
-    return bystanders;
+  /** By fault, in their order. */
+  Map<String, Aftermath> aftermaths() {
+    return aftermaths;
   }
 
   public Timeline timeline() {
@@ -106,8 +105,7 @@ public final class Tally {
       add(count, other.get(count));
     }
     lateness.add(other.lateness);
-    recovery.add(other.recovery);
-    bystanders.add(other.bystanders);
+    other.aftermaths.forEach((fault, aftermath) -> aftermath(fault).add(aftermath));
     timeline.add(other.timeline);
     wrongAnswers += other.wrongAnswers;
     other.wrongExamples.forEach(this::addExample);
@@ -124,8 +122,7 @@ public final class Tally {
       tally.add(count, json.required("counts").path(count.key).asLong(0));
     }
     tally.lateness.add(json.required("lateness"));
-    tally.recovery.add(json.required("recovery"));
-    tally.bystanders.add(json.required("bystanders"));
+    json.path("faults").forEachEntry((fault, aftermath) -> tally.aftermath(fault).add(aftermath));
     tally.timeline.add(json.required("timeline"));
     tally.wrongAnswers = json.required("wrongAnswers").longValue();
     json.required("wrongExamples").forEach(example -> tally.addExample(example.asString()));
@@ -144,8 +141,8 @@ public final class Tally {
       excess(kind).write(waits.putObject("excess"));
     }
     lateness.write(json.putObject("lateness"));
-    recovery.write(json.putObject("recovery"));
-    bystanders.write(json.putObject("bystanders"));
+    ObjectNode faults = json.putObject("faults");
+    aftermaths.forEach((fault, aftermath) -> aftermath.write(faults.putObject(fault)));
     timeline.write(json.putArray("timeline"));
   }
 }

@@ -15,6 +15,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -29,7 +32,7 @@ public final class Audience {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final int PATIENT_POLLS = 50;
 
-  private final WrongAnswers wrong = new WrongAnswers();
+  private final WrongAnswers wrong;
   private final List<Gallery> galleries = new ArrayList<>();
   private final Script script;
 
@@ -42,8 +45,14 @@ public final class Audience {
     System.out.println(ANSWER + "{}");
 
     long startNanos = Long.parseLong(parent.readLine());
-    Script script = new Script(settings, order.edges().size(), order.seed(), startNanos);
-    Audience audience = new Audience(order, script, loops, threads);
+    Script script =
+        new Script(settings, order.edges().size(), order.seed(), startNanos, Duration.ZERO);
+    Audience audience = new Audience(order, script, loops, threads, new WrongAnswers());
+    // Every gallery has all regions, so that what one has seen is demanded of the others.
+    int regions = order.edges().size();
+    audience.seat(
+        number -> number / regions % order.children() == order.child(),
+        number -> number / regions / order.children());
     String lastSeq = parent.readLine();
     if (lastSeq != null) {
       System.out.println(ANSWER + audience.report(Integer.parseInt(lastSeq)));
@@ -51,28 +60,27 @@ public final class Audience {
     }
   }
 
-  private Audience(Order order, Script script, EventLoopGroup loops, int threads) {
+  Audience(Order order, Script script, EventLoopGroup loops, int threads, WrongAnswers wrong) {
     this.script = script;
+    this.wrong = wrong;
     SplittableRandom random = new SplittableRandom(order.seed() + order.child());
-    int sockets = script.settings.sockets();
-    int regions = order.edges().size();
     for (int thread = 0; thread < threads; thread++) {
-      Gallery gallery = new Gallery(order, script, loops.next(), wrong, random.split());
-      galleries.add(gallery);
-      int own = order.child() * threads + thread;
-      gallery.loop.execute(
-          () -> {
-            // Every gallery has all regions, so that what one has seen is demanded of the others.
-            for (int number = 0; number < sockets; number++) {
-              if (number / regions % (order.children() * threads) == own) {
-                gallery.seat(number);
-              }
-            }
-          });
+      galleries.add(new Gallery(order, script, loops.next(), wrong, random.split()));
     }
   }
 
-  private ObjectNode report(int lastSeq) throws InterruptedException {
+  /** Seats its own listeners. Each one's {@code turn} picks its gallery. */
+  void seat(IntPredicate isOwn, IntUnaryOperator turn) {
+    IntStream.range(0, script.settings.sockets())
+        .filter(isOwn)
+        .forEach(
+            number -> {
+              Gallery gallery = galleries.get(turn.applyAsInt(number) % galleries.size());
+              gallery.loop.execute(() -> gallery.seat(number));
+            });
+  }
+
+  ObjectNode report(int lastSeq) throws InterruptedException {
     long owed = awaitEvents(lastSeq);
     if (owed > 0) {
       wrong.add(owed + " deliveries or histories never came");

@@ -60,7 +60,7 @@ final class Gallery {
   Event learn(int seq, int ordinal, ByteBuf frame) {
     script.ledger.applied(ordinal, seq);
     long dueNanos = script.ledger.dueNanos(ordinal);
-    if (dueNanos > nowNanos()) {
+    if (dueNanos > nowNanos() + script.clockSlackNanos) {
       throw new WrongAnswer("post %d was heard before it was sent".formatted(ordinal));
     }
     List<Long> floorNanos = order.floorNanos().get(script.ledger.writerRegion(ordinal));

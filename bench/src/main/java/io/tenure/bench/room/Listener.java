@@ -125,6 +125,9 @@ final class Listener {
   }
 
   private void closed() {
+    if (gallery.loop.isShuttingDown()) {
+      return;
+    }
     if (greeted) {
       gallery.hearing.phases.get(script.phaseAt(gallery.nowNanos())).socketsLost++;
     } else if (!joined) {

@@ -1,8 +1,11 @@
 package io.tenure.bench.room;
 
+import io.tenure.bench.scenario.Site;
+import io.tenure.bench.workload.Settings;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * What a child process is to do: play every {@code children}-th listener, from {@code child}. The
@@ -16,4 +19,18 @@ record Order(
     List<List<Long>> floorNanos,
     long seed,
     int child,
-    int children) {}
+    int children) {
+
+  static Order of(Settings settings, String room, Site site, long seed, int child, int children) {
+    List<List<Long>> floors =
+        IntStream.range(0, site.regions()).mapToObj(writer -> floorsFrom(writer, site)).toList();
+    String home = site.geography().name(Script.HOME);
+    return new Order(settings.values(), room, home, site.edges(), floors, seed, child, children);
+  }
+
+  private static List<Long> floorsFrom(int writer, Site site) {
+    return IntStream.range(0, site.regions())
+        .mapToObj(listener -> site.geography().deliveryFloorNanos(writer, Script.HOME, listener))
+        .toList();
+  }
+}

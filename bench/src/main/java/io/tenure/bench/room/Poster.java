@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntPredicate;
 
 /** Sends each post of a script when it is due, over HTTP, on a virtual thread of its own. */
 final class Poster implements AutoCloseable {
@@ -30,8 +31,17 @@ final class Poster implements AutoCloseable {
     this.wrong = wrong;
   }
 
+  /** Gives a new room its history, from the first so many regions in turn. */
+  void fill(Payloads payloads, int posts, int regions) {
+    for (int ordinal = 1; ordinal <= posts; ordinal++) {
+      if (post(payloads, ordinal, (ordinal - 1) % regions) != ordinal) {
+        throw new WrongAnswer("post %d to a new room got another seq".formatted(ordinal));
+      }
+    }
+  }
+
   /** Returns its seq. */
-  int post(Payloads payloads, int ordinal, int region) {
+  private int post(Payloads payloads, int ordinal, int region) {
     ByteBuf text = Unpooled.buffer();
     payloads.write(Script.OBJECT, ordinal, text);
     String arguments = "{\"author\":\"bench\",\"text\":\"" + text.toString(UTF_8) + "\"}";
@@ -40,10 +50,12 @@ final class Poster implements AutoCloseable {
     return errands.write(edges.reversed(), room + "/post", arguments).required("seq").intValue();
   }
 
-  void play(Script script) {
+  void play(Script script, IntPredicate isOwn) {
     for (int ordinal = script.settings.history() + 1; ordinal <= script.lastOrdinal; ordinal++) {
       int own = ordinal;
-      threads.execute(() -> postWhenDue(script, own));
+      if (isOwn.test(own)) {
+        threads.execute(() -> postWhenDue(script, own));
+      }
     }
   }
 

@@ -1,8 +1,6 @@
 package io.tenure.bench.room;
 
 import io.tenure.bench.check.Ledger;
-import io.tenure.bench.check.Payloads;
-import io.tenure.bench.check.WrongAnswer;
 import io.tenure.bench.drive.CpuMeter;
 import io.tenure.bench.drive.Footprint;
 import io.tenure.bench.drive.Processes;
@@ -57,9 +55,13 @@ public final class Room implements Scenario {
         setUp(poster);
         script =
             new Script(
-                settings, site.regions(), means.seed(), System.nanoTime() + NOTICE.toNanos());
+                settings,
+                site.regions(),
+                means.seed(),
+                System.nanoTime() + NOTICE.toNanos(),
+                Duration.ZERO);
         audiences.startAt(script.startNanos);
-        poster.play(script);
+        poster.play(script, _ -> true);
         for (int phase = 0; phase < settings.phases().size(); phase++) {
           playPhase(phase, script, errands, audiences);
         }
@@ -74,31 +76,14 @@ public final class Room implements Scenario {
 
   private List<Order> orders() {
     int children = Processes.neededFor(settings.sockets());
-    List<List<Long>> floors =
-        IntStream.range(0, site.regions()).mapToObj(this::floorsFrom).toList();
-    String home = site.geography().name(Script.HOME);
     return IntStream.range(0, children)
-        .mapToObj(
-            child ->
-                new Order(
-                    text.values(), room, home, site.edges(), floors, means.seed(), child, children))
-        .toList();
-  }
-
-  private List<Long> floorsFrom(int writer) {
-    return IntStream.range(0, site.regions())
-        .mapToObj(listener -> site.geography().deliveryFloorNanos(writer, Script.HOME, listener))
+        .mapToObj(child -> Order.of(text, room, site, means.seed(), child, children))
         .toList();
   }
 
   private void setUp(Poster poster) throws IOException {
     means.log().accept("seed %d; %d listeners".formatted(means.seed(), settings.sockets()));
-    Payloads payloads = Script.payloads(settings, means.seed());
-    for (int ordinal = 1; ordinal <= settings.history(); ordinal++) {
-      if (poster.post(payloads, ordinal, (ordinal - 1) % site.regions()) != ordinal) {
-        throw new WrongAnswer("post %d to a new room got another seq".formatted(ordinal));
-      }
-    }
+    poster.fill(Script.payloads(settings, means.seed()), settings.history(), site.regions());
     for (String node : site.edgeNodes()) {
       emptyEdges.put(node, Footprint.of(site.pids().get(node)));
     }

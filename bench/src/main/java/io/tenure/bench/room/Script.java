@@ -4,6 +4,7 @@ import io.tenure.bench.check.Answers;
 import io.tenure.bench.check.Ledger;
 import io.tenure.bench.check.Payloads;
 import io.tenure.bench.workload.Workload;
+import java.time.Duration;
 import java.util.SplittableRandom;
 
 /** Every post of a run: when it is due, from where, and its text. A seed and a start fix them. */
@@ -13,6 +14,7 @@ final class Script {
 
   final RoomSettings settings;
   final long startNanos;
+  final long clockSlackNanos;
   final Payloads payloads;
   final Answers answers;
   final Ledger ledger;
@@ -20,7 +22,8 @@ final class Script {
 
   private final long[] phaseStartNanos;
 
-  Script(RoomSettings settings, int regions, long seed, long startNanos) {
+  Script(RoomSettings settings, int regions, long seed, long startNanos, Duration clockSlack) {
+    this.clockSlackNanos = clockSlack.toNanos();
     this.settings = settings;
     this.startNanos = startNanos;
     SplittableRandom random = new SplittableRandom(seed);

@@ -38,6 +38,13 @@ public final class Schedule {
     }
   }
 
+  /** Leaves out the cold objects that earlier runs may have touched. */
+  public Schedule after(Usage earlier) {
+    dormantUsed = earlier.dormant();
+    newUsed = earlier.fresh();
+    return this;
+  }
+
   /** Counts time from 0 again. Popularity drifts on, and no cold object is drawn a second time. */
   public void resumeAt(double newRate) {
     rate = newRate;

@@ -1,6 +1,7 @@
 package io.tenure.bench.workload;
 
 import java.time.Duration;
+import java.util.List;
 
 /** The settings, checked and typed. {@code workloads/peak.properties} explains each. */
 public record Workload(
@@ -16,6 +17,7 @@ public record Workload(
     boolean opaqueKeys,
     int connections,
     Fault fault,
+    List<Incident> incidents,
     boolean weigh) {
 
   public record Times(Duration warmUp, Duration measured, Duration timeout, Duration dormancyWait) {
@@ -52,7 +54,7 @@ public record Workload(
   }
 
   public int allConnections() {
-    return connections + (fault.isPlanned() ? fault.connections() : 0);
+    return connections + (incidents.isEmpty() ? 0 : fault.connections());
   }
 
   public static Workload of(Settings settings) {
@@ -80,6 +82,7 @@ public record Workload(
         settings.oneOf("keys", "uuid7", "opaque").equals("opaque"),
         settings.count("connections", 1),
         fault(settings),
+        Incident.of(settings, fault(settings), times(settings)),
         settings.oneOf("weigh", "yes", "no").equals("yes"));
   }
 

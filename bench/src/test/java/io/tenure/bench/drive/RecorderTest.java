@@ -10,12 +10,12 @@ import io.tenure.bench.workload.Geography;
 import io.tenure.bench.workload.Request;
 import io.tenure.bench.workload.Request.Target;
 import io.tenure.bench.workload.Settings;
+import io.tenure.bench.workload.Usage;
 import io.tenure.bench.workload.Workload;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,10 +33,13 @@ class RecorderTest {
     Plan plan =
         Plan.of(
             Workload.of(Settings.load("smoke", Path.of("workloads"))),
-            Geography.of(List.of(), "30,80,150"),
-            Map.of("a", edges, "b", edges, "c", edges),
-            Outage.Victims.NONE,
-            "test-",
+            new Plan.Ground(
+                Geography.of(List.of(), "30,80,150"),
+                List.of(edges, edges, edges),
+                List.of(0, 1, 2),
+                List.of()),
+            new Books.Origin("test-", 1),
+            Usage.NONE,
             1);
     plan.ledgers().noteEpoch(0, 7);
     recorder = new Recorder(plan, () -> nowNanos);
