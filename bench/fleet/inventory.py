@@ -1,0 +1,84 @@
+"""The machines of a fleet, and the distances between their regions."""
+
+from dataclasses import dataclass
+
+SERVER_ROLES = ("edge", "host", "store", "coordinator")
+CLIENT_ROLES = ("load", "room", "witness")
+
+
+@dataclass(frozen=True)
+class Machine:
+    id: str
+    host: str
+    http_port: int
+    region: str
+    roles: tuple
+    cores: int
+
+    @property
+    def url(self):
+        return f"http://{self.host}:{self.http_port}"
+
+    @property
+    def node_port(self):
+        return self.http_port + 100
+
+    @property
+    def echo_port(self):
+        return self.http_port + 200
+
+    @property
+    def server_roles(self):
+        return [role for role in self.roles if role in SERVER_ROLES]
+
+    @property
+    def kind(self):
+        return "+".join(self.roles)
+
+
+@dataclass(frozen=True)
+class Inventory:
+    machines: list
+    round_trips: str
+
+    @staticmethod
+    def read(path):
+        machines, round_trips = [], ""
+        for line in path.read_text().splitlines():
+            match line.split("#")[0].split():
+                case []:
+                    pass
+                case ["rtt", pairs]:
+                    round_trips = pairs
+                case [name, address, region, roles, cores] if _are_known(roles):
+                    host, _, port = address.partition(":")
+                    roles = tuple(roles.split(","))
+                    machines.append(Machine(name, host, int(port or 7400), region, roles, int(cores)))
+                case _:
+                    raise SystemExit(f"{path}: not ID ADDRESS REGION ROLES CORES: {line}")
+        return Inventory(machines, round_trips)
+
+    def named(self, name):
+        for machine in self.machines:
+            if machine.id == name:
+                return machine
+        raise SystemExit(f"the inventory has no machine '{name}': see --me")
+
+    def having(self, role, region=None):
+        return [m for m in self.machines if role in m.roles and region in (None, m.region)]
+
+    @property
+    def servers(self):
+        return [machine for machine in self.machines if machine.server_roles]
+
+    @property
+    def regions(self):
+        return sorted({machine.region for machine in self.servers})
+
+    def round_trip_millis(self, one, other):
+        millis = dict(pair.split("=") for pair in self.round_trips.split(",") if pair)
+        return float(millis.get(f"{one}-{other}", millis.get(f"{other}-{one}", 0)))
+
+
+def _are_known(roles):
+    return all(role in SERVER_ROLES + CLIENT_ROLES for role in roles.split(","))

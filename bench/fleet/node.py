@@ -1,0 +1,113 @@
+"""Starts and stops this machine's node, and looks at all of them from outside."""
+
+import os
+import shutil
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import recorder
+from place import ROOT
+
+
+def up(place, options):
+    """starts the recorder, and the node if it has one; options after -- are the node's"""
+    if not place.job("recorder").pid():
+        place.job("recorder").fork(lambda: recorder.record(place))
+    if place.me.server_roles and not place.job("node").pid():
+        place.job("node").tenure(arguments(place, options.further), java_options(place.me))
+    return "up"
+
+
+def arguments(place, further):
+    me, inventory = place.me, place.inventory
+    firsts = [each[0] for r in inventory.regions if (each := inventory.having("coordinator", r))]
+    flags = {
+        "--id": me.id,
+        "--region": me.region,
+        "--roles": ",".join(me.server_roles),
+        "--data": place.work / "data",
+        "--listen": f"0.0.0.0:{me.node_port}",
+        "--advertise": f"{me.host}:{me.node_port}",
+        "--http": f"0.0.0.0:{me.http_port}",
+        "--seeds": ",".join(f"{seed.host}:{seed.node_port}" for seed in firsts[:3]),
+        "--initial-stores": len(inventory.having("store")),
+        "--app": ROOT / "examples/quillroom/target/quillroom.jar",
+    }
+    replaced = {word.split("=")[0] for word in further}
+    return ["node", *(f"{f}={value}" for f, value in flags.items() if f not in replaced), *further]
+
+
+def java_options(machine):
+    """See journal/cold-jvms.md: a heap that is touched in advance spares the first seconds."""
+    memory_mib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
+    own_mib = memory_mib * min(1, machine.cores / os.cpu_count())
+    # A store's memory is better spent on RocksDB and the page cache.
+    heap_mib = int(own_mib * (0.4 if "store" in machine.roles else 0.6))
+    return [
+        f"-Xmx{heap_mib}m",
+        f"-Xms{min(heap_mib, 512 * machine.cores)}m",
+        "-XX:+AlwaysPreTouch",
+        "-Dtenure.heapReserveMib=0",
+        *([] if "host" in machine.roles else ["-XX:+ExitOnOutOfMemoryError"]),
+    ]
+
+
+def down(place, options):
+    """kills this machine's node"""
+    place.job("node").kill()
+    if options.wipe:
+        place.job("recorder").kill()
+        for step in place.work.glob("steps/*"):
+            for job in place.jobs_of(step.name):
+                job.kill()
+        shutil.rmtree(place.work)
+    return "down"
+
+
+def ready(place, options):
+    """from one machine: waits until every node is ready"""
+    began = time.time()
+    waiting = place.inventory.servers
+    while True:
+        answers = _ask_all(waiting, lambda machine: recorder.get(machine.url + "/readyz"))
+        waiting = [machine for machine, (ok, _) in answers.items() if not ok]
+        if not waiting:
+            return f"all {len(place.inventory.servers)} ready after {time.time() - began:.0f} s"
+        if time.time() - began > options.seconds:
+            some = (f"{machine.id}: {answers[machine][1][:200].strip()}" for machine in waiting[:8])
+            raise SystemExit("\n".join([f"{len(waiting)} are not ready", *some]))
+        time.sleep(1)
+
+
+def look(place, options):
+    """from one machine: adds up all nodes' metrics, with the counters' rates"""
+    servers = place.inventory.servers
+    before = _ask_all(servers, _timed_metrics)
+    time.sleep(options.seconds)
+    after = _ask_all(servers, _timed_metrics)
+    totals, rates, highest, silent = Counter(), Counter(), Counter(), []
+    for machine in servers:
+        (earlier, old), (later, new) = before[machine], after[machine]
+        if not (old and new):
+            silent.append(machine.id)
+            continue
+        for name, value in new.items():
+            rate = (value - old.get(name, 0)) / (later - earlier)
+            totals[name] += value
+            rates[name] += rate
+            highest[name] = max(highest[name], rate if "_total" in name else value)
+    lines = [f"{'':48}{'in all':>14}{'a second':>12}{'highest node':>14}"]
+    for name in sorted(name for name in totals if totals[name]):
+        lines.append(f"{name:48}{totals[name]:14.0f}{rates[name]:12.0f}{highest[name]:14.0f}")
+    return "\n".join([*lines, f"{len(silent)} silent {' '.join(silent[:10])}"])
+
+
+def _timed_metrics(machine):
+    metrics = recorder.metrics_of(machine.url)
+    return time.time(), metrics
+
+
+def _ask_all(machines, question):
+    with ThreadPoolExecutor(128) as pool:
+        return dict(zip(machines, pool.map(question, machines)))

@@ -1,0 +1,194 @@
+"""Turns a step's packs into report.txt, summary.json and time.svg."""
+
+import json
+import os
+import statistics
+import subprocess
+import tarfile
+import tempfile
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import usage
+from place import TENURE
+
+TROUBLES_SHOWN = 12
+FAILOVER_METRICS = ["host_tenancies_lost_total", "store_terms", "host_evictions_total"]
+
+
+def write(place, options):
+    """on any one machine: merges what pack wrote on all"""
+    inventory = place.inventory
+    packs = {
+        inventory.named(file.name.removesuffix(".tar.xz")): _unpack(file)
+        for file in sorted(options.packs.rglob("*.tar.xz"))
+    }
+    options.to.mkdir(parents=True, exist_ok=True)
+    summary = {"missing": [machine.id for machine in inventory.machines if machine not in packs]}
+    with tempfile.TemporaryDirectory() as scratch:
+        sections = [
+            _load(packs, Path(scratch), options.to, summary),
+            _room(packs, Path(scratch), summary),
+            _witnesses(packs, summary),
+            _echoes(packs, inventory, summary),
+            _machines(packs, summary),
+            _troubles(packs, summary),
+        ]
+    text = "\n\n".join(section.strip("\n") for section in sections if section)
+    (options.to / "report.txt").write_text(text + "\n")
+    lines = (f"{json.dumps(key)}:{_compact(value)}" for key, value in summary.items())
+    (options.to / "summary.json").write_text("{" + ",\n".join(lines) + "}\n")
+    return text
+
+
+def _unpack(file):
+    with tarfile.open(file) as archive:
+        return {entry.name: archive.extractfile(entry).read().decode() for entry in archive}
+
+
+def _files(packs, prefix, suffix=".json"):
+    for machine, pack in packs.items():
+        for name, text in pack.items():
+            if name.startswith(prefix) and name.endswith(suffix):
+                yield machine, name, text
+
+
+def _bench(*arguments):
+    environment = dict(os.environ, TENURE_NO_BUILD="1")
+    done = subprocess.run([TENURE, "bench", *arguments], env=environment, capture_output=True, text=True)
+    return done.stdout + done.stderr
+
+
+def _merge(files, scratch, name):
+    """Returns the table, and the merged report."""
+    folder = Path(tempfile.mkdtemp(dir=scratch))
+    for number, (_, _, text) in enumerate(files):
+        (folder / f"{number}.json").write_text(text)
+    merged = scratch / f"{name}.json"
+    table = _bench("merge", f"--json={merged}", *folder.iterdir())
+    return table, json.loads(merged.read_text()) if merged.exists() else None
+
+
+def _load(packs, scratch, to, summary):
+    groups = defaultdict(list)
+    for file in _files(packs, "load-"):
+        groups[to.resolve().name].append(file)
+        groups[f"region {file[0].region}"].append(file)
+    with ThreadPoolExecutor(6) as pool:
+        merged = dict(zip(groups, pool.map(lambda n: _merge(groups[n], scratch, n), groups)))
+    table, whole = merged.pop(to.resolve().name, ("", None))
+    if whole is None:
+        return table
+    table += _bench("plot", f"--time={to / 'time.svg'}", scratch / f"{to.resolve().name}.json")
+    summary["load"] = _figures_of(whole)
+    summary["timeline"] = _columns_of(whole["timeline"])
+    summary["regions"] = {name: _figures_of(each)["waits"] for name, (_, each) in merged.items()}
+    rows = [["clients of", "answered/s", "success %", "warm write p50", "p99", "cold p99", "late p99"]]
+    for name, (_, each) in sorted(merged.items()):
+        warm, cold = (each["waits"][kind]["excess"] for kind in ("warmWrite", "coldWrite"))
+        waits = [warm["p50Millis"], warm["p99Millis"], cold["p99Millis"], each["lateness"]["p99Millis"]]
+        figures = [f"{each['achievedRate']:.0f}", f"{each['successPercent']:.4f}"]
+        rows.append([name, *figures, *(f"{float(millis):.1f}" for millis in waits)])
+    return table + "\n" + _table(rows)
+
+
+def _figures_of(report):
+    """A report without what is too long to keep."""
+    if not isinstance(report, dict):
+        return [_figures_of(each) for each in report] if isinstance(report, list) else report
+    left_out = ("histogram", "timeline", "generators", "heard")
+    return {key: _figures_of(value) for key, value in report.items() if key not in left_out}
+
+
+def _columns_of(timeline):
+    columns = {name: [second[name] for second in timeline] for name in ("goodput", "failed", "lateMillis")}
+    for name in ("p50Millis", "p99Millis"):
+        columns[f"warmWriteExcess.{name}"] = [second["warmWriteExcess"][name] for second in timeline]
+    return columns
+
+
+def _room(packs, scratch, summary):
+    if files := list(_files(packs, "room")):
+        table, whole = _merge(files, scratch, "room")
+        summary["room"] = _figures_of(whole)
+        return f"The room, from {len(files)} machines\n{table}"
+
+
+def _witnesses(packs, summary):
+    verdicts = {machine.id: json.loads(text) for machine, _, text in _files(packs, "witness")}
+    summary["witnesses"] = verdicts
+    words = {0: "every promise held", 1: "A PROMISE BROKE"}
+    return "\n".join(
+        f"witness {name}: {words.get(verdict['exit'], 'NO VERDICT')}"
+        + ("\n" + verdict["said"][-2000:] if verdict["exit"] else "")
+        for name, verdict in verdicts.items()
+    )
+
+
+def _echoes(packs, inventory, summary):
+    pairs = defaultdict(list)
+    for machine, _, text in _files(packs, "echo-"):
+        for region, echo in json.loads(text).items():
+            pairs[tuple(sorted([machine.region, region]))].append(echo)
+    rows = [["echo, ms", "set to", "round trips", "p50", "p99", "worst p99", "max", "clocks apart"]]
+    for pair, echoes in sorted(pairs.items()):
+        figures = [
+            *(statistics.median(echo[name] for echo in echoes) for name in ("p50", "p99")),
+            *(max(echo[name] for echo in echoes) for name in ("p99", "max", "clock")),
+        ]
+        given, count = inventory.round_trip_millis(*pair), sum(echo["count"] for echo in echoes)
+        rows.append(["-".join(pair), f"{given:.0f}", str(count), *(f"{each:.1f}" for each in figures)])
+    if pairs:
+        summary["echo"] = rows
+        return _table(rows)
+
+
+def _machines(packs, summary):
+    def series(name):
+        lines = {machine: pack[name].splitlines() for machine, pack in packs.items()}
+        return {m: [json.loads(line) for line in each] for m, each in lines.items() if len(each) > 1}
+
+    samples = series("samples.jsonl")
+    usages = {machine: usage.of_machine(machine, each) for machine, each in samples.items()}
+    roles = summary["roles"] = usage.by_role(usages)
+    summary["coresBySecond"] = usage.cores_by_second(samples)
+    summary["busyCores"] = {machine.id: each["busy_cores"] for machine, each in usages.items()}
+    meters = series("metrics.jsonl")
+    metrics = usage.of_metrics(meters.values())
+    summary["metricsByRole"] = {
+        kind: usage.of_metrics(each for m, each in meters.items() if m.kind == kind)
+        for kind in {machine.kind for machine in samples if machine.server_roles}
+    }
+    rows = [["", *(title for _, title, _ in usage.COLUMNS)]]
+    for kind, group in roles.items():
+        rows.append([kind, *(form.format(group[name]) for name, _, form in usage.COLUMNS)])
+    lines = [_table(rows)]
+    lines.append(", ".join(f"{n} +{metrics[n]['rise']}" for n in FAILOVER_METRICS if n in metrics))
+    if rate := summary.get("load", {}).get("achievedRate"):
+        micros = [roles["all servers"][name] * 1e6 / rate for name in ("node_cores", "busy_cores")]
+        lines.append("server CPU per request: {:.0f} us in the nodes, {:.0f} us in all".format(*micros))
+    return "\n".join(lines)
+
+
+def _troubles(packs, summary):
+    """Whatever began and left no result must show, or the rest would pass for the whole."""
+    lines = [f"{name}: no pack" for name in summary["missing"]]
+    for machine, name, log in _files(packs, ("load-", "room", "witness", "echo-"), ".log"):
+        last = (log.strip().splitlines() or [""])[-1]
+        if name.replace(".log", ".json") not in packs[machine] and " stored " not in last:
+            lines.append(f"{machine.id}: {name} has no result: {last}")
+    summary["troubles"] = lines
+    return lines and "\n".join([f"{len(lines)} TROUBLES", *lines[:TROUBLES_SHOWN]])
+
+
+def _table(rows):
+    widths = [max(len(row[column]) for row in rows) for column in range(len(rows[0]))]
+    return "\n".join(
+        "  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:], widths[1:])]) for row in rows
+    )
+
+
+def _compact(value):
+    rounded = json.loads(json.dumps(value), parse_float=lambda text: round(float(text), 4))
+    return json.dumps(rounded, separators=(",", ":"))
