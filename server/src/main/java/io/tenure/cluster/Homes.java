@@ -1,5 +1,6 @@
 package io.tenure.cluster;
 
+import io.micrometer.core.instrument.Counter;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,11 +17,16 @@ public final class Homes {
 
   private final Context context;
   private final Asker asker;
+  private final Counter found;
+  private final Counter missed;
   private final Map<Lookup, List<Waiter>> inFlight = new HashMap<>();
 
-  public Homes(Context context, Asker asker) {
+  /** The role names the meters. */
+  public Homes(Context context, Asker asker, String role) {
     this.context = context;
     this.asker = asker;
+    this.found = context.meters().counter("tenure." + role + ".homes.found");
+    this.missed = context.meters().counter("tenure." + role + ".homes.missed");
   }
 
   /** Asks the nearest replica, which may be behind, so a miss proves nothing. */
@@ -63,7 +69,12 @@ public final class Homes {
           }
           return !waiters.isEmpty();
         },
-        shard -> inFlight.remove(lookup).forEach(each -> each.then().accept(shard)));
+        shard -> {
+          if (!lookup.creates()) {
+            (shard == 0 ? missed : found).increment();
+          }
+          inFlight.remove(lookup).forEach(each -> each.then().accept(shard));
+        });
   }
 
   private void ask(

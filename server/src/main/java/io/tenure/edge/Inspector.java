@@ -33,7 +33,13 @@ public final class Inspector {
 
   /** The leader is null if no replica claims to be it. */
   public record ShardInfo(
-      int id, String kind, String home, String leader, List<String> replicas, List<String> hosts) {}
+      int id,
+      String kind,
+      String home,
+      String leader,
+      List<String> replicas,
+      List<String> learners,
+      List<String> hosts) {}
 
   /** What each replica has said, by group and then by node. */
   private record Poll(
@@ -142,6 +148,7 @@ public final class Inspector {
         group.getHome(),
         leaderIn(said),
         group.getMembersList(),
+        group.getLearnersList(),
         group.getHostsList());
   }
 

@@ -38,7 +38,7 @@ public final class Lane implements Receiver {
     rosters = new Rosters(context, asker, this::rosterChanged);
     hosts = new Hosts(context, rosters);
     calls = new Calls(context, hints);
-    var homes = new Homes(context, asker);
+    var homes = new Homes(context, asker, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters);
     inspector = new Inspector(context, asker, homes);
     gets =

@@ -24,16 +24,14 @@ final class GuessCheck {
   private final IntFunction<Residence> residences;
   private final SequencedMap<Request, Long> askedNanos = new LinkedHashMap<>();
   private final Counter known;
-  private final Counter lookedUp;
   private final Counter givenUp;
 
   GuessCheck(Shared shared, Trials trials, IntFunction<Residence> residences) {
     this.context = shared.context();
-    this.homes = new Homes(context, shared.asker());
+    this.homes = new Homes(context, shared.asker(), "host");
     this.trials = trials;
     this.residences = residences;
     this.known = context.meters().counter("tenure.host.guesses.known");
-    this.lookedUp = context.meters().counter("tenure.host.guesses.looked.up");
     this.givenUp = context.meters().counter("tenure.host.guesses.given.up");
   }
 
@@ -46,7 +44,6 @@ final class GuessCheck {
     } else if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);
     } else {
-      lookedUp.increment();
       askedNanos.put(request, context.nanoTime());
       homes.find(
           object,

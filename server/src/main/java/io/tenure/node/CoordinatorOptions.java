@@ -17,8 +17,9 @@ final class CoordinatorOptions {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "Coordinator: of a new cluster's directory. Default: ${DEFAULT-VALUE}.")
-  int partitions = 6;
+      description =
+          "Coordinator: of a new cluster's directory, for life. Default: half of --initial-stores, but from 6 to 48.")
+  Integer partitions;
 
   @Option(
       names = "--shards-per-store",
@@ -34,11 +35,16 @@ final class CoordinatorOptions {
   Duration repairAfter;
 
   Policy policy() {
-    return new Policy(initialStores, partitions, shardsPerStore, repairAfter);
+    return new Policy(initialStores, partitions(), shardsPerStore, repairAfter);
+  }
+
+  /** More of them create names faster, and each is one more peer for every host and edge. */
+  private int partitions() {
+    return partitions != null ? partitions : Math.clamp(initialStores / 2, 6, 48);
   }
 
   void check() {
-    require(partitions > 0, "--partitions must be positive");
+    require(partitions() > 0, "--partitions must be positive");
     require(shardsPerStore > 0, "--shards-per-store must be positive");
   }
 }

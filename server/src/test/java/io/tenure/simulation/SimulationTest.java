@@ -66,7 +66,8 @@ class SimulationTest {
         List.of(
             "tenure.edge.guesses.wrong",
             "tenure.host.guesses.known",
-            "tenure.host.guesses.looked.up",
+            "tenure.host.homes.found",
+            "tenure.host.homes.missed",
             "tenure.host.guesses.given.up",
             "claimed in vain"),
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 10));

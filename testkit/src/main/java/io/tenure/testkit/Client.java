@@ -37,6 +37,17 @@ public record Client(URI url) {
     return send(Call.of("GET", path));
   }
 
+  /** The sum of the samples with this name, whatever their labels. */
+  public double metric(String name) {
+    return get("/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
+        .map(line -> Double.valueOf(line.substring(line.lastIndexOf(' ') + 1)))
+        .reduce(Double::sum)
+        .orElseThrow(() -> new AssertionError(url + " has no metric " + name));
+  }
+
   /** Repeats a read or a keyed write, as a client should, until its answer is not retryable. */
   public Reply insist(Call call) {
     if (!call.isSafeToRepeat()) {

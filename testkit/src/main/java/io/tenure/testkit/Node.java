@@ -114,16 +114,8 @@ public final class Node {
         .until(() -> client().get("/readyz"), Reply::isOk);
   }
 
-  /** The sum of the samples with this name, whatever their labels. */
   public double metric(String name) {
-    return client()
-        .get("/metrics")
-        .body()
-        .lines()
-        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .map(line -> Double.valueOf(line.substring(line.lastIndexOf(' ') + 1)))
-        .reduce(Double::sum)
-        .orElseThrow(() -> new AssertionError(id() + " has no metric " + name));
+    return client().metric(name);
   }
 
   @Override
