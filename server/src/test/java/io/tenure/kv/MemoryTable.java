@@ -6,13 +6,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 
 /** A table for tests of the logic above it. */
 public final class MemoryTable implements Table {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Runnable> staged = new ArrayList<>();
+  private Executor readers = Runnable::run;
   private long appliedIndex;
+
+  /** Until this is called, reads aside run at once. */
+  public void readAsideOn(Executor later) {
+    readers = later;
+  }
 
   public int size() {
     return rows.size();
@@ -63,7 +70,7 @@ public final class MemoryTable implements Table {
 
   @Override
   public void readAside(Runnable reads) {
-    reads.run();
+    readers.execute(reads);
   }
 
   @Override

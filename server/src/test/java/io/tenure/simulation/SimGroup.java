@@ -40,6 +40,7 @@ final class SimGroup {
   private SimNode leader;
   private long term;
   private long electionNanos;
+  private int overtakenReads;
 
   SimGroup(
       World world,
@@ -77,6 +78,7 @@ final class SimGroup {
     if (world.chance(0.5)) {
       replica.table = new MemoryTable();
     }
+    replica.table.readAsideOn(reads -> readLate(node, replica.table, reads));
     if (node.equals(leader)) {
       leader = null;
     }
@@ -92,6 +94,26 @@ final class SimGroup {
                 node.loop(),
                 network.outbox(address)));
     node.mailboxes.put(address.mailbox(), replica.machine);
+  }
+
+  /** How many reads saw a later commit than the one at which they were asked for. */
+  int overtakenReads() {
+    return overtakenReads;
+  }
+
+  /** Reader threads keep no order, may wait long for the disk, and drop what is too much. */
+  private void readLate(SimNode node, MemoryTable table, Runnable reads) {
+    if (world.chance(0.002)) {
+      return;
+    }
+    long askedAtIndex = table.appliedIndex();
+    node.loop()
+        .after(
+            world.nanosBetween(0, world.chance(0.1) ? 300 : 2),
+            () -> {
+              overtakenReads += table.appliedIndex() > askedAtIndex ? 1 : 0;
+              reads.run();
+            });
   }
 
   /**

@@ -156,6 +156,8 @@ public final class Simulation {
     counts.put(
         "claimed in vain",
         (double) clients.objects.stream().filter(cluster::wasClaimedInVain).count());
+    counts.put(
+        "overtaken reads", cluster.groups.stream().mapToDouble(SimGroup::overtakenReads).sum());
     return counts;
   }
 }

@@ -22,6 +22,7 @@ class SimulationTest {
           "tenure.host.loads",
           "tenure.host.tenancies.lost",
           "key_expired",
+          "overtaken reads",
           "rejected",
           "timeout",
           "unavailable");
