@@ -46,7 +46,9 @@ class SmallHeapTest {
   SmallHeapTest() throws IOException {
     Path folder = Clusters.emptyFolder("small-heap");
     Path jar = TestJars.write(folder.resolve("glutton.jar"), Map.of(), Glutton.class);
-    cluster = Clusters.startIn(folder, "--app=" + jar, "--jvm-option=-Xmx256m");
+    // The other tests do without the reserve. Here it is at its boldest: half of the heap.
+    String reserve = "--jvm-option=-Dtenure.heapReserveMib=512";
+    cluster = Clusters.startIn(folder, "--app=" + jar, "--jvm-option=-Xmx256m", reserve);
     edge = cluster.edge("a");
   }
 
@@ -88,7 +90,7 @@ class SmallHeapTest {
     }
     assertThat(metric("tenure_host_memory_bytes"))
         .isLessThan(1.1 * metric("tenure_host_memory_budget_bytes"));
-    assertThat(metric("tenure_host_evictions_total")).isPositive();
+    assertThat(metric("tenure_host_hibernations_total")).isPositive();
 
     assertRightOrRefused(gluttons, glutton -> glutton.get("weigh"), "" + LARGE);
     assertRightOrRefused(gluttons, glutton -> glutton.get("fetch"), '"' + "x".repeat(LARGE) + '"');
