@@ -103,6 +103,20 @@ and nothing failed over. The two runs were on different machines.
 **At 10,000 the targets hold, barely, and at 15,000 the 25 ms and the 60 ms are missed.** Nothing builds up in either: the last minutes are no worse than the first.
 The worst seconds at 15,000, with 200 to 360 ms, came with large compactions. The full rate on 24 cores has not been measured with this code.
 
+## The cache of leases was too large for some stores
+
+A review found that it was bounded in rows, for each shard. A tenth of the heap was true only of three shards and short names. So we gave three
+nodes 256 MiB and twelve shards, and wrote for two minutes to new counters with names of 245 bytes.
+
+| The bound | Counters written | Alive on the fullest heap |
+|---|--:|--:|
+| A quarter as many rows, as at first | 628,000 | 138 MiB |
+| Rows for each shard | 322,000 and 328,000, and ever slower | 192 and 194 MiB |
+| **A tenth of the heap in bytes, shared out among the store's shards** | 609,000 | 124 MiB |
+
+Our first way to keep within it took the oldest row of each set of neighbours in turn. Sets ran nearly empty, and then lost rows that were in use.
+Now it takes the oldest of the next eight rows, wherever they lie. In all four runs, hosts at times found the heap nearly full and reloaded their code, though nothing leaked.
+
 ## Left
 
 - A load that scans costs 100 µs or more, as before; it has only moved. Two thirds of that is opening and placing a cursor in each of a dozen files.

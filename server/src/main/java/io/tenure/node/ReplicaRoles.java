@@ -25,10 +25,14 @@ import java.util.function.ToLongFunction;
 
 /** The store and coordinator roles: this node's replicas, kept in step with the cluster map. */
 final class ReplicaRoles {
+  /** For all of the store's shards together, however many it comes to hold. */
+  private static final long LEASE_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 10;
+
   private final NodeOptions options;
   private final Path folder;
   private final Transport transport;
   private final Replicas replicas;
+  private volatile long leaseBytesPerShard;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
     this.options = options;
@@ -56,11 +60,14 @@ final class ReplicaRoles {
   }
 
   void follow(ClusterMap map) {
+    long shards =
+        map.getGroupsList().stream()
+            .filter(group -> group.getKind() == Group.Kind.SHARD && holds(group))
+            .count();
+    leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
     for (Group group : map.getGroupsList()) {
       int id = group.getId();
-      if (group.getMembersList().contains(options.id)
-          || group.getLeaving().equals(options.id)
-          || group.getLearnersList().contains(options.id)) {
+      if (holds(group)) {
         var placement =
             new Placement(
                 id,
@@ -77,11 +84,17 @@ final class ReplicaRoles {
     }
   }
 
+  private boolean holds(Group group) {
+    return group.getMembersList().contains(options.id)
+        || group.getLeaving().equals(options.id)
+        || group.getLearnersList().contains(options.id);
+  }
+
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
     return switch (group.getKind()) {
       case MAP -> parts -> new Coordinator(parts, options.coordinator.policy(), map);
       case PARTITION -> Partition::new;
-      case SHARD -> parts -> new Shard(parts, options.store.keyWindow);
+      case SHARD -> parts -> new Shard(parts, options.store.keyWindow, () -> leaseBytesPerShard);
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }

@@ -6,13 +6,10 @@ import io.tenure.wire.Lease;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
 final class Leases {
-  /** At about 130 bytes each, a store's three shards take at most a tenth of the heap. */
-  private static final int MOST_CACHED =
-      (int) Math.min(1 << 22, Runtime.getRuntime().maxMemory() / 4000);
-
   /** A lease that the entry which is being applied has looked at. */
   private static final class Open {
     byte[] row;
@@ -24,13 +21,9 @@ final class Leases {
   private final RowCache cache;
   private Map<String, Open> open = new HashMap<>();
 
-  Leases(Table table) {
-    this(table, MOST_CACHED);
-  }
-
-  Leases(Table table, int mostCached) {
+  Leases(Table table, LongSupplier cacheBytes) {
     this.table = table;
-    this.cache = new RowCache(mostCached);
+    this.cache = new RowCache(cacheBytes);
   }
 
   /** As the entry that is being applied has left it so far. */

@@ -11,6 +11,7 @@ import io.tenure.wire.TenancyRecord;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * The rules by which a shard takes or refuses a batch. This is the fence: whatever a host believes,
@@ -25,12 +26,12 @@ final class Ledger {
   private final Table table;
   private final Leases leases;
 
-  Ledger(Table table) {
+  Ledger(Table table, LongSupplier leaseCacheBytes) {
     this.table = table;
     this.tenancies = new Tenancies(table);
     this.contents = new Contents(table);
     this.keys = new KeyRecords(table);
-    this.leases = new Leases(table);
+    this.leases = new Leases(table, leaseCacheBytes);
   }
 
   /** The verdict on a batch that no later log entry could change, if there is one yet. */

@@ -3,9 +3,10 @@ package io.tenure.storage;
 import io.tenure.wire.Hashes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /**
- * A bounded cache of rows that are rewritten all the time. A row is one array, which is overwritten
+ * So many bytes of rows that are rewritten all the time. A row is one array, which is overwritten
  * in place, so finding it takes two trips to memory and changing it gives the collector no work.
  */
 final class RowCache {
@@ -14,6 +15,12 @@ final class RowCache {
 
   private static final int FIRST_SLOTS = 64;
 
+  /** Growing any further would hold up the shard for too long. */
+  private static final int MOST_SLOTS = 1 << 22;
+
+  /** An array's header and padding, and the slots that there are for each row. */
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
   // A row is these fields, then its key, then its value, then perhaps spare room.
   private static final int KEY_BYTES = 0;
   private static final int VALUE_BYTES = 4;
@@ -21,14 +28,17 @@ final class RowCache {
   private static final int KEY = 16;
   private static final int SPARE_BYTES = 8;
 
-  private final int mostSlots;
+  private final LongSupplier mostBytes;
   private int[] hashes = new int[FIRST_SLOTS];
   private byte[][] rows = new byte[FIRST_SLOTS][];
   private int size;
+  private long usedBytes;
   private long uses;
+  private int lastSampled;
 
-  RowCache(int mostRows) {
-    this.mostSlots = mostRows;
+  /** The bound may change at any time, and is met at the next write. */
+  RowCache(LongSupplier mostBytes) {
+    this.mostBytes = mostBytes;
   }
 
   /** Returns null if the row is not here. */
@@ -47,13 +57,15 @@ final class RowCache {
     int slot = find(key, hash);
     int bytes = KEY + key.length + value.length;
     if (slot < 0) {
-      if (size > rows.length / 2 && rows.length <= mostSlots / 2) {
+      if (size > rows.length / 2 && rows.length < MOST_SLOTS && wouldFitWhenFull()) {
         grow();
       }
       slot = take(hash);
     }
     if (rows[slot] == null || rows[slot].length < bytes) {
+      usedBytes -= bytesOf(rows[slot]);
       rows[slot] = new byte[bytes + SPARE_BYTES];
+      usedBytes += bytesOf(rows[slot]);
     }
     ByteBuffer.wrap(rows[slot])
         .putInt(key.length)
@@ -61,6 +73,36 @@ final class RowCache {
         .putLong(++uses)
         .put(key)
         .put(value);
+    trim();
+  }
+
+  private boolean wouldFitWhenFull() {
+    return usedBytes / size * rows.length < mostBytes.getAsLong();
+  }
+
+  private void trim() {
+    while (size > 0 && usedBytes > mostBytes.getAsLong()) {
+      int slot = oldestOfTheNextFew();
+      usedBytes -= bytesOf(rows[slot]);
+      rows[slot] = null;
+      size--;
+    }
+  }
+
+  private int oldestOfTheNextFew() {
+    int oldest = nextTaken();
+    for (int seen = 1; seen < WAYS; seen++) {
+      int other = nextTaken();
+      oldest = usedAt(other) < usedAt(oldest) ? other : oldest;
+    }
+    return oldest;
+  }
+
+  private int nextTaken() {
+    do {
+      lastSampled = (lastSampled + 1) & (rows.length - 1);
+    } while (rows[lastSampled] == null);
+    return lastSampled;
   }
 
   private int find(byte[] key, int hash) {
@@ -109,6 +151,10 @@ final class RowCache {
 
   private long usedAt(int slot) {
     return ByteBuffer.wrap(rows[slot]).getLong(USED_AT);
+  }
+
+  private static int bytesOf(byte[] row) {
+    return row == null ? 0 : ROW_OVERHEAD_BYTES + row.length;
   }
 
   private int firstSlotOf(int hash) {

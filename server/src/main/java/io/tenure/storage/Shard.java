@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
 public final class Shard implements Machine {
@@ -40,10 +41,10 @@ public final class Shard implements Machine {
   private long lastTickNanos;
 
   /** The key window is how long the result of a call is kept under its idempotency key. */
-  public Shard(Parts parts, Duration keyWindow) {
+  public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes) {
     this.parts = parts;
     this.loop = parts.loop();
-    this.ledger = new Ledger(parts.table());
+    this.ledger = new Ledger(parts.table(), leaseCacheBytes);
     this.queries = new Queries(parts.table(), ledger);
     this.leadership = new Leadership(parts);
     this.keyClock = new KeyClockKeeper(loop, keyWindow);

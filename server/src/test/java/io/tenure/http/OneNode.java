@@ -76,7 +76,7 @@ final class OneNode implements NodeControls {
             IdleRelease.after(Duration.ofMinutes(1)),
             MemoryBudget.of(() -> 64 << 20)));
     startLeader(PARTITION, Partition::new);
-    startLeader(SHARD, parts -> new Shard(parts, Duration.ofHours(1)));
+    startLeader(SHARD, parts -> new Shard(parts, Duration.ofHours(1), () -> 1 << 20));
   }
 
   private static Group.Builder group(int id, Group.Kind kind) {

@@ -27,7 +27,7 @@ final class LeaseOracle {
             _ -> {},
             new ManualLoop(),
             (_, message) -> lastAnswer = message instanceof Answer answer ? answer : lastAnswer);
-    shard = new Shard(parts, Duration.ofHours(1));
+    shard = new Shard(parts, Duration.ofHours(1), () -> 1 << 20);
     shard.leaderChanged(NAME, 1);
   }
 

@@ -39,6 +39,7 @@ final class SimCluster {
   /** It has a copy of the partition too, which region c asks first. */
   private static final String LEARNER = "c-host";
 
+  private static final long ROOM_FOR_A_FEW_LEASES = 600;
   private static final ObjectType TAPE = Application.of(Tape.class).type("tape").orElseThrow();
   private static final ObjectType LOBBY = Application.of(Lobby.class).type("lobby").orElseThrow();
 
@@ -133,7 +134,7 @@ final class SimCluster {
             network,
             id,
             members,
-            parts -> new Shard(parts, weather.keyWindow()),
+            parts -> new Shard(parts, weather.keyWindow(), () -> ROOM_FOR_A_FEW_LEASES),
             oracle::committed));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class LeasesTest {
   private final MemoryTable table = new MemoryTable();
-  private final Leases leases = new Leases(table, 2);
+  private final Leases leases = new Leases(table, () -> 200);
 
   @Test
   void anEntryChangesMoreLeasesThanTheCacheHolds_noneIsLost_beforeOrAfterItsCommit() {

@@ -10,7 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RowCacheTest {
-  private final RowCache cache = new RowCache(1024);
+  private long mostBytes = 100_000;
+  private final RowCache cache = new RowCache(() -> mostBytes);
 
   @Test
   void rowsOfAllSizesReplaceEachOther_aHitIsAlwaysTheLatestValue() {
@@ -36,14 +37,35 @@ class RowCacheTest {
 
   @Test
   void manyRowsPassThrough_itStaysBounded_andKeepsTheOneInUse() {
+    mostBytes = 1024 * 68; // What these rows take at the least.
     cache.put(key(-1), key(-1));
     for (int i = 0; i < 10_000; i++) {
       cache.put(key(i), key(i));
       assertThat(cache.get(key(-1))).isNotNull();
     }
 
-    assertThat(IntStream.range(0, 10_000).filter(i -> cache.get(key(i)) != null).count())
-        .isBetween(1000L, 1024L);
+    assertThat(keptOf(10_000)).isBetween(1000L, 1024L);
+  }
+
+  @Test
+  void rowsBecomeLarge_fewerAreKept() {
+    IntStream.range(0, 1000).forEach(i -> cache.put(key(i), new byte[1]));
+    IntStream.range(0, 1000).forEach(i -> cache.put(key(i), new byte[1000]));
+
+    assertThat(keptOf(1000)).isBetween(80L, 100L);
+  }
+
+  @Test
+  void boundIsLowered_theNextWriteMeetsIt() {
+    IntStream.range(0, 1000).forEach(i -> cache.put(key(i), new byte[1000]));
+    mostBytes = 10_000;
+    cache.put(key(0), new byte[1000]);
+
+    assertThat(keptOf(1000)).isBetween(8L, 10L);
+  }
+
+  private long keptOf(int keys) {
+    return IntStream.range(0, keys).filter(i -> cache.get(key(i)) != null).count();
   }
 
   /** Even and odd neighbours have the same hash. */

@@ -52,7 +52,8 @@ class ShardTest {
       new Shard(
           new Machine.Parts(
               1, "store", table, new TestLog(), loop, (_, message) -> sent.add(message)),
-          Duration.ofMillis(WINDOW_MILLIS));
+          Duration.ofMillis(WINDOW_MILLIS),
+          () -> 1 << 20);
 
   ShardTest() {
     shard.leaderChanged("store", 1);
