@@ -97,6 +97,76 @@ paths:
                     leader: {type: [string, "null"]}
                     replicas: {type: array, items: {type: string}}
                     hosts: {type: array, items: {type: string}}
+  /v1/admin/status:
+    get:
+      summary: The cluster's nodes and groups, and what is wrong. Any node answers, whatever its roles
+      responses:
+        "200":
+          description: As the coordinator sees it, from reports that are a second or two old.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  mapVersion: {type: integer}
+                  live:
+                    type: boolean
+                    description: False if no coordinator answered. Health, load and leaders are then unknown.
+                  problems: {type: array, items: {type: string}, description: "For people, the worst first."}
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        region: {type: string}
+                        roles: {type: array, items: {enum: [edge, host, store, coordinator]}}
+                        address: {type: string, description: Where other nodes reach it.}
+                        state: {enum: [serving, draining, drained, removed]}
+                        alive: {type: boolean}
+                        silentSeconds: {type: integer}
+                        obstacle: {type: [string, "null"], description: Why it is not ready.}
+                        cores: {type: number, description: Its CPU use.}
+                        callsPerSecond: {type: integer, description: From an edge's clients.}
+                        objects: {type: integer, description: In a host's memory.}
+                        shards: {type: integer, description: Those that list it as a host.}
+                        replicas: {type: integer}
+                        leading: {type: integer}
+                        hindrances: {type: array, items: {type: string}, description: Why a drain or a repair is stuck.}
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        kind: {enum: [map, partition, shard]}
+                        home: {type: string}
+                        leader: {type: [string, "null"]}
+                        replicas: {type: array, items: {type: string}}
+                        leaving: {type: [string, "null"], description: The replica that is being replaced.}
+                        hosts: {type: array, items: {type: string}}
+  /v1/admin/nodes/{id}/drain:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    post:
+      summary: Begin to move every replica and object off a node
+      responses:
+        "200": {description: The node is draining. The status says when it is drained.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Put a draining or drained node back into service
+      responses:
+        "200": {description: The node is serving.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/nodes/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    delete:
+      summary: Remove a drained node, or a dead one, for good
+      description: 409 says why the node is still needed. After 504 it is safe to ask again.
+      responses:
+        "200": {description: The node is removed.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/vouch:
     post:
       summary: Give your word that this node's disk is current

@@ -32,7 +32,8 @@ class ArchitectureTest {
           Map.entry("coordinator", "wire loop kv group cluster"),
           Map.entry("host", "wire loop cluster load app"),
           Map.entry("edge", "wire loop cluster load"),
-          Map.entry("http", "edge net loop"));
+          Map.entry("admin", "wire loop cluster"),
+          Map.entry("http", "edge net loop admin"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.group",

@@ -14,6 +14,7 @@ import io.tenure.wire.Report;
 import io.tenure.wire.ReportAnswer;
 import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
+import io.tenure.wire.Vitals;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -38,6 +39,10 @@ public final class Member implements Receiver {
     void adopt(ClusterMap map);
 
     List<Report.Led> groupsLed();
+
+    default Vitals vitals() {
+      return Vitals.getDefaultInstance();
+    }
 
     /** This node can never be part of the cluster as it was started. */
     void refuse(String why);
@@ -133,6 +138,7 @@ public final class Member implements Receiver {
         .setNode(context.self())
         .setMapVersion(copy.version())
         .addAllLed(owner.groupsLed())
+        .setVitals(owner.vitals())
         .addAllDistances(surveyor.findings())
         .build();
   }

@@ -67,6 +67,17 @@ final class Census {
     return reports.values();
   }
 
+  Optional<Report> freshReportOf(String node) {
+    return isAlive(node) ? Optional.of(reports.get(node)) : Optional.empty();
+  }
+
+  /** Otherwise its last report would bring a removed node back into the map. */
+  void forget(String node) {
+    reports.remove(node);
+    heardNanos.remove(node);
+    excusedNanos.remove(node);
+  }
+
   boolean isAlive(String node) {
     return heardNanos.containsKey(node) && silenceNanos(node) < ALIVE_NANOS;
   }

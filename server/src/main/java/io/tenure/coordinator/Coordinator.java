@@ -33,6 +33,7 @@ public final class Coordinator implements Machine {
   private final ClusterMap firstMap;
   private final Leadership leadership;
   private final Inquiry inquiry;
+  private final Desk desk;
   private ByteString bytes;
   private Layout layout;
   private Census census;
@@ -47,6 +48,7 @@ public final class Coordinator implements Machine {
     this.leadership = new Leadership(parts);
     this.census = new Census(parts.loop().nanoTime());
     this.inquiry = new Inquiry(parts.outbox());
+    this.desk = new Desk(parts.table());
     this.plannedNanos = parts.loop().nanoTime();
     byte[] stored = parts.table().get(MAP_ROW);
     this.bytes = stored == null ? ByteString.EMPTY : ByteString.copyFrom(stored);
@@ -61,10 +63,19 @@ public final class Coordinator implements Machine {
           leadership.answer(
               from, question.getId(), Answer.newBuilder().setReported(hear(question.getReports())));
       case Reports reports when leadership.leads() -> parts.outbox().send(from, hear(reports));
+      case Question question when isOperators(question) && leadership.leads() ->
+          desk.answer(question, layout, census)
+              .ifPresentOrElse(
+                  answer -> leadership.answer(from, question.getId(), answer),
+                  () -> leadership.decline(from, question));
       case Question question -> leadership.decline(from, question);
       case WhoLeads _ -> leadership.tell(from);
       default -> {}
     }
+  }
+
+  private static boolean isOperators(Question question) {
+    return question.hasOverview() || question.hasWish();
   }
 
   private MapOffered hear(Reports reports) {
@@ -80,7 +91,9 @@ public final class Coordinator implements Machine {
 
   private ReportAnswer.Builder hear(Report report) {
     ReportAnswer.Builder answer = ReportAnswer.newBuilder();
-    Optional<String> objection = census.objectionTo(report.getNode(), layout);
+    Optional<String> objection =
+        desk.objectionToReturnOf(report.getNode().getId(), layout)
+            .or(() -> census.objectionTo(report.getNode(), layout));
     if (objection.isPresent()) {
       return answer.setRefusal(objection.get());
     }
@@ -104,7 +117,7 @@ public final class Coordinator implements Machine {
       return;
     }
     plannedNanos = nowNanos;
-    ClusterMap next = version() == 0 ? firstMap : planner.plan(layout.map(), census);
+    ClusterMap next = version() == 0 ? firstMap : planner.plan(desk.amend(layout, census), census);
     if (next.equals(layout.map())) {
       proposedVersion = 0;
     } else {
@@ -124,6 +137,7 @@ public final class Coordinator implements Machine {
               .orElseThrow(() -> new IllegalStateException("this replica's map is not its peers'"));
       parts.table().put(MAP_ROW, bytes.toByteArray());
       publish(MapOffered.newBuilder().addChanges(change));
+      desk.noteRemovals(layout.map(), census);
     }
     parts.table().commit(index);
   }

@@ -1,6 +1,8 @@
 package io.tenure.http;
 
+import io.tenure.admin.ClusterControls;
 import java.util.List;
+import java.util.Optional;
 
 /** What any node tells, and lets be done, over HTTP. Any thread may call it. */
 public interface NodeControls {
@@ -12,4 +14,7 @@ public interface NodeControls {
 
   /** Takes the operator's word for this node's disk, and returns the groups that were waiting. */
   List<Integer> vouch();
+
+  /** Empty until the node has started. */
+  Optional<ClusterControls> cluster();
 }

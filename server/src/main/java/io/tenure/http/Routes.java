@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
+import io.tenure.admin.ClusterControls;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
@@ -51,6 +52,12 @@ final class Routes {
     String query = mark < 0 ? "" : uri.substring(mark + 1);
     if (path.startsWith(OBJECTS)) {
       serveObject(request, path.substring(OBJECTS.length()).split("/", -1), query, client);
+      return;
+    }
+    if (ClusterRoutes.has(path)) {
+      ClusterControls cluster =
+          node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
+      ClusterRoutes.serve(request, path, cluster).thenAcceptAsync(client::respond, loop);
       return;
     }
     if (path.equals("/v1/admin/vouch")) {
@@ -128,7 +135,7 @@ final class Routes {
                         Result.refusal(Code.UNAVAILABLE, "no replica answered in time"))));
   }
 
-  private static void allow(FullHttpRequest request, HttpMethod... methods) throws Refusal {
+  static void allow(FullHttpRequest request, HttpMethod... methods) throws Refusal {
     if (!Arrays.asList(methods).contains(request.method())) {
       throw Refusal.badRequest("this path takes " + methods[0] + ", not " + request.method());
     }

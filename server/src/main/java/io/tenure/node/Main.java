@@ -1,5 +1,8 @@
 package io.tenure.node;
 
+import io.tenure.admin.DrainCommand;
+import io.tenure.admin.RemoveCommand;
+import io.tenure.admin.StatusCommand;
 import io.tenure.dev.DevCommand;
 import io.tenure.host.IdleRelease;
 import java.time.Duration;
@@ -8,7 +11,14 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "tenure",
-    subcommands = {DevCommand.class, NodeCommand.class, VouchCommand.class})
+    subcommands = {
+      DevCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      DrainCommand.class,
+      RemoveCommand.class,
+      VouchCommand.class
+    })
 public final class Main {
   private Main() {}
 

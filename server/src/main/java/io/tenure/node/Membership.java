@@ -1,5 +1,7 @@
 package io.tenure.node;
 
+import io.tenure.admin.ClusterControls;
+import io.tenure.admin.Envoy;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
 import io.tenure.coordinator.Planner;
@@ -9,6 +11,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
+import io.tenure.wire.Vitals;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -28,10 +31,12 @@ final class Membership implements Member.Owner {
   private final ClusterMap savedMap;
   private final Loop loop = new ThreadLoop("member");
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
+  private final VitalsMeter vitals;
   private Optional<ReplicaRoles> replicas = Optional.empty();
 
   /** Comes before listening, so that no node of another cluster is ever let in. */
-  Membership(Wiring wiring, DataFolder folder, Seeds seeds) {
+  Membership(Wiring wiring, DataFolder folder, Seeds seeds, VitalsMeter vitals) {
+    this.vitals = vitals;
     this.wiring = wiring;
     this.folder = folder;
     this.seeds = seeds;
@@ -45,7 +50,11 @@ final class Membership implements Member.Owner {
     use(savedMap);
     wiring.start(Address.member(wiring.self.getId()), loop, context -> new Member(context, this));
     seeds.start(wiring.self);
-    return refusal.applyToEither(wiring.transport.dismissal(), why -> why);
+    return refusal;
+  }
+
+  ClusterControls startEnvoy() {
+    return wiring.start(Address.admin(wiring.self.getId()), loop, Envoy::new);
   }
 
   Optional<String> obstacle() {
@@ -93,6 +102,11 @@ final class Membership implements Member.Owner {
   @Override
   public List<Report.Led> groupsLed() {
     return replicas.map(ReplicaRoles::led).orElse(List.of());
+  }
+
+  @Override
+  public Vitals vitals() {
+    return vitals.read();
   }
 
   /** Lingers a moment, so that the other founders get to hear enough to say the same. */

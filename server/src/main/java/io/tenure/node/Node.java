@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
+import io.tenure.admin.ClusterControls;
 import io.tenure.app.Application;
 import io.tenure.app.Heap;
 import io.tenure.http.HttpServer;
@@ -41,6 +42,7 @@ final class Node implements NodeControls {
   private volatile Optional<EdgeRole> edge = Optional.empty();
   private volatile Optional<HostRole> host = Optional.empty();
   private volatile Optional<ReplicaRoles> replicas = Optional.empty();
+  private volatile Optional<ClusterControls> cluster = Optional.empty();
   private volatile boolean isStopping;
 
   Node(NodeOptions options) {
@@ -56,7 +58,12 @@ final class Node implements NodeControls {
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
     sockets.allowPauses(links, transport::patienceNanos);
     wiring = new Wiring(self, transport, meters);
-    membership = new Membership(wiring, folder, new Seeds(options.seeds, transport, links));
+    membership =
+        new Membership(
+            wiring,
+            folder,
+            new Seeds(options.seeds, transport, links),
+            new VitalsMeter(meters, this::troubles));
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -72,9 +79,13 @@ final class Node implements NodeControls {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
     CompletableFuture<String> refusal = membership.join(replicas);
+    cluster = Optional.of(membership.startEnvoy());
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
-    return refusal;
+    // A removed edge may still have clients. A twin must not say another word.
+    return refusal
+        .whenCompleteAsync((_, _) -> handOver())
+        .applyToEither(wiring.transport.dismissal(), why -> why);
   }
 
   /** Returns once the process may end. */
@@ -94,6 +105,16 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> obstacles() {
+    boolean isDraining =
+        wiring
+            .layout()
+            .node(wiring.self.getId())
+            .filter(it -> it.getState() == NodeInfo.State.DRAINING)
+            .isPresent();
+    return isDraining && !isStopping ? List.of("this node is draining") : troubles();
+  }
+
+  private List<String> troubles() {
     if (isStopping) {
       return List.of("this node is stopping");
     }
@@ -107,6 +128,11 @@ final class Node implements NodeControls {
   @Override
   public String metrics() {
     return meters.scrape();
+  }
+
+  @Override
+  public Optional<ClusterControls> cluster() {
+    return cluster;
   }
 
   @Override

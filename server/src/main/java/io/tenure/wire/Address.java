@@ -5,6 +5,7 @@ public record Address(String node, int mailbox) {
   private static final int MEMBER = 1;
   private static final int HOST = 2;
   private static final int RAFT = 3;
+  private static final int ADMIN = 8;
   private static final int FIRST_EDGE_LANE = 16;
   private static final int FIRST_GROUP = 1024;
 
@@ -20,6 +21,11 @@ public record Address(String node, int mailbox) {
   /** Where all Raft traffic for a node arrives. */
   public static Address raft(String node) {
     return new Address(node, RAFT);
+  }
+
+  /** The part of every node that takes an operator's questions to the coordinator. */
+  public static Address admin(String node) {
+    return new Address(node, ADMIN);
   }
 
   public static Address edgeLane(String node, int lane) {

@@ -10,12 +10,14 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.tenure.admin.ClusterControls;
 import io.tenure.net.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -117,6 +119,11 @@ class MovingConnectionTest {
           @Override
           public List<String> obstacles() {
             return List.of();
+          }
+
+          @Override
+          public Optional<ClusterControls> cluster() {
+            return Optional.empty();
           }
 
           @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tenure.admin.ClusterControls;
 import io.tenure.app.Application;
 import io.tenure.app.Turns;
 import io.tenure.cluster.Context;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -120,6 +122,11 @@ final class OneNode implements NodeControls {
   @Override
   public String metrics() {
     return "";
+  }
+
+  @Override
+  public Optional<ClusterControls> cluster() {
+    return Optional.empty();
   }
 
   @Override

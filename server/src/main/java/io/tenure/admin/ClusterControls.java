@@ -1,0 +1,28 @@
+package io.tenure.admin;
+
+import java.util.concurrent.CompletableFuture;
+
+/** What any node tells of the whole cluster, and lets be done to it. Any thread may call it. */
+public interface ClusterControls {
+  enum Change {
+    DRAIN,
+    CANCEL_DRAIN,
+    REMOVE
+  }
+
+  /** How a change has ended. */
+  sealed interface Outcome {
+    record Done() implements Outcome {}
+
+    record Refused(String why) implements Outcome {}
+
+    record NoSuchNode() implements Outcome {}
+
+    /** The change may have been made all the same. */
+    record NoAnswer() implements Outcome {}
+  }
+
+  CompletableFuture<Status> status();
+
+  CompletableFuture<Outcome> change(String node, Change change);
+}

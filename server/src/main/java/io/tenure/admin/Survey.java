@@ -1,0 +1,113 @@
+package io.tenure.admin;
+
+import io.tenure.cluster.Duties;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Overview;
+import io.tenure.wire.Overview.Sighting;
+import io.tenure.wire.Role;
+import io.tenure.wire.Vitals;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Turns what the coordinator knows into a {@link Status}. */
+final class Survey {
+  private final ClusterMap map;
+  private final Duties duties;
+  private final Map<String, Sighting> sightings = new HashMap<>();
+  private final Map<Integer, String> leaders = new HashMap<>();
+  private final boolean hasServingHost;
+
+  Survey(Overview overview) {
+    map = overview.getMap();
+    duties = new Duties(map);
+    for (Sighting sighting : overview.getSightingsList()) {
+      sightings.put(sighting.getNode(), sighting);
+      sighting.getLeadsList().forEach(group -> leaders.put(group, sighting.getNode()));
+    }
+    hasServingHost =
+        map.getNodesList().stream()
+            .filter(node -> node.getRolesList().contains(Role.HOST) && sightingOf(node).getAlive())
+            .anyMatch(node -> node.getState() == NodeInfo.State.SERVING);
+  }
+
+  Status status() {
+    boolean isLive = !sightings.isEmpty();
+    List<Status.Node> nodes = map.getNodesList().stream().map(this::describe).toList();
+    List<Status.Group> groups = map.getGroupsList().stream().map(this::describe).toList();
+    List<String> problems =
+        isLive ? Problems.among(nodes, groups) : List.of(Problems.NO_COORDINATOR);
+    return new Status(map.getVersion(), isLive, problems, nodes, groups);
+  }
+
+  private Status.Node describe(NodeInfo node) {
+    String id = node.getId();
+    Sighting sighting = sightingOf(node);
+    Vitals vitals = sighting.getVitals();
+    boolean isDrained =
+        node.getState() == NodeInfo.State.DRAINING
+            && sightings.containsKey(id)
+            && duties.hasNone(id)
+            && vitals.getObjects() == 0
+            // A node that has only just missed a report may still hold objects.
+            && (sighting.getAlive() || sighting.getSilentMillis() > Problems.SILENT_MILLIS);
+    return new Status.Node(
+        id,
+        node.getRegion(),
+        node.getRolesList().stream().map(Survey::word).toList(),
+        node.getAddress(),
+        isDrained ? "drained" : word(node.getState()),
+        sighting.getAlive(),
+        sighting.getAlive() ? 0 : sighting.getSilentMillis() / 1000,
+        nullIfEmpty(vitals.getObstacle()),
+        vitals.getCpuPercent() / 100.0,
+        vitals.getCallsPerSecond(),
+        vitals.getObjects(),
+        duties.hosts(id).size(),
+        duties.replicaCount(id),
+        sighting.getLeadsCount(),
+        hindrancesOf(node));
+  }
+
+  private List<String> hindrancesOf(NodeInfo node) {
+    List<String> hindrances = new ArrayList<>();
+    duties.votesIn(node.getId()).stream()
+        .map(Group::getHindrance)
+        .filter(why -> why.startsWith(node.getId() + " "))
+        .distinct()
+        .forEach(hindrances::add);
+    boolean isAtWork =
+        !duties.hosts(node.getId()).isEmpty() || sightingOf(node).getVitals().getObjects() > 0;
+    if (node.getState() == NodeInfo.State.DRAINING && isAtWork && !hasServingHost) {
+      hindrances.add(node.getId() + " cannot give up its objects: there is no other host");
+    }
+    return hindrances;
+  }
+
+  private Status.Group describe(Group group) {
+    return new Status.Group(
+        group.getId(),
+        word(group.getKind()),
+        group.getHome(),
+        leaders.get(group.getId()),
+        group.getMembersList(),
+        nullIfEmpty(group.getLeaving()),
+        group.getHostsList());
+  }
+
+  private Sighting sightingOf(NodeInfo node) {
+    return sightings.getOrDefault(node.getId(), Sighting.getDefaultInstance());
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String nullIfEmpty(String text) {
+    return text.isEmpty() ? null : text;
+  }
+}

@@ -1,0 +1,58 @@
+package io.tenure.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.wire.Vitals;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Samples what a node reports of itself. Only the member loop may use it. */
+final class VitalsMeter {
+  /** A little less than the time between reports, which go early whenever they have news. */
+  private static final long SAMPLE_NANOS = Duration.ofMillis(900).toNanos();
+
+  private static final int LONGEST_OBSTACLE = 300;
+
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final MeterRegistry meters;
+  private final Supplier<List<String>> obstacles;
+  private Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
+  private long sampledNanos = System.nanoTime();
+  private long cpuNanos = system.getProcessCpuTime();
+  private double calls;
+
+  VitalsMeter(MeterRegistry meters, Supplier<List<String>> obstacles) {
+    this.meters = meters;
+    this.obstacles = obstacles;
+  }
+
+  Vitals read() {
+    long passedNanos = System.nanoTime() - sampledNanos;
+    if (passedNanos >= SAMPLE_NANOS) {
+      sampledNanos += passedNanos;
+      latest = sample(passedNanos);
+    }
+    return latest;
+  }
+
+  private Vitals sample(long passedNanos) {
+    long cpuBeforeNanos = cpuNanos;
+    double callsBefore = calls;
+    cpuNanos = system.getProcessCpuTime();
+    calls = meters.find("tenure.edge.calls").counters().stream().mapToDouble(Counter::count).sum();
+    double objects =
+        meters.find("tenure.host.activations").gauges().stream().mapToDouble(Gauge::value).sum();
+    String obstacle = obstacles.get().stream().findFirst().orElse("");
+    return Vitals.newBuilder()
+        .setCpuPercent((int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos))
+        .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
+        .setObjects((int) objects)
+        .setObstacle(obstacle.substring(0, Math.min(obstacle.length(), LONGEST_OBSTACLE)))
+        .build();
+  }
+}
