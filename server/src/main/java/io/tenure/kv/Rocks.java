@@ -3,12 +3,10 @@ package io.tenure.kv;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -31,20 +29,7 @@ public final class Rocks implements AutoCloseable {
   private static final long KIB = 1024;
   private static final long MIB = 1024 * KIB;
 
-  /** They mostly wait for the disk, so their number has little to do with the cores. */
-  private static final int READERS = 8;
-
-  private static final int MOST_WAITING_READS = 16_384;
-
-  private final ExecutorService readers =
-      new ThreadPoolExecutor(
-          READERS,
-          READERS,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(MOST_WAITING_READS),
-          Thread.ofPlatform().name("table-reader-", 0).daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final Readers readers = new Readers();
   private final ExecutorService writers =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("table-writer-", 0).daemon().factory());
@@ -78,6 +63,11 @@ public final class Rocks implements AutoCloseable {
   /** For a table's {@link WriteBehind}, which has two buffers of this size on the heap. */
   int bufferBytes() {
     return bufferBytes;
+  }
+
+  /** Nothing else waits for a read aside, so nothing else would show that the disk has stalled. */
+  public boolean hasReadTakenOver(Duration time) {
+    return readers.isAnyBusyFor(time);
   }
 
   Executor readers() {

@@ -95,7 +95,9 @@ final class Engine implements AutoCloseable {
   }
 
   boolean isStuck() {
-    return log.isStuck() || seat.runner().isStuck();
+    return log.isStuck()
+        || seat.runner().isStuck()
+        || seat.shared().rocks().hasReadTakenOver(Duration.ofNanos(Stopwatch.STUCK_NANOS));
   }
 
   @Override

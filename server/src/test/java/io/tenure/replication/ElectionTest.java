@@ -84,4 +84,17 @@ class ElectionTest extends GroupTestBase {
     }
     group.awaitAllSavedOn("a");
   }
+
+  @Test
+  void leadersDiskStallsOnlyForReads_anotherLeads() {
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    try {
+      group.notebook("a").parts.table().readAside(freed::join);
+
+      group.write(group.awaitLeader("b", "c"), 1);
+    } finally {
+      freed.complete(null);
+    }
+    group.awaitAllSavedOn("a");
+  }
 }
