@@ -60,13 +60,28 @@ public final class Crew {
     return Optional.empty();
   }
 
-  /** Whether the host is among the nearest to home, and so no mere standby. */
+  /** Whether the host is among the nearest to home. */
   public boolean isAtFront(String host) {
-    return !rings.isEmpty() && rings.getFirst().stream().anyMatch(hand -> hand.host.equals(host));
+    return ringOf(host) == 0;
+  }
+
+  public boolean isStandby(String host) {
+    return ringOf(host) > 0;
   }
 
   public boolean choosesLike(Crew other) {
     return rings.equals(other.rings);
+  }
+
+  private int ringOf(String host) {
+    for (int ring = 0; ring < rings.size(); ring++) {
+      for (Hand hand : rings.get(ring)) {
+        if (hand.host.equals(host)) {
+          return ring;
+        }
+      }
+    }
+    return -1;
   }
 
   /** Each host draws a waiting time whose rate is its weight, and the shortest wins. */

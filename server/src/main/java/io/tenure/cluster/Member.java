@@ -38,7 +38,8 @@ public final class Member implements Receiver {
     /** The layout of this node's context must be the new one when this returns. */
     void adopt(ClusterMap map);
 
-    List<Report.Led> groupsLed();
+    /** What the node's roles have to report. */
+    Report.Builder duties();
 
     default Vitals vitals() {
       return Vitals.getDefaultInstance();
@@ -134,10 +135,10 @@ public final class Member implements Receiver {
   }
 
   private Report report() {
-    return Report.newBuilder()
+    return owner
+        .duties()
         .setNode(context.self())
         .setMapVersion(copy.version())
-        .addAllLed(owner.groupsLed())
         .setVitals(owner.vitals())
         .addAllDistances(surveyor.findings())
         .build();

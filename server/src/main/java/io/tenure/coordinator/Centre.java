@@ -12,12 +12,15 @@ record Centre(Layout layout, List<String> all) {
   /** Distances are measured, so regions that differ by less than this count as equally good. */
   private static final int TOLERANCE_MILLIS = 10;
 
-  /** Those from which the worst-off region waits least. */
+  /**
+   * Those from which the worst-off region waits least. Of four or more regions that is at least
+   * two, so that no region has all the work, and no loss takes every leader.
+   */
   List<String> regions() {
-    int leastMillis = all.stream().mapToInt(this::longestWaitMillis).min().orElseThrow();
-    return all.stream()
-        .filter(region -> longestWaitMillis(region) <= leastMillis + TOLERANCE_MILLIS)
-        .toList();
+    int[] waitsMillis = all.stream().mapToInt(this::longestWaitMillis).sorted().toArray();
+    int limitMillis =
+        Math.max(waitsMillis[0] + TOLERANCE_MILLIS, waitsMillis[all.size() > 3 ? 1 : 0]);
+    return all.stream().filter(region -> longestWaitMillis(region) <= limitMillis).toList();
   }
 
   private int longestWaitMillis(String leader) {

@@ -6,6 +6,8 @@ import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +17,8 @@ import java.util.TreeMap;
 public final class Planner {
   private final Policy policy;
   private final Learners learners = new Learners();
+  private final Arrivals arrivals = new Arrivals();
+  private final Traffic traffic = new Traffic();
 
   Planner(Policy policy) {
     this.policy = policy;
@@ -35,17 +39,27 @@ public final class Planner {
         .build();
   }
 
+  /** Returns the present map itself if it is still right. */
   ClusterMap plan(ClusterMap present, Census census) {
     ClusterMap.Builder map = present.toBuilder();
     noteNodes(map, census);
     noteDistances(map, census);
-    noteLeaders(map, census);
-    var placer = new Placer(map, census, policy);
-    placer.addGroups();
-    placer.repair();
+    var workforce = new Workforce(new Layout(map.build()), census, policy);
+    Set<Integer> sound = noteLeaders(map, census, workforce);
+    arrivals.observe(workforce.fit(Role.STORE).values(), census.nowNanos());
+    traffic.note(map, census, workforce);
+
+    new Placer(map, workforce, policy).addGroups(arrivals.areOver());
+    var moves = new Moves(map, workforce);
+    new Relief(workforce, moves, sound).relieve(map);
+    if (arrivals.areLongOver(census.nowNanos()) && workforce.isSurveyed()) {
+      new Leveller(workforce, moves, sound).level(map);
+    }
     learners.place(map, census);
-    new Staffing(map, census, policy).assignHosts();
-    return map.build();
+    new Staffing(workforce).assignHosts(map);
+
+    ClusterMap next = map.build();
+    return next.equals(present) ? present : next;
   }
 
   private static void noteNodes(ClusterMap.Builder map, Census census) {
@@ -61,9 +75,11 @@ public final class Planner {
   }
 
   private static void noteDistances(ClusterMap.Builder map, Census census) {
+    Set<Set<String>> known = new HashSet<>();
+    map.getDistancesList().forEach(distance -> known.add(ends(distance)));
     for (Report report : census.reports()) {
       for (Distance found : report.getDistancesList()) {
-        if (map.getDistancesList().stream().noneMatch(known -> ends(known).equals(ends(found)))) {
+        if (known.add(ends(found))) {
           map.addDistances(found);
         }
       }
@@ -74,17 +90,31 @@ public final class Planner {
     return Set.copyOf(List.of(distance.getFromRegion(), distance.getToRegion()));
   }
 
-  /** A group whose leader has the voters that the map wants is founded, and its move is over. */
-  private static void noteLeaders(ClusterMap.Builder map, Census census) {
+  /**
+   * A group whose leader has the voters that the map wants is founded, and its move is over.
+   * Returns those that are sound: besides that, all their members are alive and have caught up.
+   */
+  private static Set<Integer> noteLeaders(
+      ClusterMap.Builder map, Census census, Workforce workforce) {
+    Set<Integer> sound = new HashSet<>();
+    Set<Integer> catchingUp = new HashSet<>();
     for (Report report : census.reports()) {
+      // The last word of a dead leader may be about voters that have since changed, and back again.
+      if (!workforce.isAlive(report.getNode().getId())) {
+        continue;
+      }
+      catchingUp.addAll(report.getCatchingUpList());
       for (Report.Led led : report.getLedList()) {
-        if (led.getGroup() >= 0 && led.getGroup() < map.getGroupsCount()) {
-          Group.Builder group = map.getGroupsBuilder(led.getGroup());
-          if (Set.copyOf(led.getVotersList()).equals(Set.copyOf(group.getMembersList()))) {
-            group.setFounded(true).clearLeaving();
+        List<String> members = workforce.layout.group(led.getGroup()).getMembersList();
+        if (!members.isEmpty() && Set.copyOf(led.getVotersList()).equals(Set.copyOf(members))) {
+          map.getGroupsBuilder(led.getGroup()).setFounded(true).clearLeaving().clearArriving();
+          if (members.stream().allMatch(workforce::isAlive)) {
+            sound.add(led.getGroup());
           }
         }
       }
     }
+    sound.removeAll(catchingUp);
+    return sound;
   }
 }

@@ -5,89 +5,137 @@ import static java.util.Comparator.comparingInt;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
-import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Decides which hosts serve each shard: a few at home, and standbys beside the other replicas, so
- * that losing a region needs no coordinator. Keeping them few keeps every node's peers few.
+ * Decides which hosts serve each shard. A region's shards are shared among all of its hosts, and
+ * again among all the hosts beside the replicas that would lead next. So losing a region needs no
+ * coordinator, and its load lands evenly.
  */
 final class Staffing {
-  private static final int HOSTS_AT_HOME = 3;
-  private static final int STANDBYS_PER_REGION = 2;
+  /** How many hosts a shard has at least, spares included: at home, in the next region, beyond. */
+  private static final List<Integer> LEAST_HOSTS = List.of(4, 2, 2);
 
-  private final ClusterMap.Builder map;
+  private static final int REGIONS_WITH_SHARES = 2;
+
+  /** The shards of one home, as served from one region. */
+  private record Duty(String home, String region) {}
+
+  private record Post(Group.Builder shard, String region, int leastHosts) {}
+
+  private final Workforce workforce;
   private final Layout layout;
-  private final List<NodeInfo> hosts;
-  private final Map<List<Object>, Integer> shardCounts = new HashMap<>();
+  private final Map<Integer, NavigableMap<String, Integer>> weights = new HashMap<>();
+  private final Map<String, Integer> spareCounts = new HashMap<>();
 
-  Staffing(ClusterMap.Builder map, Census census, Policy policy) {
-    this.map = map;
-    this.layout = new Layout(map.build());
-    this.hosts =
-        map.getNodesList().stream()
-            .filter(node -> node.getRolesList().contains(Role.HOST))
-            .filter(node -> !census.isSilentFor(node.getId(), policy.repairAfter()))
-            .toList();
-    for (Group shard : layout.groups(Group.Kind.SHARD)) {
-      shard.getHostsList().forEach(host -> shardCounts.merge(duty(shard, host), 1, Integer::sum));
-    }
+  Staffing(Workforce workforce) {
+    this.workforce = workforce;
+    this.layout = workforce.layout;
   }
 
-  void assignHosts() {
-    List<Group> shards = layout.groups(Group.Kind.SHARD);
-    for (Group shard : shards) {
-      Group.Builder staffed = map.getGroupsBuilder(shard.getId());
-      fill(staffed, hostsIn(shard.getHome()), HOSTS_AT_HOME);
-      for (String member : shard.getMembersList()) {
-        fill(staffed, hostsIn(layout.regionOf(member)), STANDBYS_PER_REGION);
+  void assignHosts(ClusterMap.Builder map) {
+    List<Group.Builder> shards =
+        map.getGroupsBuilderList().stream().filter(it -> it.getKind() == Group.Kind.SHARD).toList();
+    Map<Duty, List<Group.Builder>> duties = new LinkedHashMap<>();
+    List<Post> posts = new ArrayList<>();
+    for (Group.Builder shard : shards) {
+      weights.put(shard.getId(), new TreeMap<>());
+      List<String> regions = regionsOf(shard);
+      for (int i = 0; i < regions.size(); i++) {
+        posts.add(new Post(shard, regions.get(i), LEAST_HOSTS.get(i)));
+        if (i < REGIONS_WITH_SHARES) {
+          var duty = new Duty(shard.getHome(), regions.get(i));
+          duties.computeIfAbsent(duty, _ -> new ArrayList<>()).add(shard);
+        }
       }
-      List<String> anywhere = hosts.stream().map(NodeInfo::getId).toList();
-      fill(staffed, anywhere, 1);
     }
-    hosts.forEach(this::employ);
+    duties.forEach((duty, served) -> share(duty.region(), served));
+    posts.forEach(post -> addSpares(post, staying(post.shard(), post.region()).toList()));
+    posts.forEach(post -> addSpares(post, workforce.fit(Role.HOST, post.region())));
+    shards.forEach(this::list);
   }
 
-  /** A host that was not needed to fill any shard at home joins the one with the fewest. */
-  private void employ(NodeInfo host) {
-    List<Group.Builder> atHome =
-        map.getGroupsBuilderList().stream()
-            .filter(g -> g.getKind() == Group.Kind.SHARD && g.getHome().equals(host.getRegion()))
+  /** Those of its members that have hosts, and the nearest that has any. */
+  private List<String> regionsOf(Group.Builder shard) {
+    var nearestFirst = comparingInt((String it) -> layout.roundTripMillis(shard.getHome(), it));
+    List<String> ofMembers = shard.getMembersList().stream().map(layout::regionOf).toList();
+    List<String> staffed =
+        Stream.concat(ofMembers.stream(), layout.regions().stream())
+            .distinct()
+            .filter(it -> hasHosts(shard, it))
+            .sorted(nearestFirst)
             .toList();
-    if (atHome.stream().noneMatch(shard -> shard.getHostsList().contains(host.getId()))) {
-      atHome.stream()
-          .min(comparingInt(Group.Builder::getHostsCount))
-          .ifPresent(shard -> shard.addHosts(host.getId()));
+    return staffed.stream()
+        .filter(region -> ofMembers.contains(region) || region.equals(staffed.getFirst()))
+        .limit(LEAST_HOSTS.size())
+        .toList();
+  }
+
+  private boolean hasHosts(Group.Builder shard, String region) {
+    return !workforce.fit(Role.HOST, region).isEmpty()
+        || staying(shard, region).findAny().isPresent();
+  }
+
+  private Stream<String> staying(Group.Builder shard, String region) {
+    return shard.getHostsList().stream()
+        .filter(it -> layout.regionOf(it).equals(region) && !workforce.mustGiveUp(Role.HOST, it));
+  }
+
+  private void share(String region, List<Group.Builder> served) {
+    Map<String, Slots.Host> hosts = new TreeMap<>();
+    Stream.concat(
+            workforce.fit(Role.HOST, region).stream(),
+            served.stream().flatMap(shard -> staying(shard, region)))
+        .forEach(id -> hosts.computeIfAbsent(id, _ -> new Slots.Host(id, workforce.cores(id))));
+    List<Slots.Shard> shards = new ArrayList<>();
+    for (Group.Builder group : served) {
+      var shard = new Slots.Shard(group.getId(), Traffic.loadOf(group), group.getMembersList());
+      for (int i = 0; i < group.getWeightsCount(); i++) {
+        if (group.getWeights(i) > 0 && hosts.containsKey(group.getHosts(i))) {
+          hosts.get(group.getHosts(i)).give(shard, group.getWeights(i));
+        }
+      }
+      shards.add(shard);
+    }
+    Slots.share(List.copyOf(hosts.values()), shards);
+    for (Slots.Shard shard : shards) {
+      shard.hosts.forEach((host, slots) -> weights.get(shard.id).put(host.id, slots));
     }
   }
 
-  /**
-   * Hosts that are gone stay listed, but no longer count: edges pass over them, and they may
-   * return.
-   */
-  private void fill(Group.Builder shard, List<String> candidates, int wanted) {
-    Group before = shard.build();
-    long serving = candidates.stream().filter(before.getHostsList()::contains).count();
-    candidates.stream()
-        .filter(host -> !before.getHostsList().contains(host))
-        .sorted(comparingInt(host -> shardCounts.getOrDefault(duty(before, host), 0)))
-        .limit(Math.max(0, wanted - serving))
-        .forEachOrdered(
-            host -> {
-              shard.addHosts(host);
-              shardCounts.merge(duty(before, host), 1, Integer::sum);
-            });
+  private void addSpares(Post post, List<String> candidates) {
+    Map<String, Integer> listed = weights.get(post.shard().getId());
+    long there =
+        listed.keySet().stream().filter(it -> layout.regionOf(it).equals(post.region())).count();
+    if (there < post.leastHosts()) {
+      candidates.stream()
+          .filter(host -> !listed.containsKey(host))
+          .sorted(comparingInt(host -> spareCounts.getOrDefault(host, 0)))
+          .limit(post.leastHosts() - there)
+          .forEachOrdered(
+              host -> {
+                listed.put(host, 0);
+                spareCounts.merge(host, 1, Integer::sum);
+              });
+    }
   }
 
-  /** Duty at home and duty as a standby are counted apart, since only the first is work. */
-  private List<Object> duty(Group shard, String host) {
-    return List.of(host, layout.regionOf(host).equals(shard.getHome()));
-  }
-
-  private List<String> hostsIn(String region) {
-    return hosts.stream().filter(h -> h.getRegion().equals(region)).map(NodeInfo::getId).toList();
+  private void list(Group.Builder shard) {
+    NavigableMap<String, Integer> listed = weights.get(shard.getId());
+    if (!listed.isEmpty()) {
+      List<String> hosts = layout.nearestFirst(shard.getHome(), List.copyOf(listed.keySet()));
+      shard.clearHosts().addAllHosts(hosts);
+      shard.clearWeights().addAllWeights(hosts.stream().map(listed::get).toList());
+    } else if (shard.getHostsCount() > 0) {
+      shard.setHindrance("there is no other host to take its objects");
+    }
   }
 }

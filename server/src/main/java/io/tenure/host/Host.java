@@ -35,6 +35,7 @@ import java.util.function.Function;
  */
 public final class Host implements Receiver {
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final int TRAFFIC_SECONDS = 5;
 
   private final Context context;
   private final Function<String, Optional<ObjectType>> types;
@@ -44,6 +45,7 @@ public final class Host implements Receiver {
   private final GuessCheck guesses;
   private final Map<Integer, Residence> residences = new TreeMap<>();
   private long mapVersion;
+  private volatile Map<Integer, Integer> traffic = Map.of();
   private volatile int activationCount;
   private volatile boolean hasLeft;
   private volatile Optional<String> obstacle = Optional.of("no shard has been given to this host");
@@ -62,6 +64,7 @@ public final class Host implements Receiver {
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
+    context.loop().every(Duration.ofSeconds(TRAFFIC_SECONDS), this::measureTraffic);
   }
 
   /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
@@ -78,6 +81,11 @@ public final class Host implements Receiver {
   /** Whether the process could now end without keeping anybody waiting. Any thread may ask. */
   public boolean hasLeft() {
     return hasLeft;
+  }
+
+  /** By shard, the calls a second that have come lately. Any thread may ask. */
+  public Map<Integer, Integer> traffic() {
+    return traffic;
   }
 
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
@@ -187,6 +195,13 @@ public final class Host implements Receiver {
     return residence;
   }
 
+  private void measureTraffic() {
+    Map<Integer, Integer> rates = new TreeMap<>();
+    residences.forEach((shard, it) -> rates.put(shard, it.takeCallCount() / TRAFFIC_SECONDS));
+    rates.values().removeIf(rate -> rate == 0);
+    traffic = rates;
+  }
+
   private void tick() {
     Layout layout = context.layout();
     if (layout.map().getVersion() != mapVersion) {
@@ -206,7 +221,7 @@ public final class Host implements Receiver {
     if (!residences.isEmpty()) {
       obstacle =
           residences.entrySet().stream()
-              .filter(entry -> entry.getValue().isAtHome() && !entry.getValue().isReady())
+              .filter(entry -> entry.getValue().isAtFront() && !entry.getValue().isReady())
               .map(entry -> "this host has no tenancy on shard " + entry.getKey())
               .findFirst();
     }

@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.cluster.Crew;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.OpenTenancy;
@@ -14,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This host's dealings with one shard, over one tenancy after another. At home it always keeps one.
- * As a standby it takes one only when it is called on, and hands the objects back when it can.
+ * This host's dealings with one shard, over one tenancy after another. At the front of the shard's
+ * crew it always keeps one. As a standby it takes one only when it is called on.
  */
 final class Residence {
   private static final Logger log = LoggerFactory.getLogger(Residence.class);
@@ -27,7 +28,7 @@ final class Residence {
   private static final long UNREACHABLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
-  static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Reply UNREACHABLE =
       Reply.newBuilder().setStatus(Status.SHARD_UNREACHABLE).build();
 
@@ -36,6 +37,7 @@ final class Residence {
   private final List<Request> awaitingTenancy = new ArrayList<>();
   private Tenancy tenancy;
   private Sweep sweep;
+  private Shedding shedding;
 
   /** Null unless the host is stopping. */
   private Departure departure;
@@ -44,6 +46,7 @@ final class Residence {
   private long openingSinceNanos;
   private long lastClaimNanos;
   private long warnedNanos;
+  private int callCount;
 
   Residence(Shared shared, int shard) {
     this.shared = shared;
@@ -55,9 +58,23 @@ final class Residence {
     return tenancy != null && tenancy.isValid();
   }
 
-  boolean isAtHome() {
-    var context = shared.context();
-    return context.layout().group(shard).getHome().equals(context.self().getRegion());
+  boolean isAtFront() {
+    return crew().isAtFront(shared.context().self().getId());
+  }
+
+  private boolean shouldOwn(String object) {
+    return crew().ownerOf(object).orElse("").equals(shared.context().self().getId());
+  }
+
+  private Crew crew() {
+    return shared.context().layout().crew(shard);
+  }
+
+  /** Returns how many calls have come since this was last asked. */
+  int takeCallCount() {
+    int count = callCount;
+    callCount = 0;
+    return count;
   }
 
   int activationCount() {
@@ -73,6 +90,7 @@ final class Residence {
   }
 
   void offer(Request request) {
+    callCount++;
     Activation activation =
         tenancy == null ? null : tenancy.activations.get(request.call.getObject());
     if (activation != null && !activation.hasRoomFor(request)) {
@@ -86,7 +104,7 @@ final class Residence {
       activation.offer(request);
     } else if (departure != null
         || request.call.hasOrder()
-        || !(request.call.getChosen() || isAtHome())) {
+        || !(request.call.getChosen() || shouldOwn(request.call.getObject()))) {
       request.reply(Status.NOT_HERE);
     } else if (tenancy == null) {
       awaitingTenancy.add(request);
@@ -94,8 +112,7 @@ final class Residence {
     } else if (!shared.memory().admitsClaim()) {
       request.reply(Replies.NO_MEMORY.toBuilder());
     } else {
-      lastClaimNanos = nanoTime();
-      tenancy.claim(request.call.getObject(), request.call.getContests()).offer(request);
+      claim(request.call.getObject(), request.call.getContests()).offer(request);
     }
   }
 
@@ -111,9 +128,16 @@ final class Residence {
         && departure == null
         && tenancy.activations.get(object) == null
         && shared.memory().makeRoom()) {
-      lastClaimNanos = nanoTime();
-      tenancy.claim(object, /* contests= */ false);
+      claim(object, /* contests= */ false);
     }
+  }
+
+  private Activation claim(String object, boolean contests) {
+    lastClaimNanos = nanoTime();
+    if (!shouldOwn(object)) {
+      shedding.expectStrays();
+    }
+    return tenancy.claim(object, contests);
   }
 
   private boolean isUnreachable() {
@@ -129,9 +153,7 @@ final class Residence {
     opening = true;
     openingSinceNanos = nanoTime();
     OpenTenancy.Builder terms =
-        OpenTenancy.newBuilder()
-            .setLengthMillis((int) TenancyClock.LENGTH.toMillis())
-            .setAtHome(isAtHome());
+        OpenTenancy.newBuilder().setLengthMillis((int) TenancyClock.LENGTH.toMillis());
     Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
     shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy()));
   }
@@ -140,6 +162,7 @@ final class Residence {
     opening = false;
     tenancy = new Tenancy(shared, shard, id);
     sweep = new Sweep(tenancy);
+    shedding = new Shedding(tenancy, crew());
     tenancy.nextBatch();
     lastClaimNanos = nanoTime();
     List<Request> requests = List.copyOf(awaitingTenancy);
@@ -172,6 +195,7 @@ final class Residence {
     Tenancy ended = tenancy;
     tenancy = null;
     sweep = null;
+    shedding = null;
     ended.end();
   }
 
@@ -225,19 +249,20 @@ final class Residence {
       return;
     }
     if (tenancy == null) {
-      if (isAtHome()) {
+      if (isAtFront()) {
         open();
       }
       return;
     }
     boolean isNeeded =
-        isAtHome() || !tenancy.isUnused() || nanoTime() - lastClaimNanos < STAY_NANOS;
+        isAtFront() || !tenancy.isUnused() || nanoTime() - lastClaimNanos < STAY_NANOS;
     tenancy.stream.tick(isNeeded);
     if (!isNeeded && tenancy.stream.isEmpty()) {
       // It holds no lease, so it can simply be left to run out.
       tenancy = null;
     } else if (tenancy.isValid()) {
-      sweep.tick(/* handBack= */ !isAtHome() && tenancy.isServedAtHome());
+      sweep.tick();
+      shedding.tick(crew());
     } else {
       warnSubscribers();
     }

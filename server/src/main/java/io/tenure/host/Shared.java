@@ -19,6 +19,7 @@ record Shared(
     Counter loads,
     Counter hibernations,
     Counter keyLookups,
+    Counter handovers,
     Counter tenanciesLost) {
 
   Shared(Context context, Turns turns, IdleRelease idleRelease, MemoryBudget budget) {
@@ -35,6 +36,7 @@ record Shared(
         context.meters().counter("tenure.host.loads"),
         context.meters().counter("tenure.host.hibernations"),
         context.meters().counter("tenure.host.key.lookups"),
+        context.meters().counter("tenure.host.handovers"),
         context.meters().counter("tenure.host.tenancies.lost"));
   }
 }

@@ -1,8 +1,8 @@
 package io.tenure.host;
 
 /**
- * Goes round a tenancy's activations, and gives up those that have been idle or belong elsewhere.
- * It works in short tasks, so that calls get their turns in between.
+ * Goes round a tenancy's activations, and gives up those that have been idle. It works in short
+ * tasks, so that calls get their turns in between.
  */
 final class Sweep {
   /** So an object goes up to an eighth later than it is due. */
@@ -20,7 +20,6 @@ final class Sweep {
   private double partsDue;
   private int nextPart;
   private int workLeft;
-  private boolean handsBack;
   private boolean isUnderWay;
 
   Sweep(Tenancy tenancy) {
@@ -30,13 +29,11 @@ final class Sweep {
     this.lastTickNanos = tenancy.nanoTime();
   }
 
-  /** To hand back is to give up every object, in use or not. */
-  void tick(boolean handBack) {
+  void tick() {
     long nowNanos = tenancy.nanoTime();
     double due = partsDue + (nowNanos - lastTickNanos) / nanosPerPart;
-    partsDue = handBack ? Activations.PARTS : Math.min(due, Activations.PARTS);
+    partsDue = Math.min(due, Activations.PARTS);
     lastTickNanos = nowNanos;
-    handsBack = handBack;
     workLeft = WORK_PER_TICK;
     if (!isUnderWay) {
       carryOn();
@@ -62,15 +59,10 @@ final class Sweep {
 
   /** Returns whether anything was taken from it. */
   private boolean visit(Activation activation, long nowNanos) {
-    // An edge that cannot reach the host at home brings its objects straight back.
-    boolean isDue =
-        handsBack
-            ? nowNanos - activation.claimedNanos > Residence.STAY_NANOS
-            : activation.hasIdledTooLong(nowNanos);
-    if (!isDue || !activation.isGranted()) {
+    if (!activation.hasIdledTooLong(nowNanos) || !activation.isGranted()) {
       return false;
     }
-    if (handsBack || !activation.isInUse()) {
+    if (!activation.isInUse()) {
       activation.retire();
     } else {
       activation.hibernate();

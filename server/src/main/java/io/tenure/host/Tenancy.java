@@ -69,10 +69,6 @@ final class Tenancy {
     return activations.size() == 0 && gate.isEmpty();
   }
 
-  boolean isServedAtHome() {
-    return lastResult.getServedAtHome();
-  }
-
   KeyClock keyClock() {
     return lastResult.getKeyClock();
   }

@@ -16,6 +16,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class DataFolder {
   private static final Logger log = LoggerFactory.getLogger(DataFolder.class);
   private static final int FORMAT = 4;
+  private static final Pattern ID = Pattern.compile(", node ([^,]+),");
 
   private final Path path;
 
@@ -51,6 +54,17 @@ final class DataFolder {
             "the data folder %s belongs to another node (%s), not to this one (%s)"
                 .formatted(path, found, identity));
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);
+    }
+  }
+
+  /** The id of the node that has used the folder, if one has. */
+  static Optional<String> idIn(Path path) {
+    Path file = path.resolve("identity");
+    try {
+      String identity = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+      return ID.matcher(identity).results().findFirst().map(found -> found.group(1));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);
     }

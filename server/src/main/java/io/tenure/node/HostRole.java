@@ -14,7 +14,9 @@ import io.tenure.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -66,6 +68,14 @@ final class HostRole {
   BooleanSupplier leave() {
     running.forEach(it -> it.loop().execute(it.host()::leave));
     return () -> running.stream().allMatch(it -> it.host().hasLeft());
+  }
+
+  Map<Integer, Integer> traffic() {
+    Map<Integer, Integer> total = new TreeMap<>();
+    for (Running it : running) {
+      it.host().traffic().forEach((shard, calls) -> total.merge(shard, calls, Integer::sum));
+    }
+    return total;
   }
 
   private void reloadCode() {

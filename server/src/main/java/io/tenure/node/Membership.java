@@ -33,6 +33,7 @@ final class Membership implements Member.Owner {
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
   private final VitalsMeter vitals;
   private Optional<ReplicaRoles> replicas = Optional.empty();
+  private Optional<HostRole> host = Optional.empty();
 
   /** Comes before listening, so that no node of another cluster is ever let in. */
   Membership(Wiring wiring, DataFolder folder, Seeds seeds, VitalsMeter vitals) {
@@ -45,7 +46,8 @@ final class Membership implements Member.Owner {
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
-  CompletableFuture<String> join(Optional<ReplicaRoles> ownReplicas) {
+  CompletableFuture<String> join(Optional<ReplicaRoles> ownReplicas, Optional<HostRole> ownHost) {
+    host = ownHost;
     replicas = ownReplicas;
     use(savedMap);
     wiring.start(Address.member(wiring.self.getId()), loop, context -> new Member(context, this));
@@ -100,8 +102,11 @@ final class Membership implements Member.Owner {
   }
 
   @Override
-  public List<Report.Led> groupsLed() {
-    return replicas.map(ReplicaRoles::led).orElse(List.of());
+  public Report.Builder duties() {
+    Report.Builder report = Report.newBuilder();
+    replicas.ifPresent(own -> report.addAllLed(own.led()).addAllCatchingUp(own.catchingUp()));
+    host.ifPresent(own -> report.putAllTraffic(own.traffic()));
+    return report;
   }
 
   @Override

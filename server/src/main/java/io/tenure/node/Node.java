@@ -47,6 +47,9 @@ final class Node implements NodeControls {
 
   Node(NodeOptions options) {
     this.options = options;
+    if (options.id == null) {
+      options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
+    }
     NodeInfo self = options.self();
     application =
         options.has(Role.HOST)
@@ -78,7 +81,7 @@ final class Node implements NodeControls {
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
-    CompletableFuture<String> refusal = membership.join(replicas);
+    CompletableFuture<String> refusal = membership.join(replicas, host);
     cluster = Optional.of(membership.startEnvoy());
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());

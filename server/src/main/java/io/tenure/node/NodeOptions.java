@@ -19,7 +19,9 @@ final class NodeOptions {
   private static final Set<Role> ROLES =
       EnumSet.of(Role.EDGE, Role.HOST, Role.STORE, Role.COORDINATOR);
 
-  @Option(names = "--id", required = true, description = "This node's name, unique in the cluster.")
+  @Option(
+      names = "--id",
+      description = "Its name, unique in the cluster. Default: made up, and kept in --data.")
   String id;
 
   @Option(names = "--region", required = true, description = "The region that it runs in.")
@@ -90,9 +92,14 @@ final class NodeOptions {
     return NodeInfo.newBuilder()
         .setId(id)
         .setRegion(region)
-        .setAddress(advertise == null ? listen : advertise)
+        .setCores(cores)
+        .setAddress(address())
         .addAllRoles(EnumSet.copyOf(roles))
         .build();
+  }
+
+  private String address() {
+    return advertise == null ? listen : advertise;
   }
 
   long pretendDelayNanosTo(String other) {
@@ -104,15 +111,15 @@ final class NodeOptions {
 
   /** Throws an IllegalArgumentException that says what is wrong. */
   void check() {
-    require(id.matches(NAME), "--id takes up to 63 letters, digits, '.', '_' and '-'");
+    require(
+        id == null || id.matches(NAME), "--id takes up to 63 letters, digits, '.', '_' and '-'");
     require(region.matches(NAME), "--region takes up to 63 letters, digits, '.', '_' and '-'");
     require(!roles.isEmpty() && ROLES.containsAll(roles), "--roles takes some of " + ROLES);
     seeds.forEach(Sockets::parse);
     List.of(listen, http).forEach(Sockets::parse);
     require(
-        !Set.of("0.0.0.0", "::", "[::]")
-            .contains(Sockets.parse(self().getAddress()).getHostString()),
-        "other nodes cannot dial " + self().getAddress() + "; give --advertise");
+        !Set.of("0.0.0.0", "::", "[::]").contains(Sockets.parse(address()).getHostString()),
+        "other nodes cannot dial " + address() + "; give --advertise");
     require(Set.copyOf(seeds).size() == seeds.size(), "--seeds names an address twice");
     require(
         !has(Role.COORDINATOR) || seeds.size() >= 3,

@@ -107,6 +107,13 @@ final class ReplicaRoles {
         .toList();
   }
 
+  List<Integer> catchingUp() {
+    return replicas.status().stream()
+        .filter(replica -> !replica.admitted())
+        .map(ReplicaStatus::group)
+        .toList();
+  }
+
   List<String> obstacles() {
     List<String> obstacles = new ArrayList<>();
     for (ReplicaStatus replica : replicas.status()) {

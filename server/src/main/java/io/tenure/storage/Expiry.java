@@ -33,7 +33,6 @@ final class Expiry {
     long renewedNanos;
     long steadySinceNanos;
     long endProposedNanos;
-    boolean atHome;
   }
 
   private final Map<Long, Count> counts = new HashMap<>();
@@ -45,7 +44,6 @@ final class Expiry {
       Count count = counts.get(tenancy.getId());
       if (count == null) {
         count = new Count();
-        count.atHome = tenancy.getTerms().getAtHome();
         count.steadySinceNanos = arrivedNanos;
         count.endProposedNanos = arrivedNanos - PROPOSE_AGAIN_NANOS;
         counts.put(tenancy.getId(), count);
@@ -95,14 +93,9 @@ final class Expiry {
     return Math.max(lengthNanos - quietNanos, graceEndsNanos - nowNanos);
   }
 
-  boolean isServedAtHome(long nowNanos) {
-    for (Count count : counts.values()) {
-      if (count.atHome
-          && nowNanos - count.renewedNanos < STEADY_GAP_NANOS
-          && count.renewedNanos - count.steadySinceNanos > STEADY_AFTER_NANOS) {
-        return true;
-      }
-    }
-    return false;
+  boolean isSteady(TenancyRecord tenancy, long nowNanos) {
+    Count count = counts.get(tenancy.getId());
+    return nowNanos - count.renewedNanos < STEADY_GAP_NANOS
+        && count.renewedNanos - count.steadySinceNanos > STEADY_AFTER_NANOS;
   }
 }

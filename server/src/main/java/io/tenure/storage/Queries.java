@@ -9,13 +9,15 @@ import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.Roster;
+import io.tenure.wire.TenancyRecord;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Answers the questions that need no log entry. The replica may be a deposed leader, so an asker
  * that needs fresh state says how far the log must have been applied.
  */
-record Queries(Table table, Ledger ledger) {
+record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
   /** Returns false if this replica is too far behind. The reply may come on any thread. */
   boolean answer(Question question, Consumer<Answer.Builder> reply) {
     if (table.appliedIndex() < question.getMinIndex()) {
@@ -68,6 +70,9 @@ record Queries(Table table, Ledger ledger) {
     Roster.Builder roster =
         Roster.newBuilder().setIndex(table.appliedIndex()).setLastTenancy(ledger.tenancies.last());
     ledger.tenancies.alive().forEach(tenancy -> roster.addAlive(tenancy.getId()));
+    ledger.tenancies.alive().stream()
+        .filter(isSteady)
+        .forEach(it -> roster.addSteadyHosts(it.getHost()));
     return roster;
   }
 }

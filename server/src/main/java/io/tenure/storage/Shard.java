@@ -45,7 +45,7 @@ public final class Shard implements Machine {
     this.parts = parts;
     this.loop = parts.loop();
     this.ledger = new Ledger(parts.table(), leaseCacheBytes);
-    this.queries = new Queries(parts.table(), ledger);
+    this.queries = new Queries(parts.table(), ledger, it -> expiry.isSteady(it, loop.nanoTime()));
     this.leadership = new Leadership(parts);
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
     this.intake = new Intake(parts.log(), loop, leadership);
@@ -159,8 +159,7 @@ public final class Shard implements Machine {
             .setNumber(batch.getNumber())
             .setVerdict(verdict)
             .setIndex(parts.table().appliedIndex())
-            .setKeyClock(ledger.keys.clock())
-            .setServedAtHome(expiry.isServedAtHome(loop.nanoTime()));
+            .setKeyClock(ledger.keys.clock());
     for (Operation operation : batch.getOperationsList()) {
       if (verdict == Verdict.APPLIED && operation.hasClaim()) {
         result.addClaims(outcomeOf(operation, batch.getTenancy()));

@@ -1,49 +1,34 @@
 package io.tenure.coordinator;
 
+import static io.tenure.wire.NodeInfo.State.DRAINING;
+import static io.tenure.wire.NodeInfo.State.REMOVED;
+import static io.tenure.wire.NodeInfo.State.SERVING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.cluster.Layout;
-import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
-import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Report;
-import io.tenure.wire.Role;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
+/** Where replicas go. */
 class PlannerTest {
-  private static final Policy POLICY = new Policy(3, 5, 2, Duration.ofSeconds(60));
-  private static final Map<String, Integer> ROUND_TRIPS =
-      Map.of(
-          "ab", 30, "ac", 80, "ad", 100, "ae", 150, "bc", 110, "bd", 125, "be", 130, "cd", 40, "ce",
-          140, "de", 120);
-
-  private final Planner planner = new Planner(POLICY);
-  private final Census census = new Census(0);
-  private final List<String> running = new ArrayList<>();
-  private ClusterMap map =
-      Planner.firstMap(
-          "test", Stream.of("a-map", "b-map", "c-map").map(PlannerTest::node).toList());
-  private boolean movesFinish = true;
+  private final Fleet fleet = new Fleet(new Policy(3, 5, 2, Duration.ofSeconds(60)));
 
   @Test
   void withStoresInTwoRegions_thereAreNoShards() {
     run(5, "a-store-1", "a-store-2", "b-store-1", "b-store-2");
 
-    assertThat(shards()).isEmpty();
+    assertThat(fleet.shards()).isEmpty();
   }
 
   @Test
-  void inFiveRegions_eachShardHasItsHomeAndTheTwoNearest() {
+  void inFiveRegions_eachShardHasItsHomeAndTheNearestAndAllStoresHoldAlike() {
     run(5, "a-store-1", "b-store-1", "c-store-1", "d-store-1", "e-store-1");
+    fleet.settle();
 
-    assertThat(shards().stream().map(PlannerTest::regionsOf).distinct())
-        .containsExactly("abc", "bac", "cda", "dca", "edb");
+    assertThat(fleet.shards().stream().map(shard -> regionsOf(shard).substring(0, 2)).distinct())
+        .containsExactly("ab", "ba", "cd", "dc", "ed");
+    assertThat(new Spread(fleet).replicas(_ -> true).getMax()).isLessThanOrEqualTo(7);
   }
 
   @Test
@@ -55,45 +40,29 @@ class PlannerTest {
   }
 
   @Test
-  void withTwoRegionsAboutAsCentral_theyShareTheDirectory() {
-    run(5, "a-store-1", "b-store-1", "c-store-1", "d-store-1", "e-store-1");
+  void whenTwoMoreRegionsCome_theDirectoryMovesToTheTwoMostCentral() {
+    run(5, "a-store-1", "b-store-1", "c-store-1");
+    run(100, "d-store-1", "e-store-1");
 
     // The longest waits are 180, 160, 180, 165 and 270 ms.
-    assertThat(partitions().stream().map(Group::getHome)).containsOnly("b", "d");
-  }
-
-  @Test
-  void whenHostsArrive_eachServesAShardAtHomeAndEachShardHasStandbys() {
-    run(5, "a-store-1", "b-store-1", "c-store-1", "b-host-1", "c-host-1");
-    List<String> hosts = Stream.iterate(1, i -> i + 1).limit(9).map(i -> "a-host-" + i).toList();
-    hosts.forEach(host -> run(1, host));
-
-    List<Group> atA = shards().stream().filter(shard -> shard.getHome().equals("a")).toList();
-    assertThat(atA.stream().flatMap(shard -> shard.getHostsList().stream())).containsAll(hosts);
-    assertThat(atA)
-        .allSatisfy(
-            shard ->
-                assertThat(shard.getHostsList())
-                    .contains("b-host-1", "c-host-1")
-                    .hasSizeLessThan(9));
+    assertThat(partitions().stream().map(partition -> partition.getMembers(0)))
+        .containsOnly("b-store-1", "d-store-1");
   }
 
   @Test
   void whenAStoreIsGoneForGood_itsReplicasMoveWithinItsRegionTwoAtATime() {
     run(5, "a-store-1", "a-store-2", "b-store-1", "c-store-1");
-    running.remove("a-store-1");
-    movesFinish = false;
+    fleet.running.remove("a-store-1");
+    fleet.movesFinish = false;
 
     run(55);
-    assertThat(map.getGroupsList()).allMatch(group -> group.getLeaving().isEmpty());
+    assertThat(moving()).isEmpty();
     run(20);
-    assertThat(map.getGroupsList())
-        .filteredOn(group -> group.getLeaving().equals("a-store-1"))
-        .hasSize(2);
+    assertThat(moving()).extracting(Group::getLeaving).containsExactly("a-store-1", "a-store-1");
 
-    movesFinish = true;
-    run(20);
-    assertThat(shards())
+    fleet.movesFinish = true;
+    run(30);
+    assertThat(fleet.shards())
         .allSatisfy(
             shard -> {
               assertThat(shard.getMembersList())
@@ -103,56 +72,84 @@ class PlannerTest {
   }
 
   @Test
+  void whenAStoreIsRemoved_itsRepairDoesNotWait() {
+    run(5, "a-store-1", "a-store-2", "b-store-1", "c-store-1");
+    fleet.running.remove("a-store-1");
+    fleet.mark("a-store-1", REMOVED);
+
+    run(1);
+
+    assertThat(moving()).hasSize(2);
+  }
+
+  @Test
   void whenARegionIsGoneAndNoFourthExists_noRegionGetsTwoVoters() {
     run(5, "a-store-1", "a-store-2", "b-store-1", "b-store-2", "c-store-1");
-    running.remove("c-store-1");
+    fleet.running.remove("c-store-1");
 
     run(200);
 
-    assertThat(shards())
+    assertThat(fleet.shards())
         .allSatisfy(shard -> assertThat(shard.getMembersList()).contains("c-store-1"));
   }
 
-  private void run(int seconds, String... joining) {
-    running.addAll(List.of(joining));
-    for (int i = 0; i < seconds; i++) {
-      census.advanceTo(census.nowNanos() + Duration.ofSeconds(1).toNanos());
-      running.forEach(id -> census.note(report(id)));
-      map = planner.plan(map, census);
-    }
+  @Test
+  void whileAMemberIsSilentOrCatchingUp_itsGroupsAreNotLevelled() {
+    run(5, "a-store-1", "b-store-1", "c-store-1");
+    fleet.running.remove("c-store-1");
+    run(5);
+
+    run(30, "b-store-2");
+    assertThat(fleet.movesStarted).isZero();
+    fleet.groups().forEach(group -> fleet.catchingUp.add(group.getId()));
+    run(30, "c-store-1");
+    assertThat(fleet.movesStarted).isZero();
+    fleet.catchingUp.clear();
+    run(30);
+    assertThat(fleet.movesStarted).isPositive();
   }
 
-  private Report report(String id) {
-    Report.Builder report = Report.newBuilder().setNode(node(id));
-    ROUND_TRIPS.forEach(
-        (pair, millis) ->
-            report.addDistances(
-                Distance.newBuilder()
-                    .setFromRegion(pair.substring(0, 1))
-                    .setToRegion(pair.substring(1))
-                    .setRoundTripMillis(millis)));
-    for (Group group : movesFinish ? map.getGroupsList() : List.<Group>of()) {
-      report.addLed(
-          Report.Led.newBuilder().setGroup(group.getId()).addAllVoters(group.getMembersList()));
-    }
-    return report.build();
+  @Test
+  void whenACoordinatorDrains_anotherTakesItsSeat() {
+    run(5, "a-map-2");
+    fleet.mark("a-map", DRAINING);
+
+    run(10);
+
+    assertThat(fleet.groups().getFirst().getMembersList())
+        .containsExactly("a-map-2", "b-map", "c-map");
+  }
+
+  @Test
+  void whenARegionsOnlyStoreDrains_itGivesUpTheLeadAndTheMapSaysWhyItKeepsTheRest() {
+    run(5, "a-store-1", "b-store-1", "c-store-1");
+    fleet.mark("a-store-1", DRAINING);
+
+    run(5);
+    assertThat(fleet.shards())
+        .allMatch(shard -> shard.getMembersList().indexOf("a-store-1") > 0)
+        .allMatch(shard -> shard.getHindrance().contains("no other store in its region"));
+
+    fleet.mark("a-store-1", SERVING);
+    run(5);
+    assertThat(fleet.shards())
+        .allMatch(it -> it.getMembers(0).startsWith(it.getHome()) && it.getHindrance().isEmpty());
+  }
+
+  private void run(int seconds, String... joining) {
+    fleet.join(joining);
+    fleet.run(seconds);
+  }
+
+  private List<Group> moving() {
+    return fleet.groups().stream().filter(group -> !group.getLeaving().isEmpty()).toList();
   }
 
   private List<Group> partitions() {
-    return new Layout(map).groups(Group.Kind.PARTITION);
-  }
-
-  private List<Group> shards() {
-    return new Layout(map).groups(Group.Kind.SHARD);
+    return fleet.layout().groups(Group.Kind.PARTITION);
   }
 
   private static String regionsOf(Group group) {
     return String.join("", group.getMembersList().stream().map(id -> id.substring(0, 1)).toList());
-  }
-
-  private static NodeInfo node(String id) {
-    Role role =
-        id.contains("store") ? Role.STORE : id.contains("host") ? Role.HOST : Role.COORDINATOR;
-    return NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1)).addRoles(role).build();
   }
 }

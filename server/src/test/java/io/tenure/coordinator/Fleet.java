@@ -1,0 +1,183 @@
+package io.tenure.coordinator;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Distance;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/**
+ * A planner, and nodes that report to it each second and carry out its moves. A node's id begins
+ * with its region and names its roles. Every new map is held to the {@link Invariants}.
+ */
+final class Fleet {
+  private static final int SECONDS_PER_MOVE = 3;
+  private static final Map<String, Integer> ROUND_TRIPS =
+      Map.of(
+          "ab", 30, "ac", 80, "ad", 100, "ae", 150, "bc", 110, "bd", 125, "be", 130, "cd", 40, "ce",
+          140, "de", 120);
+
+  final Map<String, NodeInfo> running = new TreeMap<>();
+  final Set<Integer> catchingUp = new HashSet<>();
+  ToIntFunction<Group> traffic = _ -> 0;
+  boolean movesFinish = true;
+  int movesStarted;
+  int quietSeconds;
+
+  private final Policy policy;
+  private final Map<Integer, List<String>> voters = new HashMap<>();
+  private final Map<Integer, Integer> secondsMoving = new HashMap<>();
+  private Planner planner;
+  private Census census = new Census(0);
+  private Layout layout;
+
+  Fleet(Policy policy) {
+    this.policy = policy;
+    this.planner = new Planner(policy);
+    join("a-map", "b-map", "c-map");
+    layout = new Layout(Planner.firstMap("test", List.copyOf(running.values())));
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  List<Group> groups() {
+    return layout.map().getGroupsList();
+  }
+
+  List<Group> shards() {
+    return layout.groups(Group.Kind.SHARD);
+  }
+
+  void join(String... ids) {
+    Stream.of(ids).forEach(id -> joinWithCores(id, 1));
+  }
+
+  void joinWithCores(String id, int cores) {
+    var node = NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1)).setCores(cores);
+    new TreeMap<>(Map.of("host", Role.HOST, "store", Role.STORE, "map", Role.COORDINATOR))
+        .forEach((word, role) -> node.addAllRoles(id.contains(word) ? List.of(role) : List.of()));
+    running.put(id, node.build());
+  }
+
+  void mark(String id, NodeInfo.State state) {
+    ClusterMap.Builder map = layout.map().toBuilder();
+    map.getNodesBuilderList().stream()
+        .filter(node -> node.getId().equals(id))
+        .forEach(node -> node.setState(state));
+    layout = new Layout(map.build());
+  }
+
+  /** The new one plans once before it has heard from more than some of the nodes. */
+  void changeCoordinator() {
+    planner = new Planner(policy);
+    census = new Census(census.nowNanos());
+    List<Report> reports = reports();
+    reports.subList(0, reports.size() / 2).forEach(census::note);
+    plan();
+  }
+
+  void run(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      census.advanceTo(census.nowNanos() + Duration.ofSeconds(1).toNanos());
+      groups().forEach(this::carryOutMove);
+      reports().forEach(census::note);
+      plan();
+    }
+  }
+
+  /** Runs until the map has stood still for longer than any of the planner's waits. */
+  void settle() {
+    quietSeconds = 0;
+    for (int seconds = 0; quietSeconds < 100; seconds++) {
+      if (seconds > 1000) {
+        throw new AssertionError("the map never settles");
+      }
+      run(1);
+    }
+  }
+
+  private void plan() {
+    ClusterMap next = planner.plan(layout.map(), census);
+    if (next.equals(layout.map())) {
+      quietSeconds++;
+      return;
+    }
+    quietSeconds = 0;
+    Layout before = layout;
+    layout = new Layout(next);
+    movesStarted += new Invariants(before, layout, census, policy).check();
+  }
+
+  private void carryOutMove(Group group) {
+    List<String> members = group.getMembersList();
+    List<String> old = voters.computeIfAbsent(group.getId(), _ -> members);
+    boolean canMove =
+        movesFinish
+            && hasQuorum(old)
+            && members.stream().allMatch(it -> old.contains(it) || running.containsKey(it));
+    if (canMove
+        && !old.equals(members)
+        && secondsMoving.merge(group.getId(), 1, Integer::sum) >= SECONDS_PER_MOVE) {
+      secondsMoving.remove(group.getId());
+      voters.put(group.getId(), members);
+    }
+  }
+
+  private boolean hasQuorum(List<String> nodes) {
+    return nodes.stream().filter(running::containsKey).count() >= 2;
+  }
+
+  private List<Report> reports() {
+    Map<String, Report.Builder> reports = new TreeMap<>();
+    running.forEach((id, node) -> reports.put(id, Report.newBuilder().setNode(node)));
+    if (layout.map().getDistancesCount() == 0) {
+      reports.values().forEach(report -> report.addAllDistances(distances()));
+    }
+    for (Group group : groups()) {
+      List<String> own = voters.getOrDefault(group.getId(), List.of());
+      if (hasQuorum(own)) {
+        Report.Builder leader = firstOf(own, reports);
+        leader.addLed(Report.Led.newBuilder().setGroup(group.getId()).addAllVoters(own));
+        if (catchingUp.contains(group.getId())) {
+          firstOf(own.reversed(), reports).addCatchingUp(group.getId());
+        }
+      }
+      if (group.getHostsList().stream().anyMatch(reports::containsKey)) {
+        firstOf(group.getHostsList(), reports).putTraffic(group.getId(), traffic.applyAsInt(group));
+      }
+    }
+    return reports.values().stream().map(Report.Builder::build).toList();
+  }
+
+  private static Report.Builder firstOf(List<String> nodes, Map<String, Report.Builder> reports) {
+    return reports.get(nodes.stream().filter(reports::containsKey).findFirst().orElseThrow());
+  }
+
+  private static List<Distance> distances() {
+    List<Distance> distances = new ArrayList<>();
+    new TreeMap<>(ROUND_TRIPS)
+        .forEach(
+            (pair, millis) ->
+                distances.add(
+                    Distance.newBuilder()
+                        .setFromRegion(pair.substring(0, 1))
+                        .setToRegion(pair.substring(1))
+                        .setRoundTripMillis(millis)
+                        .build()));
+    return distances;
+  }
+}

@@ -1,0 +1,74 @@
+package io.tenure.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
+import java.util.List;
+
+/** What must hold of every step from one map to the next. */
+record Invariants(Layout before, Layout after, Census census, Policy policy) {
+  /** Returns how many moves the step starts. */
+  int check() {
+    int started = 0;
+    int levelling = 0;
+    for (Group group : after.map().getGroupsList()) {
+      Group old = before.group(group.getId());
+      assertThat(group.getMembersList().stream().map(after::regionOf).distinct()).hasSize(3);
+      checkHosts(old, group);
+      if (old.getMembersCount() > 0 && !old.getMembersList().equals(group.getMembersList())) {
+        assertThat(group.getRevision()).isGreaterThan(old.getRevision());
+        for (String left : lacking(old.getMembersList(), group.getMembersList())) {
+          checkMove(old, group, left);
+          started++;
+          levelling += isGone(left) || !after.isServing(left) ? 0 : 1;
+        }
+      }
+    }
+    long stores =
+        after.map().getNodesList().stream()
+            .filter(node -> node.getRolesList().contains(Role.STORE))
+            .count();
+    long limit = Math.max(2, stores / 10);
+    long copying =
+        after.map().getGroupsList().stream()
+            .filter(it -> !it.getLeaving().isEmpty())
+            .filter(it -> it.getMembersList().stream().allMatch(census::isAlive))
+            .count();
+    assertThat((long) started).isLessThanOrEqualTo(limit);
+    assertThat(levelling == 0 || copying <= limit).as("few moves at a time").isTrue();
+    return started;
+  }
+
+  private void checkMove(Group old, Group group, String left) {
+    assertThat(lacking(group.getMembersList(), old.getMembersList()))
+        .containsExactly(group.getArriving())
+        .allMatch(after::isServing);
+    assertThat(group.getMembersList()).allMatch(census::isAlive);
+    assertThat(group.getLeaving()).isNotEmpty().isNotIn(group.getMembersList());
+    if (!isGone(left)) {
+      assertThat(group.getLeaving()).isEqualTo(left);
+      assertThat(census.isAlive(left) || !after.isServing(left)).as("a sound group").isTrue();
+    }
+  }
+
+  private void checkHosts(Group old, Group group) {
+    assertThat(group.getWeightsCount()).isEqualTo(group.getHostsCount());
+    assertThat(group.getHostsCount() > 0 || old.getHostsCount() == 0).isTrue();
+    assertThat(group.getHostsList()).doesNotHaveDuplicates();
+    if (group.getHindrance().isEmpty()) {
+      assertThat(group.getHostsList()).allMatch(host -> after.isServing(host) && !isGone(host));
+    }
+  }
+
+  private boolean isGone(String node) {
+    return census.isSilentFor(node, policy.repairAfter())
+        || after.node(node).orElseThrow().getState() == NodeInfo.State.REMOVED;
+  }
+
+  private static List<String> lacking(List<String> these, List<String> in) {
+    return these.stream().filter(it -> !in.contains(it)).toList();
+  }
+}

@@ -1,0 +1,121 @@
+package io.tenure.system.commands;
+
+import static io.tenure.system.Quillroom.add;
+import static io.tenure.system.Quillroom.assertEvent;
+import static io.tenure.system.Quillroom.assertHello;
+import static io.tenure.system.Quillroom.post;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.system.Clusters;
+import io.tenure.testkit.Client;
+import io.tenure.testkit.Cluster;
+import io.tenure.testkit.Keys;
+import io.tenure.testkit.Name;
+import io.tenure.testkit.Patience;
+import io.tenure.testkit.Ports;
+import io.tenure.testkit.Program;
+import io.tenure.testkit.Reply;
+import io.tenure.testkit.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Nodes join a cluster that is in use, with no id of their own, and take their share. */
+class GrowthTest {
+  private static final int COUNTERS = 40;
+  private static final int ROOMS = 20;
+
+  @AutoClose private final Ports ports = Ports.reserve();
+  @AutoClose private final Cluster cluster = Clusters.start("growth");
+  private final Path folder = Clusters.emptyFolder("newcomers");
+  private final Client edge = cluster.edge("a");
+  private final List<Name> counters = fresh("counter", COUNTERS);
+  private final List<Name> rooms = fresh("chat", ROOMS);
+  private final List<Socket> sockets = rooms.stream().map(edge::open).toList();
+  private long rounds;
+
+  @Test
+  void hostAndStoreJoinUnderLoad_theyTakeTheirShareAndNoCallOrSocketFails() {
+    sockets.forEach(socket -> assertHello(socket, 0));
+    callEveryObject();
+
+    try (Program host = join("a", "host", 0);
+        Program store = join("b", "store", 2)) {
+      Patience.await("the new host's share, and the new store's")
+          .until(
+              () -> {
+                callEveryObject();
+                return onNewHost(counters) >= COUNTERS / 6
+                    && onNewHost(rooms) > 0
+                    && newStoreLeadsOneShardAndFollowsAnother();
+              });
+      callEveryObject();
+
+      assertThat(onNewHost(counters)).isLessThan(COUNTERS);
+      assertThat(sockets).allMatch(Socket::isOpen);
+      assertThat(List.of(host, store)).allMatch(Program::isAlive);
+    }
+  }
+
+  /** Each call is made once, with no retry. */
+  private void callEveryObject() {
+    rounds++;
+    for (Name counter : counters) {
+      assertThat(edge.send(add(counter, 1).withKey(Keys.timed())).value().longValue())
+          .isEqualTo(rounds);
+    }
+    for (Name room : rooms) {
+      assertThat(edge.send(post(room, "hello").withKey(Keys.timed()))).matches(Reply::isOk);
+    }
+    sockets.forEach(socket -> assertEvent(socket, rounds));
+  }
+
+  private long onNewHost(List<Name> objects) {
+    return objects.stream()
+        .flatMap(object -> cluster.admin().placementOf(object).owner().stream())
+        .filter(owner -> owner.startsWith("a-host-"))
+        .count();
+  }
+
+  private boolean newStoreLeadsOneShardAndFollowsAnother() {
+    var held =
+        cluster.admin().shards().stream()
+            .filter(shard -> shard.replicas().stream().anyMatch(GrowthTest::isNewStore))
+            .toList();
+    return held.stream()
+            .anyMatch(shard -> shard.leader().filter(GrowthTest::isNewStore).isPresent())
+        && held.stream().anyMatch(shard -> !shard.home().equals("b"))
+        && oldStoreHasBeenRelieved();
+  }
+
+  /** It had seven, and each goes only once its successor votes. */
+  private boolean oldStoreHasBeenRelieved() {
+    return cluster.node("b-node-1").metric("tenure_store_replicas") <= 5;
+  }
+
+  private static boolean isNewStore(String id) {
+    return id.startsWith("b-store-");
+  }
+
+  private Program join(String region, String role, int portOffset) {
+    var command = new ArrayList<>(cluster.region(region).getFirst().command());
+    for (String flag : List.of("--id", "--roles")) {
+      command.subList(command.indexOf(flag), command.indexOf(flag) + 2).clear();
+    }
+    Collections.addAll(
+        command,
+        "--roles=" + role,
+        "--data=" + folder.resolve(role),
+        "--listen=127.0.0.1:" + (ports.first() + portOffset),
+        "--http=127.0.0.1:" + (ports.first() + portOffset + 1));
+    return Program.start(folder.resolve(role + ".log"), command);
+  }
+
+  private static List<Name> fresh(String type, int count) {
+    return Stream.generate(() -> Name.fresh(type)).limit(count).toList();
+  }
+}
