@@ -28,6 +28,7 @@ final class Member {
   private final Seat seat;
   private final Supplier<Placement> placement;
   private final RestartGate gate;
+  private final Replay replay = new Replay();
   private Voter voter;
   private Leadership leadership;
   private long probedNanos;
@@ -72,6 +73,9 @@ final class Member {
     if (voter != null) {
       voter.tick();
     }
+    if (!replay.isOver() && gate.mayStand()) {
+      replay.observe(engine.raft.lastApplied(), standing().log().index(), now);
+    }
     if (now - probedNanos >= PROBE_EVERY_NANOS) {
       probedNanos = now;
       probe(gate.nextProbes());
@@ -93,10 +97,11 @@ final class Member {
 
   ReplicaStatus status() {
     List<String> voters = engine.raft.leads() ? engine.raft.settledVoters() : List.of();
+    boolean isReplaying = !replay.isOver() && !engine.leader().isEmpty();
     return new ReplicaStatus(
         seat.group(),
         voter != null && gate.mayStand(),
-        gate.waitingFor().orElse(""),
+        gate.waitingFor().orElse(isReplaying ? "Applying its log." : ""),
         engine.leader(),
         engine.term(),
         voters.stream().sorted(Comparator.comparingInt(placement.get()::rank)).toList(),

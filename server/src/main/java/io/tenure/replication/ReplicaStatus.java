@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param admitted whether it is through the restart gate and has caught up with what it heard
  *     there, so that the group could now lose another replica
- * @param waitingFor why it has not been let in, as a sentence; empty once it has
+ * @param waitingFor why it has not been let in, or is not yet up to date, as a sentence; or empty
  * @param leader empty if it knows of none
  * @param voters the committed, stable configuration if this replica leads; otherwise empty
  * @param checkpoints how many it has made since the process started
