@@ -14,11 +14,16 @@ final class Throttle {
   /** Without it, calls that are never answered would shut the throttle for good. */
   private static final double TRICKLE_PER_TICK = 0.2;
 
+  /** The calls that were let in on credit have been refused or lost, and will repay nothing. */
+  private static final long WRITE_OFF_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final int LEAST_BURST = 16;
 
   private final Shares shares;
   private double tokens;
   private long neededNanos;
+  private long answeredNanos;
+  private boolean mayWriteOff;
 
   Throttle(long nowNanos) {
     shares = new Shares(nowNanos);
@@ -41,6 +46,8 @@ final class Throttle {
   }
 
   void answered(int percent, boolean wasServed, long nowNanos) {
+    answeredNanos = nowNanos;
+    mayWriteOff = true;
     if (percent > 0) {
       neededNanos = nowNanos;
     }
@@ -54,6 +61,10 @@ final class Throttle {
 
   /** Returns false once it is no longer needed. */
   boolean tick(long nowNanos) {
+    if (mayWriteOff && nowNanos - answeredNanos > WRITE_OFF_NANOS) {
+      mayWriteOff = false;
+      tokens = Math.max(0, tokens);
+    }
     tokens += tokens < burst() ? TRICKLE_PER_TICK : 0;
     shares.tick(nowNanos);
     return nowNanos - neededNanos < LINGER_NANOS;

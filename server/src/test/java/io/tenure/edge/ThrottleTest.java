@@ -43,6 +43,24 @@ class ThrottleTest {
     assertThat(throttle.tick(1050 * MILLI)).isFalse();
   }
 
+  @Test
+  void theCallsLetInOnCreditAreAllRefused_itOpensAgainWithinASecond() {
+    while (offer(new Client(), 0)) {
+      throttle.answered(300, false, 0);
+    }
+    Client hog = hogs.getFirst();
+
+    int millis = 0;
+    for (; !offer(hog, millis * MILLI); millis += 50) {
+      throttle.tick(millis * MILLI);
+      for (int i = 0; i < 3; i++) {
+        hog.refused(millis * MILLI);
+      }
+    }
+
+    assertThat(millis).isLessThan(1000);
+  }
+
   private void run(int fromMillis, int toMillis) {
     for (int millis = fromMillis; millis < toMillis; millis++) {
       long nowNanos = millis * MILLI;
