@@ -109,13 +109,13 @@ public final class Asker {
         silentSinceNanos.put(asked.sentTo, nowNanos);
         send(asked);
       } else if (nowNanos - asked.sentNanos > DOUBT_NANOS) {
-        leaders.doubt(asked.group);
+        leaders.watch(asked.group);
       }
     }
   }
 
   private void resendSoon(Open asked) {
-    leaders.doubt(asked.group);
+    leaders.watch(asked.group);
     long soonNanos = context.nanoTime() + SOON_NANOS * Math.min(asked.sends, 5);
     if (soonNanos - asked.resendNanos < 0) {
       asked.resendNanos = soonNanos;

@@ -12,6 +12,7 @@ import java.util.Optional;
 /** The best guess at each group's leader. It is asked for only when a guess seems wrong. */
 public final class Leaders {
   private static final long DOUBT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long WATCH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Context context;
   private final Map<Integer, Leader> known = new HashMap<>();
@@ -38,11 +39,20 @@ public final class Leaders {
     return true;
   }
 
-  /** Asks every replica who leads. */
+  /** Asks every replica who leads. This is for a shard's own few hosts. */
   public void doubt(int group) {
+    ask(group, DOUBT_INTERVAL_NANOS);
+  }
+
+  /** The same, for when the whole cluster may be asking. Replicas tell it of a change unasked. */
+  void watch(int group) {
+    ask(group, WATCH_INTERVAL_NANOS);
+  }
+
+  private void ask(int group, long intervalNanos) {
     long nowNanos = context.nanoTime();
     Long lastNanos = doubtedNanos.get(group);
-    if (lastNanos == null || nowNanos - lastNanos >= DOUBT_INTERVAL_NANOS) {
+    if (lastNanos == null || nowNanos - lastNanos >= intervalNanos) {
       doubtedNanos.put(group, nowNanos);
       for (String member : members(group)) {
         context.outbox().send(Address.replica(member, group), WhoLeads.getDefaultInstance());

@@ -69,7 +69,7 @@ public final class Coordinator implements Machine {
                   answer -> leadership.answer(from, question.getId(), answer),
                   () -> leadership.decline(from, question));
       case Question question -> leadership.decline(from, question);
-      case WhoLeads _ -> leadership.tell(from);
+      case WhoLeads _ -> leadership.keepInformed(from);
       default -> {}
     }
   }

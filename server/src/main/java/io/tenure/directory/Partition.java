@@ -55,7 +55,7 @@ public final class Partition implements Machine {
     switch (message) {
       case Question question when question.hasFindHome() -> lookups.add(from, question);
       case Question question -> consider(from, question);
-      case WhoLeads _ -> leadership.tell(from);
+      case WhoLeads _ -> leadership.keepInformed(from);
       default -> {}
     }
   }

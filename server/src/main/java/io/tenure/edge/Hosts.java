@@ -181,10 +181,13 @@ final class Hosts {
     long nowNanos = context.nanoTime();
     budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
     troubled.clear();
+    Pulse.Pauses pauses =
+        Pulse.Pauses.among(
+            count(peer -> !peer.subscriptions().isEmpty()), count(peer -> peer.pulse().isDown()));
     for (var entry : List.copyOf(peers.entrySet())) {
       Peer peer = entry.getValue();
       if (peer.pulse()
-          .tick(nowNanos, !peer.attempts().isEmpty(), !peer.subscriptions().isEmpty())) {
+          .tick(nowNanos, !peer.attempts().isEmpty(), !peer.subscriptions().isEmpty(), pauses)) {
         context.outbox().send(Address.host(entry.getKey()), Ping.getDefaultInstance());
       }
       if (peer.pulse().isDown()) {
@@ -192,10 +195,18 @@ final class Hosts {
         peer.all().forEach(sent -> troubleAt(sent.route().shard()));
         boolean isCutOff = isCutOff(entry.getKey());
         lose(peer.all(), sent -> isCutOff || sent.route().tenancy() == 0);
+        if (isCutOff && context.layout().node(entry.getKey()).isEmpty()) {
+          // It has left the cluster.
+          peers.remove(entry.getKey());
+        }
       } else {
         chaseSlowAttempts(peer, nowNanos);
       }
     }
+  }
+
+  private int count(Predicate<Peer> which) {
+    return (int) peers.values().stream().filter(which).count();
   }
 
   private void chaseSlowAttempts(Peer peer, long nowNanos) {

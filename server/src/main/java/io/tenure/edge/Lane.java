@@ -9,6 +9,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Receiver;
+import io.tenure.wire.Roster;
 import io.tenure.wire.Suspended;
 import java.time.Duration;
 import java.util.HashMap;
@@ -124,6 +125,7 @@ public final class Lane implements Receiver {
         inspector.heard(from.node(), leader);
       }
       case Echo echo -> calls.door.lag.returned(echo);
+      case Roster roster -> rosters.update(roster.getShard(), roster);
       case Suspended suspended -> rosters.check(suspended.getShard());
       default -> hosts.receive(from.node(), message);
     }

@@ -8,8 +8,24 @@ final class Pulse {
   private static final long QUIET_WITH_ROOMS_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long PING_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
   private static final long PING_WHILE_DOWN_NANOS = Duration.ofMillis(300).toNanos();
+  private static final long DOUBT_AGAIN_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long NANOS_PER_HOST = Duration.ofMillis(50).toNanos();
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** For the pings that no call waits on. The more hosts get them, the less often each does. */
+  record Pauses(long withRoomsNanos, long whileDownNanos) {
+    static Pauses among(int hostsWithRooms, int hostsDown) {
+      return new Pauses(
+          Math.clamp(hostsWithRooms * NANOS_PER_HOST, QUIET_WITH_ROOMS_NANOS, LONGEST_PAUSE_NANOS),
+          Math.clamp(hostsDown * NANOS_PER_HOST, PING_WHILE_DOWN_NANOS, LONGEST_PAUSE_NANOS));
+    }
+  }
 
   private long heardNanos;
+
+  /** When it was last heard, or last had no reason to speak. */
+  private long quietSinceNanos;
+
   private long pingedNanos;
   private long downSinceNanos;
   private boolean pinged;
@@ -18,7 +34,9 @@ final class Pulse {
   private boolean stopping;
 
   Pulse(long nowNanos) {
-    heardNanos = nowNanos;
+    heardNanos = nowNanos - DOUBT_AGAIN_NANOS;
+    pingedNanos = heardNanos;
+    quietSinceNanos = nowNanos;
   }
 
   boolean isDown() {
@@ -31,6 +49,7 @@ final class Pulse {
 
   void heard(long nowNanos) {
     heardNanos = nowNanos;
+    quietSinceNanos = nowNanos;
     pinged = false;
     // Whoever speaks after a break may be the next process. If not, its next reply says so.
     stopping &= !down;
@@ -46,7 +65,7 @@ final class Pulse {
     stopping = isStopping;
   }
 
-  /** Until the next tick, it counts as if calls were waiting on it. */
+  /** The next tick pings it, unless it has just been heard or has lately been pinged. */
   void doubt() {
     doubted = true;
   }
@@ -60,24 +79,33 @@ final class Pulse {
   }
 
   /** Returns whether to ping now. */
-  boolean tick(long nowNanos, boolean hasCalls, boolean hasRooms) {
+  boolean tick(long nowNanos, boolean hasCalls, boolean hasRooms, Pauses pauses) {
     if (pinged && nowNanos - pingedNanos > PING_TIMEOUT_NANOS) {
       markDown(nowNanos);
     }
-    boolean isAwaited = hasCalls || doubted;
-    doubted = false;
-    if (!isAwaited && !hasRooms) {
-      heardNanos = nowNanos;
+    if (!hasCalls && !hasRooms) {
+      quietSinceNanos = nowNanos;
     }
-    long quietNanos = isAwaited ? QUIET_WITH_CALLS_NANOS : QUIET_WITH_ROOMS_NANOS;
-    boolean isDue =
-        down
-            ? !pinged || nowNanos - pingedNanos > PING_WHILE_DOWN_NANOS
-            : !pinged && nowNanos - heardNanos > quietNanos;
+    boolean isDue = down ? isDueWhileDown(nowNanos, pauses) : isDue(nowNanos, hasCalls, pauses);
+    doubted = false;
     if (isDue) {
       pinged = true;
       pingedNanos = nowNanos;
     }
     return isDue;
+  }
+
+  private boolean isDue(long nowNanos, boolean hasCalls, Pauses pauses) {
+    long quietNanos = hasCalls ? QUIET_WITH_CALLS_NANOS : pauses.withRoomsNanos();
+    boolean isInDoubt =
+        doubted
+            && nowNanos - heardNanos > QUIET_WITH_CALLS_NANOS
+            && nowNanos - pingedNanos >= DOUBT_AGAIN_NANOS;
+    return !pinged && (isInDoubt || nowNanos - quietSinceNanos > quietNanos);
+  }
+
+  private boolean isDueWhileDown(long nowNanos, Pauses pauses) {
+    long pauseNanos = doubted ? PING_WHILE_DOWN_NANOS : pauses.whileDownNanos();
+    return !pinged || nowNanos - pingedNanos > pauseNanos;
   }
 }

@@ -15,8 +15,8 @@ import java.util.Set;
  * objects, so that they need not be discovered one by one. Asked for only when something is amiss.
  */
 final class Rosters {
-  /** Just under a lane's tick, since a failover waits for the next answer. */
-  private static final long INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+  /** A failover does not wait for this: a shard tells recent askers when a tenancy ends. */
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final class Known {
     Roster roster = Roster.getDefaultInstance();
@@ -67,15 +67,25 @@ final class Rosters {
           Question.newBuilder()
               .setRoster(Question.Plain.getDefaultInstance())
               .setMinIndex(known.roster.getIndex());
-      asker.ask(shard, question, () -> true, answer -> update(known, answer.getRoster()));
+      asker.ask(
+          shard,
+          question,
+          () -> true,
+          answer -> {
+            known.asking = false;
+            update(shard, answer.getRoster());
+          });
     }
   }
 
-  private void update(Known known, Roster roster) {
+  void update(int shard, Roster roster) {
+    Known known = knownOf(shard);
+    if (roster.getIndex() < known.roster.getIndex()) {
+      return;
+    }
     boolean isNews =
         roster.getLastTenancy() != known.roster.getLastTenancy()
             || !roster.getAliveList().equals(known.roster.getAliveList());
-    known.asking = false;
     known.roster = roster;
     known.orphans.removeIf(tenancy -> hasEnded(roster, tenancy));
     if (isNews) {

@@ -10,18 +10,23 @@ import io.tenure.wire.Question;
 public final class Leadership {
   private final String node;
   private final Outbox outbox;
+  private final Watchers watchers;
   private Leader leader;
   private boolean leads;
 
   public Leadership(Machine.Parts parts) {
     this.node = parts.node();
     this.outbox = parts.outbox();
+    this.watchers = new Watchers(parts.loop());
     this.leader = Leader.newBuilder().setGroup(parts.group()).build();
   }
 
   public void changed(String newLeader, long term) {
     leader = leader.toBuilder().setNode(newLeader).setTerm(term).build();
     leads = newLeader.equals(node);
+    if (!newLeader.isEmpty()) {
+      watchers.all().forEach(this::tell);
+    }
   }
 
   /** This replica may have been deposed without knowing. Only a commit proves that it has not. */
@@ -31,6 +36,12 @@ public final class Leadership {
 
   public long term() {
     return leader.getTerm();
+  }
+
+  /** Says who leads now, and again if that changes in the next moments. */
+  public void keepInformed(Address asker) {
+    watchers.add(asker);
+    tell(asker);
   }
 
   public void tell(Address asker) {

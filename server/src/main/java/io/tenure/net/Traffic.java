@@ -5,9 +5,13 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Leader;
+import io.tenure.wire.MapOffered;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.ReportWanted;
+import io.tenure.wire.Reports;
+import io.tenure.wire.Roster;
 import io.tenure.wire.WhoLeads;
 
 final class Traffic {
@@ -25,6 +29,10 @@ final class Traffic {
         || message instanceof Answer
         || message instanceof WhoLeads
         || message instanceof Leader
+        || message instanceof Roster
+        || message instanceof Reports
+        || message instanceof ReportWanted
+        || message instanceof MapOffered
         || message instanceof Ping;
   }
 }

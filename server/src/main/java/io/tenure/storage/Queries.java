@@ -66,7 +66,7 @@ record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
     return true;
   }
 
-  private Roster.Builder roster() {
+  Roster.Builder roster() {
     Roster.Builder roster =
         Roster.newBuilder().setIndex(table.appliedIndex()).setLastTenancy(ledger.tenancies.last());
     ledger.tenancies.alive().forEach(tenancy -> roster.addAlive(tenancy.getId()));

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
+import io.tenure.group.Watchers;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -16,6 +17,7 @@ import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
+import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.WhoLeads;
@@ -38,6 +40,7 @@ public final class Shard implements Machine {
   private final Expiry expiry = new Expiry();
   private final KeyClockKeeper keyClock;
   private final Intake intake;
+  private final Watchers rosterWatchers;
   private long lastTickNanos;
 
   /** The key window is how long the result of a call is kept under its idempotency key. */
@@ -49,6 +52,7 @@ public final class Shard implements Machine {
     this.leadership = new Leadership(parts);
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
     this.intake = new Intake(parts.log(), loop, leadership);
+    this.rosterWatchers = new Watchers(loop);
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -59,7 +63,7 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question -> consider(from, question);
-      case WhoLeads _ -> leadership.tell(from);
+      case WhoLeads _ -> leadership.keepInformed(from);
       default -> {}
     }
   }
@@ -81,6 +85,9 @@ public final class Shard implements Machine {
   }
 
   private void consider(Address asker, Question question) {
+    if (question.hasRoster()) {
+      rosterWatchers.add(asker);
+    }
     if (!leadership.leads()) {
       leadership.decline(asker, question);
     } else if (question.hasOpenTenancy()) {
@@ -113,6 +120,7 @@ public final class Shard implements Machine {
   public void apply(long index, ByteString bytes) {
     ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
     List<Runnable> answers = new ArrayList<>();
+    boolean mayHaveEnded = false;
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
       switch (command.getKindCase()) {
@@ -128,8 +136,10 @@ public final class Shard implements Machine {
               Answer.newBuilder().setTenancy(ledger.tenancies.open(host, command.getOpen()));
           answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
         }
-        case END ->
-            ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+        case END -> {
+          ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+          mayHaveEnded = true;
+        }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
@@ -139,7 +149,15 @@ public final class Shard implements Machine {
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
       answers.forEach(Runnable::run);
+      if (mayHaveEnded) {
+        announceRoster();
+      }
     }
+  }
+
+  private void announceRoster() {
+    Roster roster = queries.roster().setShard(parts.group()).build();
+    rosterWatchers.all().forEach(edge -> parts.outbox().send(edge, roster));
   }
 
   private void observe(long arrivedNanos) {

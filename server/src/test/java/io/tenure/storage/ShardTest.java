@@ -24,12 +24,15 @@ import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Leader;
 import io.tenure.wire.Load;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
+import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,6 +61,32 @@ class ShardTest {
   ShardTest() {
     shard.leaderChanged("store", 1);
     pass(1500);
+  }
+
+  @Test
+  void aTenancyEnds_onlyWhoHasLatelyAskedForTheRosterIsTold() {
+    Question.Builder roster = Question.newBuilder().setRoster(Question.Plain.getDefaultInstance());
+    long tenancy = open();
+    shard.receive(Address.edgeLane("early", 0), roster.build());
+    pass(1500);
+    assertThat(ask(roster).getRoster().getAliveList()).containsExactly(tenancy);
+    sent.clear();
+
+    pass(1500);
+
+    assertThat(sent)
+        .singleElement()
+        .isInstanceOfSatisfying(Roster.class, told -> assertThat(told.getAliveList()).isEmpty());
+  }
+
+  @Test
+  void theLeaderChanges_whoHasLatelyAskedWhoLeadsIsTold() {
+    exchange(WhoLeads.getDefaultInstance());
+
+    shard.leaderChanged("other", 2);
+
+    assertThat(sent.getLast())
+        .isEqualTo(Leader.newBuilder().setGroup(1).setNode("other").setTerm(2).build());
   }
 
   @Test
