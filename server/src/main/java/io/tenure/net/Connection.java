@@ -88,6 +88,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    transport.tally.connections.incrementAndGet();
     Sockets.avoidProbingPauses(channel);
     if (met != null) {
       ByteBuf preface = context.alloc().buffer();
@@ -195,6 +196,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
   private void send(Frame frame) {
     ByteBuf out = channel.alloc().buffer();
     frame.writeTo(out);
+    transport.tally.wrote(1, out.readableBytes());
     channel.writeAndFlush(out, channel.voidPromise());
   }
 
@@ -246,6 +248,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    transport.tally.connections.decrementAndGet();
     if (peer != null) {
       transport.incumbencyOf(peer).ended(this);
     }

@@ -50,7 +50,7 @@ final class Link {
     return queuedBytes.get();
   }
 
-  boolean isConnected() {
+  private boolean isConnected() {
     return connection != null && !connection.isParting();
   }
 
@@ -106,8 +106,8 @@ final class Link {
       int expectedBytes = (int) Math.min(queuedBytes.get(), WRITE_BYTES / 16);
       ByteBuf out = connection.channel().alloc().ioBuffer(expectedBytes);
       // Each gets its share of a write, so that a checkpoint on its way does not starve calls.
-      takeDueFrames(urgent, dueNanos, out);
-      takeDueFrames(ordinary, dueNanos, out);
+      int frames = takeDueFrames(urgent, dueNanos, out) + takeDueFrames(ordinary, dueNanos, out);
+      transport.tally.wrote(frames, out.readableBytes());
       queuedBytes.addAndGet(-out.readableBytes());
       restUntilNanos = out.readableBytes() < WRITE_BYTES ? beatFrom(nowNanos) : nowNanos;
       connection.write(out);
@@ -132,11 +132,13 @@ final class Link {
     return queue.isEmpty() ? Long.MAX_VALUE : queue.element().sentNanos() - dueNanos;
   }
 
-  private static void takeDueFrames(Queue<Queued> queue, long dueNanos, ByteBuf out) {
+  private static int takeDueFrames(Queue<Queued> queue, long dueNanos, ByteBuf out) {
     int limit = out.readableBytes() + WRITE_BYTES;
-    while (out.readableBytes() < limit && waitNanos(queue, dueNanos) <= 0) {
+    int count = 0;
+    for (; out.readableBytes() < limit && waitNanos(queue, dueNanos) <= 0; count++) {
       queue.remove().frame().writeTo(out);
     }
+    return count;
   }
 
   /** Does nothing if there is a connection, or one is being made. */

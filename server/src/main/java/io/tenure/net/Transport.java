@@ -38,8 +38,13 @@ public final class Transport {
   private static final long BACKED_UP_BYTES = Math.min(32 << 20, HEAP_BYTES / 16);
   static final long MAX_QUEUED_BYTES = Math.max(128 << 20, HEAP_BYTES / 4);
 
-  /** So many are cheap to keep, and a small cluster then never waits for a new connection. */
+  /**
+   * A cluster of so many nodes keeps every link, and so never waits for a new one. In a larger one
+   * even a node with few links lets them go, or every seed would have a thousand.
+   */
   static final int LINKS_ALWAYS_KEPT = 32;
+
+  public final Tally tally = new Tally();
 
   private final NodeInfo self;
   private final EventLoop loop;
@@ -122,12 +127,7 @@ public final class Transport {
   }
 
   boolean canDoWithout(String peer) {
-    return !warm.contains(peer)
-        && links.values().stream()
-            .filter(Link::isConnected)
-            .skip(LINKS_ALWAYS_KEPT)
-            .findAny()
-            .isPresent();
+    return !warm.contains(peer) && addresses.size() > LINKS_ALWAYS_KEPT;
   }
 
   /** Each link is bounded, but there may be hundreds. The one that is furthest behind goes. */

@@ -74,6 +74,7 @@ final class Node implements NodeControls {
     HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
+    wiring.transport.tally.bindTo(meters);
     // Both ports first, so that a node which cannot have them has touched no replica.
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));

@@ -1,6 +1,6 @@
 package io.tenure.net;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -37,9 +37,13 @@ class IdleLinkTest {
       home.runPendingTasks();
     }
 
+    /** In steps, since a tick that runs over half a second late skips the next. */
     void passSecond() {
-      channel.advanceTimeBy(1, SECONDS);
-      channel.runPendingTasks();
+      channel.freezeTime();
+      for (int i = 0; i < 10; i++) {
+        channel.advanceTimeBy(100, MILLISECONDS);
+        channel.runPendingTasks();
+      }
     }
 
     boolean carryTo(End other) {
@@ -80,7 +84,18 @@ class IdleLinkTest {
   }
 
   @Test
-  void theNodeHasFewLinks_anUnusedOneStays() {
+  void aNodeOfALargeClusterHasOnlyOneLink_itClosesAllTheSame() {
+    for (int i = 0; i < Transport.LINKS_ALWAYS_KEPT; i++) {
+      caller.transport.locate(node("other-" + i));
+    }
+
+    passSeconds(2 * Silence.TICKS_WHEN_UNUSED);
+
+    assertThat(caller.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void theClusterIsSmall_anUnusedOneStays() {
     caller.gainPeers(Transport.LINKS_ALWAYS_KEPT - 1);
 
     passSeconds(2 * Silence.TICKS_WHEN_UNUSED);

@@ -1,0 +1,30 @@
+package io.tenure.net;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What a node's links carry, and how many there are. */
+public final class Tally {
+  final AtomicLong connections = new AtomicLong();
+  final AtomicLong frames = new AtomicLong();
+
+  /** Each is one packet, unless it is larger than the network's. */
+  final AtomicLong writes = new AtomicLong();
+
+  final AtomicLong bytes = new AtomicLong();
+
+  public void bindTo(MeterRegistry meters) {
+    Gauge.builder("tenure.net.connections", connections::get).register(meters);
+    FunctionCounter.builder("tenure.net.sent.frames", frames, AtomicLong::get).register(meters);
+    FunctionCounter.builder("tenure.net.sent.writes", writes, AtomicLong::get).register(meters);
+    FunctionCounter.builder("tenure.net.sent.bytes", bytes, AtomicLong::get).register(meters);
+  }
+
+  void wrote(int frameCount, int byteCount) {
+    frames.addAndGet(frameCount);
+    writes.incrementAndGet();
+    bytes.addAndGet(byteCount);
+  }
+}
