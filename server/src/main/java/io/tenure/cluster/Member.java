@@ -61,7 +61,7 @@ public final class Member implements Receiver {
   private final MapCopy copy;
   private final Uplink uplink;
   private final Dependents dependents;
-  private Report lastReport = Report.getDefaultInstance();
+  private Report lastNews = Report.getDefaultInstance();
   private long reportedNanos;
   private long mapChangedNanos;
   private long fetchedNanos;
@@ -111,8 +111,9 @@ public final class Member implements Receiver {
     uplink.tick();
     if (isReportDue()) {
       reportedNanos = context.nanoTime();
-      lastReport = report();
-      uplink.send(bundle().addAllReports(dependents.takeReports()).addReports(lastReport).build());
+      lastNews = news();
+      uplink.send(
+          bundle().addAllReports(dependents.takeReports()).addReports(report(lastNews)).build());
     }
   }
 
@@ -124,23 +125,21 @@ public final class Member implements Receiver {
     }
     // While the map is changing, the next change is likely to wait for what we have to say.
     boolean isEager = nowNanos - mapChangedNanos < EAGER_NANOS;
-    return sinceNanos >= REPORT_NANOS || dependents.haveReports() || (isEager && hasNews());
+    return sinceNanos >= REPORT_NANOS
+        || dependents.haveReports()
+        || (isEager && !news().equals(lastNews));
   }
 
-  private boolean hasNews() {
-    return !report().toBuilder()
-        .setMapVersion(lastReport.getMapVersion())
-        .build()
-        .equals(lastReport);
+  /** The part of a report that the coordinator acts on. */
+  private Report news() {
+    return owner.duties().addAllDistances(surveyor.findings()).build();
   }
 
-  private Report report() {
-    return owner
-        .duties()
+  private Report report(Report news) {
+    return news.toBuilder()
         .setNode(context.self())
         .setMapVersion(copy.version())
         .setVitals(owner.vitals())
-        .addAllDistances(surveyor.findings())
         .build();
   }
 
@@ -149,7 +148,7 @@ public final class Member implements Receiver {
   }
 
   private void reportDirectly(Address leader) {
-    context.outbox().send(leader, bundle().addReports(report()).build());
+    context.outbox().send(leader, bundle().addReports(report(news())).build());
     uplink.doubt();
   }
 

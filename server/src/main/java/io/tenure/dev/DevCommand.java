@@ -47,6 +47,9 @@ public final class DevCommand implements Callable<Integer> {
   @Option(names = "--stores", paramLabel = "N", description = "Store processes per region.")
   Integer stores;
 
+  @Option(names = "--coordinators-apart", description = "Coordinators get processes of their own.")
+  boolean coordinatorsApart;
+
   @Option(
       names = "--rtt",
       paramLabel = "MS,MS,MS",
@@ -85,7 +88,8 @@ public final class DevCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     PrintWriter err = spec.commandLine().getErr();
     try {
-      Layout layout = Layout.of(edges, hosts, stores);
+      Layout counted = Layout.of(edges, hosts, stores);
+      Layout layout = coordinatorsApart ? counted.withCoordinatorsApart() : counted;
       NodeCommands commands = plan(layout);
       commands.folder().check(layout);
       Preflight.checkNoSurvivors(commands.folder(), commands.nodes());

@@ -7,10 +7,11 @@ import java.util.List;
  * How the roles are spread over the processes of each region.
  *
  * @param separate false for one process per region with every role, when the counts are all 1
+ * @param coordinatorsApart false if each region's first store is its coordinator too
  */
-record Layout(boolean separate, int edges, int hosts, int stores) {
+record Layout(boolean separate, int edges, int hosts, int stores, boolean coordinatorsApart) {
   static final List<String> REGIONS = List.of("a", "b", "c");
-  static final Layout COMBINED = new Layout(false, 1, 1, 1);
+  static final Layout COMBINED = new Layout(false, 1, 1, 1, false);
 
   /** A node takes two ports, and all of them lie within 999 of the first. */
   private static final int MOST_NODES = 500;
@@ -24,13 +25,21 @@ record Layout(boolean separate, int edges, int hosts, int stores) {
     }
     var layout =
         new Layout(
-            true, count("--edges", edges), count("--hosts", hosts), count("--stores", stores));
+            true,
+            count("--edges", edges),
+            count("--hosts", hosts),
+            count("--stores", stores),
+            false);
     if (layout.nodeCount() > MOST_NODES) {
       throw new CannotStart(
           "that makes %d nodes, and there are ports for %d"
               .formatted(layout.nodeCount(), MOST_NODES));
     }
     return layout;
+  }
+
+  Layout withCoordinatorsApart() {
+    return new Layout(true, edges, hosts, stores, true);
   }
 
   private static int count(String option, Integer given) throws CannotStart {
@@ -41,7 +50,7 @@ record Layout(boolean separate, int edges, int hosts, int stores) {
   }
 
   int nodeCount() {
-    return REGIONS.size() * (separate ? edges + hosts + stores : 1);
+    return REGIONS.size() * posts().size();
   }
 
   /** The nodes, edges first. Their HTTP ports count up from the first, and the others follow. */
@@ -76,9 +85,14 @@ record Layout(boolean separate, int edges, int hosts, int stores) {
     for (int number = 1; number <= hosts; number++) {
       posts.add(new Post("host-" + number, List.of("host")));
     }
-    posts.add(new Post("store-1", List.of("store", "coordinator")));
+    posts.add(
+        new Post(
+            "store-1", coordinatorsApart ? List.of("store") : List.of("store", "coordinator")));
     for (int number = 2; number <= stores; number++) {
       posts.add(new Post("store-" + number, List.of("store")));
+    }
+    if (coordinatorsApart) {
+      posts.add(new Post("coordinator-1", List.of("coordinator")));
     }
     return posts;
   }
@@ -88,6 +102,7 @@ record Layout(boolean separate, int edges, int hosts, int stores) {
    * data folder suits any layout that agrees on this.
    */
   String storeOptions() {
-    return separate ? "--stores " + stores : "none of --edges, --hosts and --stores";
+    String apart = coordinatorsApart ? " --coordinators-apart" : "";
+    return separate ? "--stores " + stores + apart : "none of --edges, --hosts and --stores";
   }
 }

@@ -53,6 +53,10 @@ abstract class FaultTest {
   void assertLeadershipAndObjectGoHome(Name object) {
     cluster.restartTheDead();
     cluster.awaitLeadersAtHome();
+    assertObjectGoesHome(object);
+  }
+
+  void assertObjectGoesHome(Name object) {
     Patience.await(object + " back at home")
         .until(
             () -> cluster.admin().placementOf(object),

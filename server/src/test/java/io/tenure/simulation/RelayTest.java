@@ -1,0 +1,141 @@
+package io.tenure.simulation;
+
+import static java.util.Comparator.comparingInt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reports and the map when those who pass them on fail. Any silence of 4 s would move replicas. */
+class RelayTest {
+  private final ScaleCluster cluster = new ScaleCluster(1, 100, Duration.ofSeconds(4));
+  private final World world = cluster.world;
+
+  @BeforeEach
+  void form() {
+    cluster.form();
+    cluster.settle();
+    cluster.network.resetMeters();
+    world.runFor(3000);
+  }
+
+  @Test
+  void aRelayDies_nothingMovesAndChangesStillReachEveryNode() {
+    ClusterMap before = cluster.newest().map();
+
+    busiestEdge().node.kill();
+    world.runFor(15_000);
+
+    assertThat(cluster.newest().map().getGroupsList()).isEqualTo(before.getGroupsList());
+    assertNewcomerIsKnownEverywhere();
+  }
+
+  @Test
+  void aRelayAnswersButReachesNoCoordinator_nothingMoves() {
+    ClusterMap before = cluster.newest().map();
+    String relay = busiestEdge().node.id();
+
+    cluster.network.drops = (from, to) -> from.equals(relay) && to.contains("coordinator");
+    world.runFor(40_000);
+
+    assertThat(cluster.newest().map()).isEqualTo(before);
+  }
+
+  @Test
+  void onlyDirectQuestionsGetThrough_nothingMoves() {
+    ClusterMap before = cluster.newest().map();
+    String leader = cluster.coordinators().leader().id();
+
+    cluster.network.drops = (from, to) -> !from.equals(leader) && !to.equals(leader);
+    world.runFor(30_000);
+
+    assertThat(cluster.newest().map()).isEqualTo(before);
+  }
+
+  @Test
+  void everyCoordinatorFreezesForAWhile_nothingMoves() {
+    ClusterMap before = cluster.newest().map();
+
+    cluster.alive(Role.COORDINATOR).forEach(coordinator -> coordinator.node.freeze());
+    world.runFor(20_000);
+    cluster.alive(Role.COORDINATOR).forEach(coordinator -> coordinator.node.thaw());
+    world.runFor(15_000);
+
+    assertThat(cluster.newest().map()).isEqualTo(before);
+    assertNewcomerIsKnownEverywhere();
+  }
+
+  @Test
+  void aStoreReallyDies_itsReplicasMove() {
+    SimNode store = cluster.alive(Role.STORE).getLast().node;
+
+    store.kill();
+    world.runFor(40_000);
+
+    assertThat(cluster.newest().map().getGroupsList())
+        .noneMatch(group -> group.getMembersList().contains(store.id()));
+  }
+
+  @Test
+  void aNodeRestartsWithAMapThatDiffers_itNoticesAtTheNextChangeAndGetsTheRightOne() {
+    ScaleProcess odd = cluster.alive(Role.EDGE).getLast();
+    odd.node.kill();
+    odd.layout = new Layout(odd.layout.map().toBuilder().removeNodes(0).build());
+    odd.node.start();
+
+    assertNewcomerIsKnownEverywhere();
+    assertThat(cluster.meters.counter("tenure.map.divergences").count()).isEqualTo(1);
+  }
+
+  @Test
+  void theCoordinatorsAreDownWhenANodeRestartsWithAnOldMap_itCatchesUpFromItsRegion() {
+    ScaleProcess late = cluster.alive(Role.EDGE).getLast();
+    late.node.kill();
+    assertNewcomerIsKnownEverywhere();
+    cluster.alive(Role.COORDINATOR).forEach(coordinator -> coordinator.node.kill());
+
+    late.node.start();
+    world.runFor(3000);
+
+    assertThat(late.layout).isSameAs(cluster.newest());
+  }
+
+  @Test
+  void aNodeTakesTheIdOfOneInAnotherRegion_theRefusalFindsItThroughTheRelays() {
+    SimNode first = cluster.alive(Role.EDGE).getFirst().node;
+    first.kill();
+
+    cluster.add(first.info.toBuilder().setRegion("e").build()).node.start();
+    world.runFor(3000);
+
+    assertThat(cluster.refusals).isNotEmpty().allMatch(why -> why.contains("belongs to a node in"));
+  }
+
+  private void assertNewcomerIsKnownEverywhere() {
+    NodeInfo info = NodeInfo.newBuilder().setId("new").setRegion("c").addRoles(Role.EDGE).build();
+    cluster.add(info).node.start();
+    world.runFor(5000);
+
+    assertThat(cluster.processes)
+        .filteredOn(process -> process.node.isAlive())
+        .allMatch(process -> process.layout.node("new").isPresent());
+  }
+
+  /** An idle edge has no peers but its relay, unless it is one. */
+  private ScaleProcess busiestEdge() {
+    List<ScaleProcess> edges = cluster.alive(Role.EDGE);
+    ScaleProcess busiest = edges.stream().max(comparingInt(this::peersOf)).orElseThrow();
+    assertThat(peersOf(busiest)).isGreaterThan(5);
+    return busiest;
+  }
+
+  private int peersOf(ScaleProcess process) {
+    return cluster.network.meters.get(process.node.id()).peers();
+  }
+}

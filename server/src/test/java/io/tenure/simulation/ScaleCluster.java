@@ -1,0 +1,126 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tenure.cluster.Layout;
+import io.tenure.coordinator.Policy;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Any number of nodes with one role each, which form a cluster by themselves: three coordinators,
+ * and then a store, six hosts and three edges in every ten.
+ */
+final class ScaleCluster {
+  private static final List<Role> TEN =
+      List.of(
+          Role.STORE,
+          Role.HOST,
+          Role.EDGE,
+          Role.HOST,
+          Role.HOST,
+          Role.EDGE,
+          Role.HOST,
+          Role.HOST,
+          Role.EDGE,
+          Role.HOST);
+  private static final int JOIN_MILLIS_PER_NODE = 60;
+  private static final int SETTLE_MILLIS = 15_000;
+  private static final int QUIET_MILLIS = 15_000;
+
+  final World world;
+  final ScaleNetwork network;
+  final Policy policy;
+  final List<String> regions;
+  final List<ScaleProcess> processes = new ArrayList<>();
+  final List<String> refusals = new ArrayList<>();
+  final MeterRegistry meters = new SimpleMeterRegistry();
+
+  private final Map<Integer, ScaleGroup> groups = new HashMap<>();
+  private final TreeMap<Long, Layout> layouts = new TreeMap<>();
+
+  ScaleCluster(long seed, int nodes, Duration repairAfter) {
+    world = new World(seed);
+    network = new ScaleNetwork(world);
+    regions = List.of("a", "b", "c", "d", "e").subList(0, nodes < 20 ? 3 : 5);
+    regions.subList(0, 3).forEach(region -> add(region, Role.COORDINATOR));
+    for (int i = 0; processes.size() < nodes; i++) {
+      add(regions.get(i % regions.size()), TEN.get(i / regions.size() % TEN.size()));
+    }
+    policy = new Policy(regions.size(), 6, 1, repairAfter);
+  }
+
+  private void add(String region, Role role) {
+    int number = processes.size();
+    String id = "%s-%s-%d".formatted(region, role.name().toLowerCase(Locale.ROOT), number);
+    add(
+        NodeInfo.newBuilder()
+            .setId(id)
+            .setRegion(region)
+            .setAddress("machine-%d.example:7500".formatted(number))
+            .addRoles(role)
+            .build());
+  }
+
+  ScaleProcess add(NodeInfo info) {
+    processes.add(new ScaleProcess(this, info));
+    network.add(processes.getLast().node);
+    return processes.getLast();
+  }
+
+  /** The nodes start in any order, a thousand of them in a minute. */
+  void form() {
+    int joinMillis = processes.size() * JOIN_MILLIS_PER_NODE;
+    for (ScaleProcess process : processes) {
+      world.after(
+          world.nanosBetween(0, process.has(Role.COORDINATOR) ? 500 : joinMillis),
+          process.node::start);
+    }
+    world.runFor(joinMillis + SETTLE_MILLIS);
+  }
+
+  /** Runs until the map has stopped changing. */
+  void settle() {
+    for (Layout before = null; before != newest(); world.runFor(QUIET_MILLIS)) {
+      before = newest();
+    }
+  }
+
+  List<NodeInfo> seeds() {
+    return processes.subList(0, 3).stream().map(process -> process.node.info).toList();
+  }
+
+  List<ScaleProcess> alive(Role role) {
+    return processes.stream().filter(it -> it.has(role) && it.node.isAlive()).toList();
+  }
+
+  Layout newest() {
+    return layouts.lastEntry().getValue();
+  }
+
+  ScaleGroup coordinators() {
+    return groups.get(Layout.MAP_GROUP);
+  }
+
+  ScaleGroup group(Group group) {
+    return groups.computeIfAbsent(group.getId(), _ -> new ScaleGroup(world, network, group));
+  }
+
+  /** All nodes must have the same map under one version, and so can share its layout. */
+  Layout layoutOf(ClusterMap map) {
+    Layout layout = layouts.computeIfAbsent(map.getVersion(), _ -> new Layout(map));
+    assertThat(map.equals(layout.map())).as("version %d is one map", map.getVersion()).isTrue();
+    return layout;
+  }
+}

@@ -1,0 +1,116 @@
+package io.tenure.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.Message;
+import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
+import io.tenure.wire.Receiver;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/**
+ * Five regions' links, with a meter at each node. Machines die silently, and nothing else fails.
+ */
+final class ScaleNetwork {
+  private static final Map<String, Integer> ROUND_TRIP_MILLIS =
+      Map.of(
+          "ab", 30, "ac", 80, "ad", 100, "ae", 150, "bc", 110, "bd", 125, "be", 130, "cd", 40, "ce",
+          140, "de", 120);
+  private static final int NEARBY_MILLIS = 3;
+  private static final long NOTICE_SILENCE_NANOS = MILLISECONDS.toNanos(5000);
+  private static final long GIVE_UP_DIALLING_NANOS = MILLISECONDS.toNanos(1700);
+
+  /** One direction between two nodes. */
+  private static final class Wire {
+    long delayNanos;
+    long sentNanos = -1;
+    boolean isConnected;
+    boolean isFailing;
+  }
+
+  final Map<String, SimNode> nodes = new LinkedHashMap<>();
+  final Map<String, Meter> meters = new HashMap<>();
+
+  /** Says which messages vanish on their way, by sender and receiver. */
+  BiPredicate<String, String> drops = (_, _) -> false;
+
+  private final World world;
+  private final Map<String, Map<String, Wire>> wires = new HashMap<>();
+
+  ScaleNetwork(World world) {
+    this.world = world;
+  }
+
+  static long oneWayNanos(SimNode from, SimNode to) {
+    String one = from.info.getRegion();
+    String other = to.info.getRegion();
+    String pair = one.compareTo(other) < 0 ? one + other : other + one;
+    return ROUND_TRIP_MILLIS.getOrDefault(pair, NEARBY_MILLIS) * 500_000L;
+  }
+
+  void add(SimNode node) {
+    nodes.put(node.id(), node);
+    meters.put(node.id(), new Meter(world));
+    wires.put(node.id(), new HashMap<>());
+  }
+
+  void resetMeters() {
+    meters.replaceAll((_, _) -> new Meter(world));
+  }
+
+  Outbox outbox(Address from) {
+    return (to, message) -> {
+      if (to.node().equals(from.node())) {
+        world.after(0, () -> deliver(from, to, message));
+      } else {
+        send(from, to, message);
+      }
+    };
+  }
+
+  private void send(Address from, Address to, Message message) {
+    SimNode sender = nodes.get(from.node());
+    SimNode receiver = nodes.get(to.node());
+    Wire wire = wires.get(from.node()).computeIfAbsent(to.node(), _ -> new Wire());
+    if (!receiver.isAlive() || drops.test(from.node(), to.node())) {
+      if (!wire.isFailing) {
+        meters.get(from.node()).count(to.node(), message, /* isNewPacket= */ true);
+        fail(wire, sender, to.node());
+      }
+      return;
+    }
+    if (!wire.isConnected) {
+      wire.isConnected = true;
+      wire.delayNanos = oneWayNanos(sender, receiver);
+    }
+    // What a node sends to one peer in one instant shares a packet.
+    boolean isNewPacket = wire.sentNanos != world.nowNanos();
+    wire.sentNanos = world.nowNanos();
+    meters.get(from.node()).count(to.node(), message, isNewPacket);
+    meters.get(to.node()).count(from.node(), message, isNewPacket);
+    world.after(wire.delayNanos, () -> deliver(from, to, message));
+  }
+
+  private void fail(Wire wire, SimNode sender, String peer) {
+    wire.isFailing = true;
+    long noticeNanos = wire.isConnected ? NOTICE_SILENCE_NANOS : GIVE_UP_DIALLING_NANOS;
+    wire.isConnected = false;
+    world.after(noticeNanos, () -> wire.isFailing = false);
+    sender
+        .loop()
+        .after(noticeNanos, () -> sender.mailboxes.values().forEach(m -> m.linkLost(peer)));
+  }
+
+  private void deliver(Address from, Address to, Message message) {
+    SimNode node = nodes.get(to.node());
+    Receiver mailbox = node.mailboxes.get(to.mailbox());
+    if (mailbox != null && node.isRunning()) {
+      mailbox.receive(from, message);
+    } else if (mailbox != null) {
+      node.loop().execute(() -> mailbox.receive(from, message));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.tenure.simulation;
+
+import io.tenure.app.Application;
+import io.tenure.app.Turns;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.cluster.Member;
+import io.tenure.coordinator.Coordinator;
+import io.tenure.coordinator.Planner;
+import io.tenure.directory.Partition;
+import io.tenure.edge.Hints;
+import io.tenure.edge.Lane;
+import io.tenure.group.Machine;
+import io.tenure.host.Host;
+import io.tenure.host.IdleRelease;
+import io.tenure.host.MemoryBudget;
+import io.tenure.storage.Shard;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Receiver;
+import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** One node of a {@link ScaleCluster}, wired as a real one is. Its map outlives a restart. */
+final class ScaleProcess implements Member.Owner {
+  private static final Application TYPES = Application.of(Tape.class);
+
+  final SimNode node;
+  Layout layout = Layout.NONE;
+
+  private final ScaleCluster cluster;
+  private final Map<Integer, ScaleGroup> groups = new TreeMap<>();
+
+  ScaleProcess(ScaleCluster cluster, NodeInfo info) {
+    this.cluster = cluster;
+    this.node = new SimNode(cluster.world, info, 1, _ -> boot());
+  }
+
+  boolean has(Role role) {
+    return node.info.getRolesList().contains(role);
+  }
+
+  Lane lane() {
+    return (Lane) node.mailboxes.get(Address.edgeLane(node.id(), 0).mailbox());
+  }
+
+  private void boot() {
+    start(Address.member(node.id()), context -> new Member(context, this));
+    if (has(Role.EDGE)) {
+      start(Address.edgeLane(node.id(), 0), context -> new Lane(context, new Hints(10_000)));
+    }
+    if (has(Role.HOST)) {
+      start(Address.host(node.id()), ScaleProcess::newHost);
+    }
+    follow(layout.map());
+  }
+
+  private static Host newHost(Context context) {
+    Turns turns =
+        (_, code, finished, _) -> context.loop().execute(() -> finished.accept(code.get()));
+    return new Host(
+        context,
+        TYPES::type,
+        turns,
+        IdleRelease.after(Duration.ofMinutes(5)),
+        MemoryBudget.of(() -> SimCluster.PLENTY_OF_BYTES));
+  }
+
+  private void start(Address address, Function<Context, Receiver> logic) {
+    var context =
+        new Context(
+            node.info,
+            address,
+            node.loop(),
+            cluster.network.outbox(address),
+            cluster.world.random.split(),
+            () -> layout,
+            cluster.meters);
+    node.mailboxes.put(address.mailbox(), logic.apply(context));
+  }
+
+  @Override
+  public Collection<NodeInfo> seedsMet() {
+    return cluster.seeds();
+  }
+
+  @Override
+  public int seedCount() {
+    return cluster.seeds().size();
+  }
+
+  @Override
+  public void found(List<NodeInfo> founders) {
+    follow(Planner.firstMap("simulated", founders));
+  }
+
+  @Override
+  public void adopt(ClusterMap map) {
+    layout = cluster.layoutOf(map);
+    follow(layout.map());
+  }
+
+  private void follow(ClusterMap map) {
+    if (!has(Role.STORE) && !has(Role.COORDINATOR)) {
+      return;
+    }
+    for (Group group : map.getGroupsList()) {
+      if (group.getMembersList().contains(node.id())
+          || group.getLearnersList().contains(node.id())
+          || group.getLeaving().equals(node.id())) {
+        groups
+            .computeIfAbsent(group.getId(), _ -> cluster.group(group))
+            .ensure(node, group, machinesFor(group, map));
+      } else if (group.getLeaving().isEmpty() && groups.containsKey(group.getId())) {
+        groups.remove(group.getId()).remove(node);
+      }
+    }
+  }
+
+  private Machine.Factory machinesFor(Group group, ClusterMap map) {
+    return switch (group.getKind()) {
+      case MAP -> parts -> new Coordinator(parts, cluster.policy, map);
+      case PARTITION -> Partition::new;
+      default -> parts -> new Shard(parts, Duration.ofHours(1), () -> SimCluster.PLENTY_OF_BYTES);
+    };
+  }
+
+  @Override
+  public Report.Builder duties() {
+    Report.Builder report = Report.newBuilder();
+    groups.forEach(
+        (id, group) -> {
+          if (group.leader() == node) {
+            report.addLedBuilder().setGroup(id).addAllVoters(group.voters());
+          }
+        });
+    if (node.mailboxes.get(Address.host(node.id()).mailbox()) instanceof Host host) {
+      report.putAllTraffic(host.traffic());
+    }
+    return report;
+  }
+
+  @Override
+  public void refuse(String why) {
+    cluster.refusals.add(node.id() + ": " + why);
+  }
+}

@@ -1,0 +1,58 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.simulation.ScaleRun.Row;
+import io.tenure.simulation.ScaleRun.Stage;
+import io.tenure.wire.Role;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What no node may exceed, however large the cluster. The same limits hold for a thousand nodes,
+ * which take a few minutes: {@code -Dtenure.scale.nodes=1000}.
+ */
+class ScaleTest {
+  private static final ScaleRun RUN =
+      new ScaleRun(1, Integer.getInteger("tenure.scale.nodes", 200));
+
+  @Test
+  void throughTheLossOfAHostARegionAndTheCoordinators_everyCallSucceedsInTime() {
+    System.out.println(RUN);
+    assertThat(RUN.cluster.refusals).isEmpty();
+    assertThat(RUN.load.failures).isEmpty();
+    assertThat(RUN.longestWaitsMillis).allMatch(millis -> millis < 5000);
+  }
+
+  @Test
+  void whateverHappens_aCoordinatorHandlesFewPackets() {
+    assertThat(rows(Role.COORDINATOR))
+        .allMatch(row -> row.packetsPerSecond() < 200 && row.mostPacketsInASecond() < 500)
+        .allMatch(row -> row.stage() != Stage.LOADED || row.peers() < 30);
+  }
+
+  @Test
+  void whileIdle_everyNodeHasFewPeersAndPackets() {
+    assertThat(RUN.rows)
+        .filteredOn(row -> row.stage() == Stage.IDLE)
+        .allMatch(row -> row.peers() < 60 && row.packetsPerSecond() < 150);
+  }
+
+  @Test
+  void duringFailovers_noNodeIsFloodedWithQuestions() {
+    assertThat(RUN.rows).allMatch(row -> row.mostPacketsInASecond() < 1000);
+  }
+
+  @Test
+  void whileTheClusterForms_eachNodeGetsTheWholeMapAboutOnceAndTheLogHoldsOnlyChanges() {
+    ScaleCluster cluster = RUN.cluster;
+    assertThat(cluster.meters.counter("tenure.map.whole.copies").count())
+        .isLessThan(1.5 * cluster.processes.size());
+    assertThat(cluster.coordinators().loggedBytes())
+        .isLessThan(6L * cluster.newest().map().getSerializedSize());
+  }
+
+  private static Stream<Row> rows(Role role) {
+    return RUN.rows.stream().filter(row -> row.role() == role);
+  }
+}
