@@ -65,8 +65,14 @@ def _generate(place, folder, options, edges, arguments_for):
                 *(f"--part={number}/{len(parts)}", f"--region={me.region}", f"--threads={threads}"),
                 *arguments_for(f"load-{number}"),
                 *options.further,
-            ]
+            ],
+            _java_options(me),
         )
+
+
+def _java_options(machine):
+    """The optimising compiler would fill a small machine for a minute, and make its clients late."""
+    return ["-XX:TieredStopAtLevel=1"] if machine.cores <= 2 else []
 
 
 def _edges_in_use(inventory, edges):
@@ -106,7 +112,8 @@ def _listen(place, folder, options):
                 *(f"--warm-up={options.warm_up}s", f"--duration={options.seconds}s"),
                 *(f"--set=sockets={options.room}", f"--json={folder / 'room.json'}"),
                 f"--set=join={min(ROOM_JOIN_SECONDS, options.warm_up)}s",
-            ]
+            ],
+            _java_options(place.me),
         )
 
 
@@ -129,7 +136,8 @@ def _witness(place, folder, options, faults):
         *(f"--seconds={options.warm_up + options.seconds}", f"--seed={options.at + turn}"),
         *("--objects=1", f"--out={folder / 'history'}"),
     ]
-    environment = dict(os.environ, TENURE_NO_BUILD="1", JDK_JAVA_OPTIONS="-XX:MaxRAMPercentage=60")
+    java_options = " ".join(["-XX:MaxRAMPercentage=60", *_java_options(place.me)])
+    environment = dict(os.environ, TENURE_NO_BUILD="1", JDK_JAVA_OPTIONS=java_options)
     sleep_until(options.at)
     subprocess.run([TENURE, "torture", "record", *record], env=environment)
     check = subprocess.run(
