@@ -80,6 +80,8 @@ def _load(packs, scratch, to, summary):
     table, whole = merged.pop(to.resolve().name, ("", None))
     if whole is None:
         return table
+    # The generators cannot see the servers' CPU. The recorders can.
+    table = "".join(line for line in table.splitlines(True) if not line.startswith("servers "))
     table += _bench("plot", f"--time={to / 'time.svg'}", scratch / f"{to.resolve().name}.json")
     summary["load"] = _figures_of(whole)
     summary["timeline"] = _columns_of(whole["timeline"])

@@ -36,7 +36,7 @@ def pack(place, options):
         "metrics.jsonl": _between(place.work / "metrics.jsonl", start, end, METRICS_EVERY_SECONDS),
     }
     for log in [place.job("node").log, *folder.glob("*.log")]:
-        texts[log.name] = "".join(line[:300] + "\n" for line in lines_of(log)[-200:])
+        texts[log.name] = "".join(line[:300] + "\n" for line in _ends(lines_of(log)))
     for file in folder.glob("*.json"):
         texts.setdefault(file.name, json.dumps(json.loads(file.read_text() or "null")))
     options.to.mkdir(parents=True, exist_ok=True)
@@ -47,6 +47,10 @@ def pack(place, options):
             archive.addfile(entry, io.BytesIO(text.encode()))
     running = [job.name for job in place.jobs_of(options.name) if job.pid()]
     return f"still running: {' '.join(running)}" if running else "ok"
+
+
+def _ends(lines):
+    return lines if len(lines) <= 200 else [*lines[:50], "...", *lines[-150:]]
 
 
 def _between(file, start, end, slack_seconds):

@@ -151,9 +151,7 @@ final class BenchCommand implements Callable<Integer> {
     Plan plan = plan(settings, cluster, sharing.part());
     int sockets = plan.seating().seats().size();
     int count =
-        processes == null
-            ? Processes.neededFor(sockets + plan.workload().allConnections())
-            : processes;
+        processes == null ? Processes.neededFor(sockets + plan.allConnections()) : processes;
     log(
         "seed %d; %s, %d objects, %d sockets, %.0f deliveries/s, from %d processes"
             .formatted(

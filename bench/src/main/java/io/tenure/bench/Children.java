@@ -70,7 +70,7 @@ final class Children implements Generator {
   @Override
   public Report measure(Instant start, double rate) throws IOException {
     order(start + " " + rate);
-    return Report.merge(reports.stream().map(Report::read).toList());
+    return Report.readAll(reports);
   }
 
   private void order(String line) throws IOException {

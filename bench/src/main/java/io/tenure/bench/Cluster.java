@@ -26,6 +26,9 @@ record Cluster(
     Geography geography,
     String roundTrips,
     List<Node> nodes) {
+  private static final int FEWEST_SPARE = 20;
+  // One for the probe, and some for the workload's own calls.
+  private static final double SPARE_PER_OBJECT = 1.25;
 
   /** {@code pid} is 0 for a node on another machine. */
   record Node(String id, String region, List<String> roles, URI url, long pid) {}
@@ -69,7 +72,32 @@ record Cluster(
             .filter(region -> clientRegions.contains(geography.name(region)))
             .boxed()
             .toList();
-    return new Plan.Ground(geography, edgesInOrder(), clients, victims);
+    return new Plan.Ground(
+        geography, edgesInOrder(), clients, victims, spareConnections(workload, victims));
+  }
+
+  /** The generators of a region that loses little need few, and edges have few to give. */
+  private int spareConnections(Workload workload, List<Outage.Victims> victims) {
+    int most = victims.isEmpty() ? 0 : workload.fault().connections();
+    if (clientRegions.size() > 1) {
+      return most;
+    }
+    double share = victims.stream().mapToDouble(each -> shareLost(each, workload)).max().orElse(0);
+    return Math.min(
+        most, FEWEST_SPARE + (int) (SPARE_PER_OBJECT * share * workload.census().active()));
+  }
+
+  /** Of the objects of a generator in one region, if each region's hosts share them evenly. */
+  private double shareLost(Outage.Victims victims, Workload workload) {
+    List<Node> hosts = nodes.stream().filter(node -> node.roles().contains("host")).toList();
+    double share = 0;
+    for (Node host : hosts) {
+      if (victims.nodes().contains(host.id())) {
+        double ofRegion = clientRegions.contains(host.region()) ? 1 : workload.shares().remote();
+        share += ofRegion / hosts.stream().filter(it -> it.region().equals(host.region())).count();
+      }
+    }
+    return share;
   }
 
   private Outage.Victims victims(Incident incident) {

@@ -27,7 +27,7 @@ final class MergeCommand implements Callable<Integer> {
       List<JsonNode> parts = files.stream().map(JsonMapper.shared()::readTree).toList();
       return output.publish(Wing.merge(parts), spec.commandLine().getOut());
     }
-    Report merged = Report.merge(files.stream().map(Report::read).toList());
+    Report merged = Report.readAll(files);
     return output.publish(merged, spec.commandLine().getOut());
   }
 }

@@ -78,7 +78,11 @@ final class Lanes implements AutoCloseable {
   }
 
   void awaitTime(Supplier<String> phase, long nanos) throws InterruptedException {
-    await(phase, () -> nowNanos() >= nanos);
+    // Seldom, since on a small machine every waking of this thread is felt by the lanes.
+    while (nowNanos() < nanos) {
+      showProgress(phase);
+      Thread.sleep(Duration.ofNanos(Math.min(nanos - nowNanos(), LINE_INTERVAL_NANOS)));
+    }
   }
 
   /** Waits until {@code left} is 0, and returns false if it stands still for too long. */
@@ -100,12 +104,16 @@ final class Lanes implements AutoCloseable {
 
   private void await(Supplier<String> phase, BooleanSupplier done) throws InterruptedException {
     while (!done.getAsBoolean()) {
-      long sinceNanos = nowNanos() - lastLineNanos;
-      if (sinceNanos >= LINE_INTERVAL_NANOS) {
-        lastLineNanos += sinceNanos;
-        log.accept(phase.get() + ": " + progress.takeLine(sinceNanos));
-      }
+      showProgress(phase);
       Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private void showProgress(Supplier<String> phase) {
+    long sinceNanos = nowNanos() - lastLineNanos;
+    if (sinceNanos >= LINE_INTERVAL_NANOS) {
+      lastLineNanos += sinceNanos;
+      log.accept(phase.get() + ": " + progress.takeLine(sinceNanos));
     }
   }
 

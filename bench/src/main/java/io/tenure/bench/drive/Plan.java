@@ -27,14 +27,16 @@ public record Plan(
     Answers answers,
     Ledgers ledgers,
     List<Outage> outages,
+    int spareConnections,
     long scheduleSeed) {
 
-  /** The cluster as one generator sees it. Its clients sit in {@code clientRegions}. */
+  /** The cluster as one generator sees it, and its connections for the objects that go down. */
   public record Ground(
       Geography geography,
       List<List<URI>> edges,
       List<Integer> clientRegions,
-      List<Outage.Victims> victims) {}
+      List<Outage.Victims> victims,
+      int spareConnections) {}
 
   public static Plan of(
       Workload workload, Ground ground, Books.Origin origin, Usage earlier, long seed) {
@@ -61,7 +63,12 @@ public record Plan(
         ground.victims().stream()
             .map(victims -> new Outage(victims, ground.edges(), workload.census().active()))
             .toList(),
+        ground.spareConnections(),
         random.nextLong());
+  }
+
+  public int allConnections() {
+    return workload.connections() + spareConnections;
   }
 
   /** All, unless a few objects are called only from their homes. */

@@ -30,7 +30,7 @@ final class Pools {
     this.plan = lane.plan();
     usual = open(plan.edges()::get, plan.workload().connections(), plan.edgesInUse());
     int survivors = plan.clientRegions().stream().mapToInt(i -> nearestSurvivors(i).size()).sum();
-    forTheDown = open(this::nearestSurvivors, plan.workload().fault().connections(), survivors);
+    forTheDown = open(this::nearestSurvivors, plan.spareConnections(), survivors);
   }
 
   private List<List<HttpPool>> open(IntFunction<List<URI>> edges, int connections, int among) {

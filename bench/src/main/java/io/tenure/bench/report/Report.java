@@ -3,6 +3,7 @@ package io.tenure.bench.report;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,12 +37,23 @@ public record Report(
       double cores,
       Map<String, Double> serverCores) {}
 
+  /** Reads them one at a time: the timelines of hundreds would not fit in memory together. */
+  public static Report readAll(List<Path> files) {
+    return merge(files.stream().map(Report::read).iterator());
+  }
+
   public static Report merge(List<Report> reports) {
-    Subject subject = reports.getFirst().subject();
+    return merge(reports.iterator());
+  }
+
+  private static Report merge(Iterator<Report> reports) {
+    Subject subject = null;
     List<Generator> generators = new ArrayList<>();
     Tally tally = new Tally();
     Map<Figure, Long> figures = new TreeMap<>();
-    for (Report report : reports) {
+    while (reports.hasNext()) {
+      Report report = reports.next();
+      subject = subject == null ? report.subject() : subject;
       if (!report.subject().equals(subject)) {
         throw new IllegalArgumentException("the reports are of different workloads or settings");
       }

@@ -48,8 +48,8 @@ final class RoomReport {
     }
     findings.add(
         "cores",
-        "servers %.1f, listeners %.1f",
-        serverCores.values().stream().reduce(Double::sum).orElse(Double.NaN),
+        serverCores.isEmpty() ? "listeners %2$.1f" : "servers %.1f, listeners %.1f",
+        serverCores.values().stream().mapToDouble(cores -> cores).sum(),
         listenerCores);
     if (growth != null) {
       findings.add(

@@ -53,10 +53,6 @@ public record Workload(
     }
   }
 
-  public int allConnections() {
-    return connections + (incidents.isEmpty() ? 0 : fault.connections());
-  }
-
   public static Workload of(Settings settings) {
     if (settings.number("rate") == 0) {
       throw settings.bad("rate", "more than 0");

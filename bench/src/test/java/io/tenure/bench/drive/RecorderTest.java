@@ -37,7 +37,8 @@ class RecorderTest {
                 Geography.of(List.of(), "30,80,150"),
                 List.of(edges, edges, edges),
                 List.of(0, 1, 2),
-                List.of()),
+                List.of(),
+                0),
             new Books.Origin("test-", 1),
             Usage.NONE,
             1);
