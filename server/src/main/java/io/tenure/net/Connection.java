@@ -72,8 +72,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     askForSignOfLife(KeepAlive.newBuilder().setRival(rival).build());
   }
 
-  boolean isUnused() {
-    return silence.isUnused();
+  boolean isInUse() {
+    return silence.isInUse();
   }
 
   boolean isParting() {
@@ -211,7 +211,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     }
     measureRoundTrip();
     // Only the end that dialled can know that it wants the connection for later.
-    if (met != null && isUnused() && transport.canDoWithout(peer)) {
+    if (met != null && silence.isLongUnused() && transport.canDoWithout(peer)) {
       sayFarewell();
     } else if (link != null && silence.callsForQuestion()) {
       askForSignOfLife(KeepAlive.getDefaultInstance());

@@ -55,7 +55,7 @@ final class Link {
   }
 
   boolean isInUse() {
-    return connection != null && !connection.isUnused();
+    return connection != null && connection.isInUse();
   }
 
   /** Any thread may call this. */

@@ -16,6 +16,7 @@ final class Silence {
   private int unansweredTicks = -1;
   private int unusedTicks;
   private boolean sentSinceHeard;
+  private boolean wasEverUsed;
 
   /** Anything at all has come from the peer. */
   void heard() {
@@ -27,6 +28,7 @@ final class Silence {
   /** A message for a mailbox has gone one way or the other. */
   void used() {
     unusedTicks = 0;
+    wasEverUsed = true;
   }
 
   void sent() {
@@ -60,7 +62,12 @@ final class Silence {
     return unansweredTicks >= TICKS_FOR_ANSWER;
   }
 
-  boolean isUnused() {
+  /** A connection that is new is neither this nor long unused. */
+  boolean isInUse() {
+    return wasEverUsed && !isLongUnused();
+  }
+
+  boolean isLongUnused() {
     return unusedTicks >= TICKS_WHEN_UNUSED;
   }
 }

@@ -114,6 +114,12 @@ class IdleLinkTest {
     assertThat(caller.transport.isInUse("callee")).isFalse();
   }
 
+  /** Otherwise each link that is kept warm would call for more. */
+  @Test
+  void aLinkIsNewAndHasCarriedNothing_itIsNotInUse() {
+    assertThat(caller.transport.isInUse("callee")).isFalse();
+  }
+
   @Test
   void onlyTheOtherEndSends_theLinkStays() {
     caller.gainPeers(Transport.LINKS_ALWAYS_KEPT);

@@ -1,16 +1,25 @@
 package io.tenure.net;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.tenure.wire.Address;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -57,6 +66,37 @@ class LinkTest {
       assertThat(arrival.sentNanos()).isEqualTo(sent);
       assertThat(arrival.arrivedNanos() - sent).isGreaterThanOrEqualTo(DELAY_NANOS);
     }
+  }
+
+  @Test
+  void aPeerIsToBeKeptWarm_itIsDialledThoughNothingIsSent() throws Exception {
+    try (var standby = new ServerSocket(0)) {
+      EventLoop loop = loops.next();
+      var transport = new Transport(node("edge"), loop, _ -> 0);
+      String address = "127.0.0.1:" + standby.getLocalPort();
+      transport.locate(NodeInfo.newBuilder().setId("standby").setAddress(address).build());
+
+      loop.execute(() -> transport.keepWarm(Set.of("standby")));
+
+      standby.setSoTimeout(30_000);
+      try (Socket dialled = standby.accept()) {
+        assertThat(dialled.getInputStream().readNBytes(FrameDecoder.PREFACE.length()))
+            .asString(US_ASCII)
+            .isEqualTo(FrameDecoder.PREFACE);
+      }
+    }
+  }
+
+  @Test
+  void whateverTheSystemPrefers_aLinkDoesNotUseBbr() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    Channel channel = Sockets.newChannel();
+    loops.register(channel).sync();
+
+    Sockets.avoidProbingPauses(channel);
+
+    ByteBuffer name = channel.config().getOption(new RawUnixChannelOption("name", 6, 13, 4));
+    assertThat(US_ASCII.decode(name.clear()).toString()).isIn("cubi", "reno");
   }
 
   private static NodeInfo node(String id) throws IOException {
