@@ -99,7 +99,7 @@ final class Leadership {
         improve(placement, voters, asMapped, nowNanos);
       }
     }
-    Set<String> toProbe = new LinkedHashSet<>(List.of(placement.home()));
+    Set<String> toProbe = new LinkedHashSet<>(betters(placement));
     if (stuck || !asMapped || isStopping()) {
       toProbe.addAll(placement.members());
       toProbe.addAll(voters);
@@ -130,11 +130,23 @@ final class Leadership {
       changingVoters = true;
       idleUntilNanos = nowNanos + RETRY_NANOS;
       engine.raft.changeVoters(placement.members(), _ -> changingVoters = false);
-    } else if (voters.contains(placement.home())) {
-      fresh(placement.home(), nowNanos)
-          .filter(home -> home.fit && nowNanos - home.fitSinceNanos >= FIT_BEFORE_GOING_HOME_NANOS)
-          .ifPresent(_ -> handOver(placement.home(), "that is home", nowNanos));
+    } else {
+      betters(placement).stream()
+          .filter(peer -> voters.contains(peer) && isSteadilyFit(peer, nowNanos))
+          .findFirst()
+          .ifPresent(heir -> handOver(heir, "that is nearer home", nowNanos));
     }
+  }
+
+  /** Home, and while that is away the member nearest to it, where its clients and objects go. */
+  private List<String> betters(Placement placement) {
+    return placement.members().subList(0, placement.rank(self));
+  }
+
+  private boolean isSteadilyFit(String peer, long nowNanos) {
+    return fresh(peer, nowNanos)
+        .filter(it -> it.fit && nowNanos - it.fitSinceNanos >= FIT_BEFORE_GOING_HOME_NANOS)
+        .isPresent();
   }
 
   /**

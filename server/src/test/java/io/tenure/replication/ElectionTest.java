@@ -22,6 +22,27 @@ class ElectionTest extends GroupTestBase {
   }
 
   @Test
+  void homeIsLostAndTheFarthestWins_itHandsOverToTheNearer() {
+    group.network.cutOneWay("a", "b");
+    group.write("a", 3);
+    group.stop("a");
+
+    group.awaitLeader("c");
+    group.write(group.awaitLeader("b"), 3);
+  }
+
+  @Test
+  void leaderIsStopping_anotherLeads_andDoesNotHandBack() {
+    group.write("a", 3);
+
+    group.node("a").stopLeading();
+
+    group.awaitLeader("b", "c");
+    Group.await().during(Duration.ofSeconds(3)).until(() -> !group.leads("a"));
+    group.write(group.awaitLeader("b"), 3);
+  }
+
+  @Test
   void leaderIsLost_theNextKnowsThatItsEntriesArrivedBeforeTheElection() {
     group.write("a", 1);
     long sentNanos = System.nanoTime();
