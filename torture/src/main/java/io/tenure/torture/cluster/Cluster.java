@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
@@ -30,7 +31,12 @@ public final class Cluster implements AutoCloseable {
 
   private final Ports ports = Ports.reserve();
   private final Network network = new Network();
-  private final List<Node> everyNode = new ArrayList<>();
+  private final List<Node> everyNode = new CopyOnWriteArrayList<>();
+  private final List<String> flags = new ArrayList<>();
+  private final Server server;
+  private final Path homes;
+  private final Path logs;
+  private final Path shim;
   private final Set<Node> lost = ConcurrentHashMap.newKeySet();
 
   public Cluster(Path folder, Layout layout, Tuning tuning) throws IOException {
@@ -39,9 +45,10 @@ public final class Cluster implements AutoCloseable {
 
   /** Lays the nodes out under {@code nodes}, with their output under {@code logs}. */
   public Cluster(Path folder, Layout layout, Tuning tuning, Server server) throws IOException {
-    Path homes = Folders.emptied(folder.resolve("nodes")).toRealPath();
-    Path logs = Files.createDirectories(folder.resolve("logs"));
-    Path shim = Shim.compile(homes);
+    this.server = server;
+    homes = Folders.emptied(folder.resolve("nodes")).toRealPath();
+    logs = Files.createDirectories(folder.resolve("logs"));
+    shim = Shim.compile(homes);
     for (String region : REGIONS) {
       List<List<Role>> processes = layout.processes();
       for (int i = 0; i < processes.size(); i++) {
@@ -49,13 +56,29 @@ public final class Cluster implements AutoCloseable {
         int ordinal = Collections.frequency(processes.subList(0, i + 1), roles);
         String id =
             roles.size() > 1 ? region + "-all" : region + "-" + roles.getFirst() + "-" + ordinal;
-        var identity = new Node.Identity(id, region, roles, ports.first() + 2 * everyNode.size());
-        everyNode.add(
-            new Node(
-                identity, server, homes.resolve(id), logs.resolve(id + ".log"), shim, network));
+        create(id, region, roles);
       }
     }
-    everyNode.forEach(node -> node.addFlags(sharedFlags(tuning)));
+    addFlags(sharedFlags(tuning));
+  }
+
+  /** Lays out a further node, which is yet to be started. */
+  public Node add(String region, List<Role> roles) throws IOException {
+    Node node = create(region + "-new-" + everyNode.size(), region, roles);
+    node.addFlags(flags);
+    return node;
+  }
+
+  private Node create(String id, String region, List<Role> roles) throws IOException {
+    var identity = new Node.Identity(id, region, roles, ports.first() + 2 * everyNode.size());
+    everyNode.add(
+        new Node(identity, server, homes.resolve(id), logs.resolve(id + ".log"), shim, network));
+    return everyNode.getLast();
+  }
+
+  private void addFlags(List<String> more) {
+    flags.addAll(more);
+    everyNode.forEach(node -> node.addFlags(more));
   }
 
   private List<String> sharedFlags(Tuning tuning) {
@@ -74,8 +97,7 @@ public final class Cluster implements AutoCloseable {
 
   /** So many for each host and each edge that starts from now on, instead of one. */
   public void giveThreads(int threads) {
-    List<String> flags = List.of("--host-threads=" + threads, "--edge-threads=" + threads);
-    everyNode.forEach(node -> node.addFlags(flags));
+    addFlags(List.of("--host-threads=" + threads, "--edge-threads=" + threads));
   }
 
   /** The nodes that are not lost for good. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One node, and whichever process runs it at present. */
 public final class Node {
@@ -105,6 +106,10 @@ public final class Node {
     program = Program.start(log, command);
   }
 
+  public void terminate() {
+    signal("TERM");
+  }
+
   public void freeze() {
     signal("STOP");
   }
@@ -115,10 +120,19 @@ public final class Node {
 
   /** Runs {@code vouch} for it, as an operator would, and returns whether that succeeded. */
   public boolean vouch() {
+    return succeeds(List.of("vouch", "--node", url().toString()));
+  }
+
+  /** Runs an operator's command by way of this node, and returns whether that succeeded. */
+  public boolean operate(String... arguments) {
+    return succeeds(Stream.concat(Stream.of(arguments), Stream.of("--url=" + url())).toList());
+  }
+
+  private boolean succeeds(List<String> arguments) {
     var command = new ArrayList<>(server.command());
-    command.addAll(List.of("vouch", "--node", url().toString()));
-    try (Program vouch = Program.start(log, command)) {
-      return vouch.awaitExit() == 0;
+    command.addAll(arguments);
+    try (Program program = Program.start(log, command)) {
+      return program.awaitExit() == 0;
     }
   }
 

@@ -36,6 +36,9 @@ public enum Fault {
   LOSE_STORE,
   LOSE_REGION,
   VOUCH,
+  ROLLING_RESTART,
+  JOIN,
+  DRAIN,
   /** An operator vouches for an old disk. No promise survives that, and the checks must say so. */
   FALSE_VOUCH;
 
@@ -50,6 +53,11 @@ public enum Fault {
   /** These bring clients of their own, and are played only when asked for. */
   boolean bringsCrowd() {
     return this == HOT_FLOOD || this == FLOOD || this == BIG_ROOM;
+  }
+
+  /** These are an operator's doing, and are played only when asked for too. */
+  boolean isPlanned() {
+    return this == ROLLING_RESTART || this == JOIN || this == DRAIN;
   }
 
   /** With a region gone for good, any further fault would go beyond the promises. */

@@ -42,6 +42,7 @@ public final class Nemesis {
   private final DiskFaults disks;
   private final LossFaults losses;
   private final CrowdFaults crowds;
+  private final PlannedChanges changes;
 
   public Nemesis(Stage stage) {
     this.stage = stage;
@@ -50,6 +51,7 @@ public final class Nemesis {
     this.network = new NetworkFaults(stage, cluster);
     this.disks = new DiskFaults(stage, cluster);
     this.losses = new LossFaults(stage, cluster);
+    this.changes = new PlannedChanges(stage, cluster, processes);
     this.crowds = new CrowdFaults(stage, cluster, stage.recorder());
   }
 
@@ -94,6 +96,9 @@ public final class Nemesis {
       case HOT_FLOOD -> crowds.flood(fault, 1, 300);
       case FLOOD -> crowds.flood(fault, 6, 180);
       case BIG_ROOM -> crowds.bigRoom();
+      case ROLLING_RESTART -> changes.restartInTurn();
+      case JOIN -> changes.join();
+      case DRAIN -> changes.drain();
       case TWO_AT_ONCE -> overlapTwo();
       default -> endure(fault, begin(fault));
     }

@@ -19,7 +19,7 @@ public final class Schedule {
           new ArrayList<>(
               Stream.of(Fault.values())
                   .filter(fault -> fault.suits(layout) && !fault.endsTheRun())
-                  .filter(fault -> !fault.bringsCrowd())
+                  .filter(fault -> !fault.bringsCrowd() && !fault.isPlanned())
                   .filter(fault -> fault != Fault.LOSE_STORE || faults.isEmpty())
                   .toList());
       Collections.shuffle(round, random);
@@ -41,6 +41,9 @@ public final class Schedule {
       if (fault.endsTheRun() && i < faults.size() - 1) {
         throw new IllegalArgumentException(fault + " can only come last");
       }
+    }
+    if (faults.stream().filter(fault -> fault == Fault.JOIN || fault == Fault.DRAIN).count() > 6) {
+      throw new IllegalArgumentException("there are ports for only six newcomers");
     }
     if (Collections.frequency(faults, Fault.LOSE_STORE) > 3) {
       throw new IllegalArgumentException("each region has only one store to spare");
