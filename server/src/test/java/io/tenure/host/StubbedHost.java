@@ -26,6 +26,7 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Roster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,9 @@ final class StubbedHost {
 
   final List<Load> loads = new ArrayList<>();
 
+  final List<String> steadyHosts = new ArrayList<>();
+
+  Layout layout = LAYOUT;
   boolean isHeapNearlyFull;
   boolean cutsSmallPagesShort;
 
@@ -76,13 +80,21 @@ final class StubbedHost {
     this.replies = replies;
     var random = new SplittableRandom(1);
     var context =
-        new Context(SELF, Address.host(ID), loop, this::sent, random, () -> LAYOUT, meters);
+        new Context(SELF, Address.host(ID), loop, this::sent, random, () -> layout, meters);
     var memory = new MemoryBudget(() -> budgetBytes, () -> false, () -> isHeapNearlyFull);
     this.host = new Host(context, TYPES::type, turns, idleRelease, memory);
   }
 
   void take(Call call) {
     host.receive(EDGE, call);
+  }
+
+  /** Gives a neighbour half of the shard. */
+  void shareWith(String other) {
+    ClusterMap.Builder map = LAYOUT.map().toBuilder().setVersion(2);
+    map.addNodes(SELF.toBuilder().setId(other));
+    map.getGroupsBuilder(0).addHosts(other).addAllWeights(List.of(1, 1));
+    layout = new Layout(map.build());
   }
 
   private void sent(Address to, Message message) {
@@ -113,6 +125,9 @@ final class StubbedHost {
     Answer.Builder answer = Answer.newBuilder().setId(question.getId());
     if (question.hasOpenTenancy()) {
       return answer.setTenancy(TENANCY).build();
+    }
+    if (question.hasRoster()) {
+      return answer.setRoster(Roster.newBuilder().addAllSteadyHosts(steadyHosts)).build();
     }
     Load load = question.getLoad();
     loads.add(load);

@@ -50,6 +50,11 @@ final class SimCluster {
   final List<SimGroup> groups = new ArrayList<>();
   final MeterRegistry meters = new SimpleMeterRegistry();
 
+  final Layout layout;
+
+  /** By node, for those that have heard of one. */
+  final Map<String, Layout> laterLayouts = new HashMap<>();
+
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
 
@@ -57,7 +62,6 @@ final class SimCluster {
   private final Weather weather;
   private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
   private final Map<String, Integer> homes = new HashMap<>();
-  private final Layout layout;
   private final int loopsPerHost;
   private int lanesPerEdge = 1;
 
@@ -209,7 +213,7 @@ final class SimCluster {
         node.loop(),
         network.outbox(address),
         world.random.split(),
-        () -> layout,
+        () -> laterLayouts.getOrDefault(node.id(), layout),
         meters);
   }
 }

@@ -24,6 +24,9 @@ public final class Simulation {
   /** From this seed on, hosts are also stopped gracefully. */
   static final long FIRST_SEED_WITH_RESTARTS = 9_000_000_000L;
 
+  /** From this seed on, the shards' hosts and their weights change too. */
+  static final long FIRST_SEED_WITH_RESTAFFING = 10_000_000_000L;
+
   private static final int STORM_MILLIS = 20_000;
   private static final int RECOVERY_MILLIS = 10_000;
 
@@ -50,6 +53,9 @@ public final class Simulation {
     clients = new Clients(world, cluster, weather);
     if (seed >= FIRST_SEED_WITH_RESTARTS) {
       new Restarts(world, cluster).scatterOver(STORM_MILLIS);
+    }
+    if (seed >= FIRST_SEED_WITH_RESTAFFING) {
+      new Restaffing(world, cluster).scatterOver(STORM_MILLIS);
     }
   }
 

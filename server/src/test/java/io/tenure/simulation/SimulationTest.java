@@ -82,6 +82,14 @@ class SimulationTest {
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 4));
   }
 
+  @Test
+  void withHostsGainingAndLosingShardsAmidFaults_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_RESTAFFING;
+    assertTakes(
+        List.of("tenure.host.handovers"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 20));
+  }
+
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 
