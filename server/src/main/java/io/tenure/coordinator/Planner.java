@@ -103,7 +103,12 @@ public final class Planner {
       if (!workforce.isAlive(report.getNode().getId())) {
         continue;
       }
-      catchingUp.addAll(report.getCatchingUpList());
+      // No move waits for a learner.
+      report.getCatchingUpList().stream()
+          .filter(
+              id ->
+                  !workforce.layout.group(id).getLearnersList().contains(report.getNode().getId()))
+          .forEach(catchingUp::add);
       for (Report.Led led : report.getLedList()) {
         List<String> members = workforce.layout.group(led.getGroup()).getMembersList();
         if (!members.isEmpty() && Set.copyOf(led.getVotersList()).equals(Set.copyOf(members))) {

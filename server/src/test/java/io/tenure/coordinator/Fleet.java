@@ -156,6 +156,10 @@ final class Fleet {
           firstOf(own.reversed(), reports).addCatchingUp(group.getId());
         }
       }
+      // Learners never catch up here, and nothing may wait for them to.
+      group.getLearnersList().stream()
+          .filter(reports::containsKey)
+          .forEach(learner -> reports.get(learner).addCatchingUp(group.getId()));
       if (group.getHostsList().stream().anyMatch(reports::containsKey)) {
         firstOf(group.getHostsList(), reports).putTraffic(group.getId(), traffic.applyAsInt(group));
       }
