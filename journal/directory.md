@@ -48,6 +48,8 @@ Least / median / most, in ms:
 A dormant object costs one more round trip, for the claim. A new name also costs the way to its partition's
 leader and that leader's commit. The three steps ran one after another then; see [cold starts](cold-starts.md).
 
+With hundreds of edges many warm calls have no hint either; see [finding objects](finding-objects.md).
+
 ## Who claims
 
 With no hint, each edge takes the host that the name hashes highest with, among the shard's hosts nearest
