@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.time.Duration;
 import java.util.List;
@@ -118,13 +117,7 @@ class RelayTest {
   }
 
   private void assertNewcomerIsKnownEverywhere() {
-    NodeInfo info = NodeInfo.newBuilder().setId("new").setRegion("c").addRoles(Role.EDGE).build();
-    cluster.add(info).node.start();
-    world.runFor(5000);
-
-    assertThat(cluster.processes)
-        .filteredOn(process -> process.node.isAlive())
-        .allMatch(process -> process.layout.node("new").isPresent());
+    assertThat(cluster.welcomeMillis()).isLessThan(5000);
   }
 
   /** An idle edge has no peers but its relay, unless it is one. */

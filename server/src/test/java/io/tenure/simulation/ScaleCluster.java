@@ -37,6 +37,7 @@ final class ScaleCluster {
           Role.HOST);
   private static final int JOIN_MILLIS_PER_NODE = 60;
   private static final int SETTLE_MILLIS = 15_000;
+  private static final int WELCOME_LIMIT_MILLIS = 60_000;
   private static final int QUIET_MILLIS = 15_000;
 
   final World world;
@@ -95,6 +96,23 @@ final class ScaleCluster {
     for (Layout before = null; before != newest(); world.runFor(QUIET_MILLIS)) {
       before = newest();
     }
+  }
+
+  /** Starts one more edge, and returns how long it took to be in every living node's map. */
+  long welcomeMillis() {
+    add("c", Role.EDGE);
+    SimNode newcomer = processes.getLast().node;
+    newcomer.start();
+    long millis = 0;
+    for (; millis < WELCOME_LIMIT_MILLIS && !isKnownEverywhere(newcomer); millis += 100) {
+      world.runFor(100);
+    }
+    return millis;
+  }
+
+  private boolean isKnownEverywhere(SimNode node) {
+    return processes.stream()
+        .allMatch(it -> !it.node.isAlive() || it.layout.node(node.id()).isPresent());
   }
 
   List<NodeInfo> seeds() {

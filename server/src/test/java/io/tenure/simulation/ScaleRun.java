@@ -46,6 +46,7 @@ final class ScaleRun {
 
   final ScaleCluster cluster;
   final ScaleLoad load;
+  final long welcomeMillis;
   final List<Row> rows = new ArrayList<>();
   final List<Long> longestWaitsMillis = new ArrayList<>();
 
@@ -55,6 +56,7 @@ final class ScaleRun {
     read(Stage.FORMING);
     cluster.world.runFor(10_000);
     read(Stage.IDLE);
+    welcomeMillis = cluster.welcomeMillis();
     load = new ScaleLoad(cluster);
     cluster.world.runFor(10_000);
     cluster.network.resetMeters();
@@ -114,6 +116,7 @@ final class ScaleRun {
                 cluster.newest().map().getVersion(),
                 cluster.newest().map().getSerializedSize(),
                 cluster.coordinators().loggedBytes()));
+    text.append("A newcomer is in every map after %d ms%n".formatted(welcomeMillis));
     text.append(
         "Longest waits in ms: %s. Failed calls: %d%n"
             .formatted(longestWaitsMillis, load.failures.size()));

@@ -39,6 +39,11 @@ class ScaleTest {
   }
 
   @Test
+  void aNodeJoins_everyOtherKnowsWithinSeconds() {
+    assertThat(RUN.welcomeMillis).isLessThan(5000);
+  }
+
+  @Test
   void duringFailovers_noNodeIsFloodedWithQuestions() {
     assertThat(RUN.rows).allMatch(row -> row.mostPacketsInASecond() < 1000);
   }
