@@ -55,7 +55,12 @@ final class Dependents {
     waiting.clear();
     long nowNanos = context.nanoTime();
     routes.values().removeIf(route -> nowNanos - route.heardNanos() > FORGET_NANOS);
-    dependents.values().removeIf(dependent -> nowNanos - dependent.heardNanos > FORGET_NANOS);
+    dependents
+        .values()
+        .removeIf(
+            dependent ->
+                nowNanos - dependent.heardNanos
+                    > FORGET_NANOS + Cadence.reportNanos(context.layout()));
     return reports;
   }
 

@@ -76,7 +76,7 @@ public final class Member implements Receiver {
     this.uplink = new Uplink(context, asker, new UplinkListener());
     this.dependents = new Dependents(context, copy);
     this.mapChangedNanos = context.nanoTime();
-    this.reportedNanos = context.nanoTime() - REPORT_NANOS;
+    this.reportedNanos = context.nanoTime() - 100 * REPORT_NANOS;
     this.fetchedNanos = reportedNanos;
     context.loop().every(TICK, this::tick);
   }
@@ -125,7 +125,7 @@ public final class Member implements Receiver {
     }
     // While the map is changing, the next change is likely to wait for what we have to say.
     boolean isEager = nowNanos - mapChangedNanos < EAGER_NANOS;
-    return sinceNanos >= REPORT_NANOS
+    return sinceNanos >= Cadence.reportNanos(context.layout())
         || dependents.haveReports()
         || (isEager && !news().equals(lastNews));
   }
@@ -210,7 +210,7 @@ public final class Member implements Receiver {
 
     @Override
     public void rerouted() {
-      reportedNanos = context.nanoTime() - REPORT_NANOS;
+      reportedNanos = context.nanoTime() - Cadence.reportNanos(context.layout());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tenure.coordinator;
 
+import io.tenure.cluster.Cadence;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
@@ -44,7 +45,8 @@ final class Inquiry {
     for (NodeInfo info : layout.map().getNodesList()) {
       String node = info.getId();
       long heardNanos = census.heardNanos(node);
-      if (nowNanos - heardNanos < OVERDUE_NANOS) {
+      if (nowNanos - heardNanos < OVERDUE_NANOS + Cadence.reportNanos(layout)) {
+        census.excuse(node, nowNanos);
         continue;
       }
       Asked before = asked.get(node);
