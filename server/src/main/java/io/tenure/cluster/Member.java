@@ -79,6 +79,16 @@ public final class Member implements Receiver {
     this.reportedNanos = context.nanoTime() - 100 * REPORT_NANOS;
     this.fetchedNanos = reportedNanos;
     context.loop().every(TICK, this::tick);
+    context.loop().every(Duration.ofSeconds(1), this::gossip);
+  }
+
+  private void gossip() {
+    List<NodeInfo> nodes = context.layout().map().getNodesList();
+    if (!nodes.isEmpty()) {
+      String peer = nodes.get(context.random().nextInt(nodes.size())).getId();
+      MapWanted wanted = MapWanted.newBuilder().setVersion(copy.soundVersion()).build();
+      context.outbox().send(Address.member(peer), wanted);
+    }
   }
 
   @Override
@@ -86,7 +96,10 @@ public final class Member implements Receiver {
     switch (message) {
       case Reports reports -> relay(from, reports);
       case MapOffered offer -> consider(from, offer);
-      case MapWanted wanted -> offerMap(from, wanted.getVersion());
+      case MapWanted wanted -> {
+        offerMap(from, wanted.getVersion());
+        fetchIfBehind(from.node(), wanted.getVersion());
+      }
       case ReportWanted _ -> reportDirectly(from);
       case Echo echo -> surveyor.receive(from, echo);
       case Answer answer -> asker.answered(answer);
@@ -179,7 +192,6 @@ public final class Member implements Receiver {
     if (copy.take(offer)) {
       mapChangedNanos = context.nanoTime();
       uplink.mapChanged();
-      dependents.mapChanged();
     }
     offer.getAnswersList().forEach(this::answered);
     fetchIfBehind(from.node(), offer.getVersion());
