@@ -9,11 +9,6 @@ public final class Cadence {
 
   private Cadence() {}
 
-  /** Without relays, the coordinators get about a hundred reports a second between them. */
-  public static long reportNanos(Layout layout) {
-    return Math.max(LONGEST_NANOS, 2 * NANOS_PER_NODE * layout.map().getNodesCount());
-  }
-
   public static long nanos(Layout layout) {
     return Math.min(layout.map().getNodesCount() * NANOS_PER_NODE, LONGEST_NANOS);
   }

@@ -55,12 +55,7 @@ final class Dependents {
     waiting.clear();
     long nowNanos = context.nanoTime();
     routes.values().removeIf(route -> nowNanos - route.heardNanos() > FORGET_NANOS);
-    dependents
-        .values()
-        .removeIf(
-            dependent ->
-                nowNanos - dependent.heardNanos
-                    > FORGET_NANOS + Cadence.reportNanos(context.layout()));
+    dependents.values().removeIf(dependent -> nowNanos - dependent.heardNanos > FORGET_NANOS);
     return reports;
   }
 

@@ -76,19 +76,9 @@ public final class Member implements Receiver {
     this.uplink = new Uplink(context, asker, new UplinkListener());
     this.dependents = new Dependents(context, copy);
     this.mapChangedNanos = context.nanoTime();
-    this.reportedNanos = context.nanoTime() - 100 * REPORT_NANOS;
+    this.reportedNanos = context.nanoTime() - REPORT_NANOS;
     this.fetchedNanos = reportedNanos;
     context.loop().every(TICK, this::tick);
-    context.loop().every(Duration.ofSeconds(1), this::gossip);
-  }
-
-  private void gossip() {
-    List<NodeInfo> nodes = context.layout().map().getNodesList();
-    if (!nodes.isEmpty()) {
-      String peer = nodes.get(context.random().nextInt(nodes.size())).getId();
-      MapWanted wanted = MapWanted.newBuilder().setVersion(copy.soundVersion()).build();
-      context.outbox().send(Address.member(peer), wanted);
-    }
   }
 
   @Override
@@ -96,10 +86,7 @@ public final class Member implements Receiver {
     switch (message) {
       case Reports reports -> relay(from, reports);
       case MapOffered offer -> consider(from, offer);
-      case MapWanted wanted -> {
-        offerMap(from, wanted.getVersion());
-        fetchIfBehind(from.node(), wanted.getVersion());
-      }
+      case MapWanted wanted -> offerMap(from, wanted.getVersion());
       case ReportWanted _ -> reportDirectly(from);
       case Echo echo -> surveyor.receive(from, echo);
       case Answer answer -> asker.answered(answer);
@@ -138,7 +125,7 @@ public final class Member implements Receiver {
     }
     // While the map is changing, the next change is likely to wait for what we have to say.
     boolean isEager = nowNanos - mapChangedNanos < EAGER_NANOS;
-    return sinceNanos >= Cadence.reportNanos(context.layout())
+    return sinceNanos >= REPORT_NANOS
         || dependents.haveReports()
         || (isEager && !news().equals(lastNews));
   }
@@ -192,6 +179,7 @@ public final class Member implements Receiver {
     if (copy.take(offer)) {
       mapChangedNanos = context.nanoTime();
       uplink.mapChanged();
+      dependents.mapChanged();
     }
     offer.getAnswersList().forEach(this::answered);
     fetchIfBehind(from.node(), offer.getVersion());
@@ -222,7 +210,7 @@ public final class Member implements Receiver {
 
     @Override
     public void rerouted() {
-      reportedNanos = context.nanoTime() - Cadence.reportNanos(context.layout());
+      reportedNanos = context.nanoTime() - REPORT_NANOS;
     }
 
     @Override

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  */
 final class Relays {
   /** A region of so few nodes does without relays. */
-  private static final int SMALL_REGION = Integer.MAX_VALUE;
+  private static final int SMALL_REGION = 8;
 
   private static final int NODES_PER_RELAY = 25;
   private static final int RELAYS_TO_TRY = 3;

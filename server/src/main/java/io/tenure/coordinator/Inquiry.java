@@ -1,6 +1,5 @@
 package io.tenure.coordinator;
 
-import io.tenure.cluster.Cadence;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
@@ -45,8 +44,7 @@ final class Inquiry {
     for (NodeInfo info : layout.map().getNodesList()) {
       String node = info.getId();
       long heardNanos = census.heardNanos(node);
-      if (nowNanos - heardNanos < OVERDUE_NANOS + Cadence.reportNanos(layout)) {
-        census.excuse(node, nowNanos);
+      if (nowNanos - heardNanos < OVERDUE_NANOS) {
         continue;
       }
       Asked before = asked.get(node);
