@@ -13,9 +13,11 @@ import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -45,6 +47,7 @@ public final class Inspector {
   private record Poll(
       List<Group> groups,
       Map<Integer, Map<String, Leader>> said,
+      Set<Integer> undecided,
       CompletableFuture<List<ShardInfo>> done) {}
 
   private final Context context;
@@ -111,10 +114,11 @@ public final class Inspector {
         context.layout().map().getGroupsList().stream()
             .filter(group -> group.getKind() != Group.Kind.MAP)
             .toList();
-    var poll = new Poll(groups, new HashMap<>(), new CompletableFuture<>());
+    var poll = new Poll(groups, new HashMap<>(), new HashSet<>(), new CompletableFuture<>());
     polls.add(poll);
     for (Group group : groups) {
       poll.said().put(group.getId(), new HashMap<>());
+      poll.undecided().add(group.getId());
       for (String member : group.getMembersList()) {
         context
             .outbox()
@@ -127,9 +131,17 @@ public final class Inspector {
 
   void heard(String node, Leader leader) {
     for (Poll poll : List.copyOf(polls)) {
-      poll.said().getOrDefault(leader.getGroup(), new HashMap<>()).put(node, leader);
-      if (poll.said().values().stream()
-          .allMatch(said -> said.size() > 1 && leaderIn(said) != null)) {
+      Map<String, Leader> said = poll.said().get(leader.getGroup());
+      if (said == null) {
+        continue;
+      }
+      said.put(node, leader);
+      if (said.size() > 1 && leaderIn(said) != null) {
+        poll.undecided().remove(leader.getGroup());
+      } else {
+        poll.undecided().add(leader.getGroup());
+      }
+      if (poll.undecided().isEmpty()) {
         finish(poll);
       }
     }
