@@ -54,6 +54,8 @@ final class ScaleRun {
     cluster = new ScaleCluster(seed, nodes, Duration.ofMinutes(5));
     cluster.form();
     read(Stage.FORMING);
+    cluster.settle();
+    cluster.network.resetMeters();
     cluster.world.runFor(10_000);
     read(Stage.IDLE);
     welcomeMillis = cluster.welcomeMillis();

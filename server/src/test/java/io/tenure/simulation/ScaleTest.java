@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.simulation.ScaleRun.Row;
 import io.tenure.simulation.ScaleRun.Stage;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Role;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,8 +54,9 @@ class ScaleTest {
     ScaleCluster cluster = RUN.cluster;
     assertThat(cluster.meters.counter("tenure.map.whole.copies").count())
         .isLessThan(1.5 * cluster.processes.size());
-    assertThat(cluster.coordinators().loggedBytes())
-        .isLessThan(6L * cluster.newest().map().getSerializedSize());
+    ClusterMap map = cluster.newest().map();
+    assertThat(cluster.coordinators().loggedBytes() / map.getVersion())
+        .isLessThan(map.getSerializedSize() / 5);
   }
 
   private static Stream<Row> rows(Role role) {
