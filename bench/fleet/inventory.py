@@ -64,6 +64,10 @@ class Inventory:
                 return machine
         raise SystemExit(f"the inventory has no machine '{name}': see --me")
 
+    def share_of(self, machine):
+        """Several lines may have one address. Each stands for its cores' share of that computer."""
+        return machine.cores / sum(m.cores for m in self.machines if m.host == machine.host)
+
     def having(self, role, region=None):
         return [m for m in self.machines if role in m.roles and region in (None, m.region)]
 

@@ -26,6 +26,7 @@ def arguments(place, further):
         "--id": me.id,
         "--region": me.region,
         "--roles": ",".join(me.server_roles),
+        "--cores": me.cores,
         "--data": place.work / "data",
         "--listen": f"0.0.0.0:{me.node_port}",
         "--advertise": f"{me.host}:{me.node_port}",

@@ -32,7 +32,7 @@ def write(place, options):
             _room(packs, Path(scratch), summary),
             _witnesses(packs, summary),
             _echoes(packs, inventory, summary),
-            _machines(packs, summary),
+            _machines(packs, inventory, summary),
             _troubles(packs, summary),
         ]
     text = "\n\n".join(section.strip("\n") for section in sections if section)
@@ -146,12 +146,15 @@ def _echoes(packs, inventory, summary):
         return _table(rows)
 
 
-def _machines(packs, summary):
+def _machines(packs, inventory, summary):
     def series(name):
         lines = {machine: pack[name].splitlines() for machine, pack in packs.items()}
         return {m: [json.loads(line) for line in each] for m, each in lines.items() if len(each) > 1}
 
     samples = series("samples.jsonl")
+    for machine, each in samples.items():
+        share = inventory.share_of(machine)
+        each[:] = [usage.scaled(sample, share) for sample in each]
     usages = {machine: usage.of_machine(machine, each) for machine, each in samples.items()}
     roles = summary["roles"] = usage.by_role(usages)
     summary["coresBySecond"] = usage.cores_by_second(samples)

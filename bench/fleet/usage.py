@@ -21,6 +21,14 @@ COLUMNS = [
 ]
 
 
+def scaled(sample, share):
+    """The node's own CPU is its own, however many share the computer."""
+    return {
+        name: value if name in ("time", "node_ticks") else value * share
+        for name, value in sample.items()
+    }
+
+
 def of_machine(machine, samples):
     def rate(name):
         return _rise([each[name] for each in samples if name in each]) / seconds

@@ -57,12 +57,7 @@ record Cluster(
 
   Plan.Ground ground(Workload workload) {
     killedBy(workload.fault());
-    List<Outage.Victims> victims =
-        workload.incidents().stream()
-            // Clients that are cut off with their region have nowhere to go, and nothing to see.
-            .filter(each -> !(each.withClients() && clientRegions.equals(Set.of(each.victim()))))
-            .map(this::victims)
-            .toList();
+    List<Outage.Victims> victims = workload.incidents().stream().map(this::victims).toList();
     Set<URI> lost = victims.stream().flatMap(each -> each.edges().stream()).collect(toSet());
     if (edges.values().stream().allMatch(lost::containsAll)) {
       throw new IllegalArgumentException("the faults would leave the clients no edge");
@@ -101,7 +96,9 @@ record Cluster(
   }
 
   private Outage.Victims victims(Incident incident) {
-    List<Node> lost = named(incident.victim());
+    // Clients that are cut off with their region have nowhere to go, and nothing to see.
+    boolean inside = incident.withClients() && clientRegions.equals(Set.of(incident.victim()));
+    List<Node> lost = inside ? List.of() : named(incident.victim());
     return new Outage.Victims(
         incident,
         lost.stream().map(Node::id).collect(toSet()),

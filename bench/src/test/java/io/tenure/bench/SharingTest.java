@@ -132,7 +132,7 @@ class SharingTest {
             run(
                 SMALL
                     + arguments
-                    + " --set=kill.connections=100 --json="
+                    + " --set=faults.return=1s --set=kill.connections=100 --json="
                     + folder.resolve("report")))
         .as("%s", out)
         .isZero();

@@ -18,6 +18,7 @@ import io.tenure.bench.check.Json;
 import io.tenure.bench.check.Ledgers;
 import io.tenure.bench.check.WrongAnswer;
 import java.io.IOException;
+import java.net.URI;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 
@@ -25,6 +26,8 @@ import tools.jackson.core.JsonParser;
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private static final AsciiString EPOCH = AsciiString.cached("tenure-epoch");
   private static final AsciiString OWNER = AsciiString.cached("tenure-owner");
+
+  final URI edge;
 
   private final Lane lane;
   private final HttpPool pool;
@@ -34,6 +37,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
   HttpConnection(Lane lane, HttpPool pool) {
     this.lane = lane;
     this.pool = pool;
+    this.edge = pool.edge();
   }
 
   void open(Call first) {
@@ -42,7 +46,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     ChannelFuture connecting =
         Transport.connect(
             lane.loop(),
-            pool.edge(),
+            edge,
             new HttpResponseDecoder(config),
             new HttpObjectAggregator(Transport.LARGEST_ANSWER_BYTES),
             this);
@@ -50,8 +54,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     connecting.addListener(
         connected -> {
           if (!connected.isSuccess()) {
-            lane.troubled(pool.edge() + ": " + connected.cause());
-            lane.pools().balancer.refusedBy(pool.edge());
+            lane.troubled(edge + ": " + connected.cause());
+            lane.pools().balancer.refusedBy(edge);
             // Later, or a dead edge with a long queue would be tried in one deep recursion.
             lane.loop().execute(this::closed);
           } else if (first.done) {
@@ -71,7 +75,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     call = next;
     call.connection = channel;
     ByteBuf request = channel.alloc().ioBuffer(512);
-    channel.writeAndFlush(lane.encoder().httpRequest(call, pool.edge().getAuthority(), request));
+    channel.writeAndFlush(lane.encoder().httpRequest(call, edge.getAuthority(), request));
   }
 
   @Override

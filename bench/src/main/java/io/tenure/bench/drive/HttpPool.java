@@ -52,6 +52,13 @@ final class HttpPool {
     all.forEach(connection -> lane.runSoon(connection::close));
   }
 
+  /** The calls that are under way are left to finish. */
+  void moveBack() {
+    edge = firstEdge;
+    idle.forEach(connection -> lane.runSoon(connection::close));
+    idle.clear();
+  }
+
   void send(Call call) {
     if (!isAllOpen() && (idle.isEmpty() || call.owner instanceof Sweep)) {
       open(call);
@@ -64,6 +71,10 @@ final class HttpPool {
   }
 
   void free(HttpConnection connection) {
+    if (!connection.edge.equals(edge)) {
+      connection.close();
+      return;
+    }
     Call next = nextWaiting();
     if (next == null) {
       idle.push(connection);

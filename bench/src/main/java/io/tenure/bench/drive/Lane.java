@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tenure.bench.check.Answers;
 import io.tenure.bench.workload.Request;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import tools.jackson.core.JsonParser;
 /** One event loop's calls, each taken to one outcome: answered rightly, or failed. */
 final class Lane {
   private static final int FIRST_BACKOFF_MILLIS = 50;
+  private static final Duration SOON = Duration.ofMillis(500);
   private static final int EXPIRY_INTERVAL_MILLIS = 50;
 
   /** The lane {@code index} of {@code count} has every so-manieth seat and HTTP request. */
@@ -152,17 +154,21 @@ final class Lane {
 
   void leaveEdgesOf(Outage outage) {
     pools.leaveEdgesOf(outage);
-    sockets.forEach(Socket::followPool);
+    sockets.forEach(socket -> socket.followPool(SOON));
   }
 
   void returnToEdgesOf(Outage outage) {
     pools.returnToEdgesOf(outage);
-    sockets.forEach(Socket::followPool);
+    sockets.forEach(socket -> socket.followPool(plan.workload().fault().comeback()));
   }
 
   /** At some time in the next half second, so that thousands of tasks do not hold up the lane. */
   void runSoon(Runnable task) {
-    loop.schedule(task, random.nextInt(500), TimeUnit.MILLISECONDS);
+    runWithin(SOON, task);
+  }
+
+  void runWithin(Duration time, Runnable task) {
+    loop.schedule(task, random.nextLong(time.toMillis() + 1), TimeUnit.MILLISECONDS);
   }
 
   void runAt(long nanos, Runnable task) {

@@ -41,6 +41,11 @@ public final class Outage {
     return victims.incident();
   }
 
+  /** Whether this generator is cut off itself. */
+  boolean isSeenFromInside() {
+    return victims.nodes().isEmpty();
+  }
+
   void isDueAt(long nanos) {
     dueNanos = nanos;
   }
@@ -74,7 +79,10 @@ public final class Outage {
   /** Whether the call lost neither its object's host nor a near edge. */
   boolean spares(Call call) {
     int object = call.request.object();
-    return watches(object) && states.get(object) == SPARED && !losesEdge.get(call.request.region());
+    return !isSeenFromInside()
+        && watches(object)
+        && states.get(object) == SPARED
+        && !losesEdge.get(call.request.region());
   }
 
   boolean isDown(int object, long nowNanos) {

@@ -92,7 +92,7 @@ final class Pools {
     usual.stream()
         .flatMap(List::stream)
         .filter(pool -> outage.takes(pool.firstEdge()) && !outage.takes(pool.edge()))
-        .forEach(pool -> pool.moveTo(pool.firstEdge()));
+        .forEach(HttpPool::moveBack);
   }
 
   private Stream<Integer> nearestFirst(int region) {

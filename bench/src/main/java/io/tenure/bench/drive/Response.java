@@ -9,7 +9,7 @@ record Response(Lanes lanes, Workload workload, Outage outage, long startNanos) 
     Incident incident = outage.incident();
     long dueNanos = startNanos + incident.at().toNanos();
     outage.isDueAt(dueNanos);
-    if (incident.outside()) {
+    if (incident.outside() && !outage.isSeenFromInside()) {
       lanes.tell(lane -> watchFrom(lane, dueNanos));
     } else {
       begin(dueNanos);

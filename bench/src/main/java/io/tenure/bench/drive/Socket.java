@@ -12,6 +12,7 @@ import io.tenure.bench.report.Count;
 import io.tenure.bench.workload.Seating.Seat;
 import io.tenure.bench.workload.Type;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,9 +72,9 @@ final class Socket {
   }
 
   /** Moves if the other clients of its edge have. */
-  void followPool() {
+  void followPool(Duration within) {
     if (!edge.equals(pool.edge())) {
-      lane.runSoon(channel::close);
+      lane.runWithin(within, channel::close);
     }
   }
 

@@ -47,7 +47,12 @@ public record Workload(
 
   /** {@code victim} is a node, a region, or empty. {@code at} counts from the warm-up's start. */
   public record Fault(
-      String victim, Duration at, boolean silent, Duration notice, int connections) {
+      String victim,
+      Duration at,
+      boolean silent,
+      Duration notice,
+      Duration comeback,
+      int connections) {
     public boolean isPlanned() {
       return !victim.isEmpty();
     }
@@ -89,6 +94,7 @@ public record Workload(
             settings.duration("warm-up").plus(settings.duration("kill.at")),
             settings.oneOf("kill.silently", "yes", "no").equals("yes"),
             settings.duration("kill.notice"),
+            settings.duration("faults.return"),
             settings.count("kill.connections", 1));
     if (fault.isPlanned() && fault.at().plusSeconds(1).compareTo(times(settings).total()) > 0) {
       throw settings.bad("kill.at", "at least a second less than the duration");
