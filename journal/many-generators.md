@@ -27,6 +27,9 @@ So set-up wants more connections than a run, and the farthest region decides whe
 A partition that was ordered for a given second came about one second later, and once seven. Probes sent at the planned time would have been acknowledged by the victims, and have shown a recovery in no time.
 Sending them again until they fail would add 400,000 writes a second for a region. So each generator watches with one write at a time, and the probes wait for it.
 
+We blamed the servers for the next thing we saw: four seconds of waiting after a region's return. Our schedule had slipped, and sent the clients back before the cut was healed.
+The region's nodes were in fact at work again within a second. Clients now also return gently, and leave no call in mid-air.
+
 ## Two times that we measured the generator
 
 **Its compiler.** On one core, at 1,333 requests/s, the optimising compiler kept the machine full for 55 s.
@@ -40,3 +43,8 @@ The servers differed a little between these runs, and their one-core stores were
 
 **Its connections.** A region's 4,000 objects seemed to be back only after 10.5 s. Its generator had 300 spare connections for them, and a write took a quarter of a second, so the probes stood in line.
 The other regions' generators had as many, and no use for them. Now each opens what it can expect to need. With 5,000 of them, 6,668 objects were back after 5.8 s.
+
+## The rest of the bill
+
+The recorder takes 0.12% of a core on a machine without a node. A one-core generator at 1,333 requests/s is 57% busy, 24 points of it in its own process. We did not make it send in bursts, which
+would save wakings: its delay would be part of every wait, and edges would get batches that real clients do not give them.

@@ -49,6 +49,7 @@ def java_options(machine):
         f"-Xmx{heap_mib}m",
         f"-Xms{min(heap_mib, 512 * machine.cores)}m",
         "-XX:+AlwaysPreTouch",
+        f"-XX:ActiveProcessorCount={machine.cores}",
         "-Dtenure.heapReserveMib=0",
         *([] if "host" in machine.roles else ["-XX:+ExitOnOutOfMemoryError"]),
     ]
