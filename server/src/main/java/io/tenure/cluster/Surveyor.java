@@ -40,7 +40,9 @@ final class Surveyor {
   /** One measurement is enough, and a new region's first node must not get a thousand. */
   private boolean isOurTurn(Layout layout) {
     int here = layout.nodesIn(context.self().getRegion()).size();
-    return context.random().nextDouble() * here < SURVEYORS_PER_REGION;
+    // Any number of nodes may be waiting to get into the map.
+    return layout.node(context.self().getId()).isPresent()
+        && context.random().nextDouble() * here < SURVEYORS_PER_REGION;
   }
 
   void receive(Address from, Echo echo) {
