@@ -40,8 +40,8 @@ TCP's acknowledgements and keep-alives are left out, and nothing takes CPU time.
 | Longest wait, region lost | 0.8 s | 1.7 s | **timed out** | 3.6 s | **timed out** | 3.8 s |
 | Calls that failed | 0 | 0 | **4** | 0 | **348** | 0 |
 
-The worst idle edge is now a relay. The others still have two packets a second. (*After* has one more edge, which joined to be timed. It is the
-worst one at 12 nodes. There, too, the lost region had few of the objects.)
+The worst idle edge is now a relay. The others still have two packets a second. *After* has one more edge, which joined to be timed, and
+that shows at 12 nodes. So few calls cross regions there that its wait for a lost region says little.
 
 ## Three ways for reports and changes to travel
 

@@ -46,7 +46,9 @@ class ScaleTest {
 
   @Test
   void duringFailovers_noNodeIsFloodedWithQuestions() {
-    assertThat(RUN.rows).allMatch(row -> row.mostPacketsInASecond() < 1000);
+    assertThat(RUN.rows)
+        .filteredOn(row -> row.stage() == Stage.HOST_LOST || row.stage() == Stage.REGION_LOST)
+        .allMatch(row -> row.mostPacketsInASecond() < 450);
   }
 
   @Test
