@@ -1,13 +1,15 @@
 package io.tenure.host;
 
 import io.tenure.cluster.Crew;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Question;
 import java.time.Duration;
 import java.util.List;
 
 /**
- * Gives up a tenancy's strays: the objects that another host should own, and could. The next call
- * takes each to that host, which starts it from storage. It costs nothing while there are none.
+ * Gives up a tenancy's strays: the objects that another host should own, and could. That host
+ * starts each from storage. It costs nothing while there are none.
  */
 final class Shedding {
   /** An edge that cannot reach the rightful host brings its objects straight back. */
@@ -119,6 +121,36 @@ final class Shedding {
       releasesLeft--;
       tenancy.shared.handovers().increment();
       activation.retire();
+      // Hosts whose maps disagree would otherwise pass an idle object to and fro for ever.
+      if (activation.isClosed() && activation.hasBeenCalled() && !crew.isStandby(self)) {
+        tenancy.hold(tenancy.nextBatch(), new Invitation(best, activation.object));
+      }
     }
+  }
+
+  /** Once the release has been applied, the next host claims the object ahead of its next call. */
+  private final class Invitation implements OutputGate.Output {
+    private final String host;
+    private final String object;
+
+    Invitation(String host, String object) {
+      this.host = host;
+      this.object = object;
+    }
+
+    @Override
+    public int bytes() {
+      return object.length();
+    }
+
+    @Override
+    public void send() {
+      ClaimAhead claim =
+          ClaimAhead.newBuilder().setShard(tenancy.shard()).setObject(object).build();
+      tenancy.shared.context().outbox().send(Address.host(host), claim);
+    }
+
+    @Override
+    public void abandon() {}
   }
 }

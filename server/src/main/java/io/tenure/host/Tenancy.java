@@ -56,6 +56,10 @@ final class Tenancy {
     return id;
   }
 
+  int shard() {
+    return shard;
+  }
+
   long nanoTime() {
     return shared.context().nanoTime();
   }

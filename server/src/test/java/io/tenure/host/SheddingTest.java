@@ -8,6 +8,7 @@ import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,7 @@ class SheddingTest {
 
     assertThat(heldAfterSeconds(2)).isBetween(18_000, 19_000);
     assertThat(heldAfterSeconds(20)).isEqualTo(ownedBy("a-1").size());
+    assertThat(Set.copyOf(host.invited)).isEqualTo(Set.copyOf(ownedBy("a-2")));
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -64,6 +65,7 @@ final class StubbedHost {
 
   final List<Load> loads = new ArrayList<>();
 
+  final List<String> invited = new ArrayList<>();
   final List<String> steadyHosts = new ArrayList<>();
 
   Layout layout = LAYOUT;
@@ -100,6 +102,7 @@ final class StubbedHost {
   private void sent(Address to, Message message) {
     switch (message) {
       case Reply reply -> replies.accept(reply);
+      case ClaimAhead claim -> invited.add(claim.getObject());
       case Batch batch -> loop.after(COMMIT_NANOS, () -> host.receive(to, applied(batch)));
       case Question question -> loop.execute(() -> host.receive(to, answer(question)));
       default -> loop.execute(() -> host.receive(to, message));
