@@ -1,0 +1,19 @@
+package io.tenure.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.wire.NodeInfo;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+  @Test
+  void onceANodeHasUsedAFolder_itsIdCanBeReadThere(@TempDir Path path) {
+    assertThat(DataFolder.idIn(path)).isEmpty();
+
+    new DataFolder(path, NodeInfo.newBuilder().setId("a-host-3f9a61c07b").setRegion("a").build());
+
+    assertThat(DataFolder.idIn(path)).contains("a-host-3f9a61c07b");
+  }
+}
