@@ -35,6 +35,10 @@ import java.util.function.Function;
  */
 public final class Host implements Receiver {
   private static final Duration TICK = Duration.ofMillis(50);
+
+  /** One shard that cannot be reached must not keep the host from the others for longer. */
+  private static final Duration LONGEST_START = Duration.ofSeconds(4);
+
   private static final int TRAFFIC_SECONDS = 5;
 
   private final Context context;
@@ -45,6 +49,10 @@ public final class Host implements Receiver {
   private final GuessCheck guesses;
   private final Map<Integer, Residence> residences = new TreeMap<>();
   private long mapVersion;
+
+  /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
+  private boolean isStarting = true;
+
   private volatile Map<Integer, Integer> traffic = Map.of();
   private volatile int activationCount;
   private volatile boolean hasLeft;
@@ -64,6 +72,7 @@ public final class Host implements Receiver {
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
+    context.loop().after(LONGEST_START.toNanos(), () -> isStarting = false);
     context.loop().every(Duration.ofSeconds(TRAFFIC_SECONDS), this::measureTraffic);
   }
 
@@ -111,7 +120,7 @@ public final class Host implements Receiver {
               .subscriptions()
               .pace(new Subscriptions.Id(from, pace.getSubscription()), pace.getEventsPerSecond());
       case Echo echo -> admission.lag.returned(echo);
-      case Ping ping -> context.outbox().send(from, ping);
+      case Ping ping when !isStarting -> context.outbox().send(from, ping);
       default -> {}
     }
   }
@@ -224,6 +233,7 @@ public final class Host implements Receiver {
               .filter(entry -> entry.getValue().isAtFront() && !entry.getValue().isReady())
               .map(entry -> "this host has no tenancy on shard " + entry.getKey())
               .findFirst();
+      isStarting &= obstacle.isPresent();
     }
   }
 }

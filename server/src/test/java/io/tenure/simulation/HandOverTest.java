@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,5 +41,32 @@ class HandOverTest {
     assertThat(clients.attempts).allMatch(Attempt::succeeded);
     assertThat(waits).allMatch(wait -> wait.compareTo(LONGEST_WAIT) < 0);
     assertThat(cluster.meters.counter("handed over").count()).isEqualTo(cluster.hosts.size());
+  }
+
+  @Test
+  void restartedHostHasNoTenancyYet_noCallWaitsForIt() {
+    var world = new World(1);
+    var cluster = new SimCluster(world, CALM);
+    var clients = new Clients(world, cluster, CALM);
+    SimNode host = cluster.hosts.getFirst();
+    SimNode edge = cluster.edges.getFirst();
+    Runnable writeToNewNames =
+        () -> {
+          for (int count = 0; count < 20; count++) {
+            clients.call(clients.write("tape/new-" + clients.attempts.size(), "", 0, false), edge);
+          }
+        };
+    host.kill();
+    cluster.stores.forEach(store -> cluster.network.cut(host, store));
+    writeToNewNames.run();
+    world.runFor(5000);
+    cluster.network.reset(host, edge);
+    host.start();
+    world.runFor(500);
+
+    writeToNewNames.run();
+    world.runFor(1200);
+
+    assertThat(clients.attempts).allMatch(Attempt::succeeded);
   }
 }
