@@ -8,10 +8,10 @@ import java.time.Duration;
  * its turn comes. Then it has the shard end its tenancy, so that nobody waits for that to run out.
  */
 final class Departure {
-  private static final int RELEASES_PER_TICK = 0;
+  private static final int RELEASES_PER_TICK = 500;
 
   /** Whatever is still held after this goes all at once, with the tenancy. */
-  private static final long GENTLE_NANOS = Duration.ofSeconds(0).toNanos();
+  private static final long GENTLE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final Shared shared;
   private final int shard;
