@@ -13,14 +13,26 @@ import java.util.Map;
  */
 final class Contact {
   private static final long TIMEOUT_NANOS = Stagger.ELECTION_TIMEOUT.toNanos();
+  private static final long STALL_NANOS = TIMEOUT_NANOS * 3 / 4;
 
   private final String self;
-  private final long electedNanos;
   private final Map<String, Long> heardNanos = new HashMap<>();
+  private long listeningSinceNanos;
+  private long tickedNanos;
 
   Contact(String self, long electedNanos) {
     this.self = self;
-    this.electedNanos = electedNanos;
+    this.listeningSinceNanos = electedNanos;
+    this.tickedNanos = electedNanos;
+  }
+
+  /** After a late tick the silence may be our own, with the answers still waiting to be read. */
+  void tick(long nowNanos) {
+    if (nowNanos - tickedNanos > STALL_NANOS) {
+      heardNanos.clear();
+      listeningSinceNanos = nowNanos;
+    }
+    tickedNanos = nowNanos;
   }
 
   void heard(String peer, long nowNanos) {
@@ -33,7 +45,8 @@ final class Contact {
         voters.stream()
             .filter(voter -> !voter.equals(self))
             .filter(
-                voter -> nowNanos - heardNanos.getOrDefault(voter, electedNanos) > TIMEOUT_NANOS)
+                voter ->
+                    nowNanos - heardNanos.getOrDefault(voter, listeningSinceNanos) > TIMEOUT_NANOS)
             .count();
     return silent > 0 && 2 * silent >= voters.size();
   }

@@ -77,6 +77,7 @@ final class Leadership {
   /** Returns whom to probe. When all is as it should be, that is nobody. */
   Set<String> tick(Placement placement, long nowNanos) {
     RestartGate.Standing own = engine.raft.standing(term, placement.members());
+    contact.tick(nowNanos);
     if (contact.hasLost(own.voters(), nowNanos) || contact.hasLost(own.oldVoters(), nowNanos)) {
       LOG.warn("Group {}: {} steps down, because it hears no quorum", placement.group(), self);
       engine.raft.stepDown(term, "no quorum");

@@ -27,4 +27,15 @@ class ContactTest {
     assertThat(contact.hasLost(List.of("b", "c", "d"), 21 * SECOND)).isTrue();
     assertThat(contact.hasLost(VOTERS, 22 * SECOND)).isTrue();
   }
+
+  @Test
+  void theLeaderItselfStoodStill_itsFollowersGetAnotherTimeOut() {
+    contact.tick(12 * SECOND);
+    assertThat(contact.hasLost(VOTERS, 12 * SECOND)).isFalse();
+
+    for (int quarter = 1; quarter <= 5; quarter++) {
+      contact.tick(12 * SECOND + quarter * SECOND / 4);
+    }
+    assertThat(contact.hasLost(VOTERS, 13 * SECOND + SECOND / 4)).isTrue();
+  }
 }
