@@ -56,8 +56,11 @@ serves that shard alone until traffic says otherwise.
 **We level by the shards' traffic, not by the hosts' CPU.** Traffic does not depend on the plan, so the plan cannot chase itself. One hot object cannot be split, and would keep a controller of CPU moving its
 neighbours for ever. The price: a call counts the same whatever it costs.
 
-**Wrong guess.** An average over 25 s and a dead band of 15% seemed enough damping. A test in which all shards go from nothing to 10,000 calls a second, ±20%, moved slots at once: while the
-average climbs, its first samples decide. Now a region's figures are published together, and only when their sum has caught up. They live in the map, so a new coordinator does not start from zero.
+**Wrong guess, twice.** An average over 25 s and a dead band of 15% seemed enough damping. A test in which all shards go from nothing to 10,000 calls a second, ±20%, moved slots at once: while the
+average climbs, its first samples decide. So we waited for the average to catch up (`129ea60`). Then a run on 96 machines, filled and then evenly loaded, made 18 new maps and handed over 54,000 of 600,000 objects in five minutes.
+We do not know how many of those were due to levelling, since that run also lost packets, and objects that fail over are handed back. But levelling had nothing to gain there, and every move shows in the p99.
+
+Now traffic changes the map only when **a host of the region uses a third of its cores, and some host or standby has had 1.2 times its share for 40 s**. The figures live in the map, so a new coordinator does not start from zero.
 
 ## Shedding
 

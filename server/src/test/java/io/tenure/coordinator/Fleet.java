@@ -32,6 +32,7 @@ final class Fleet {
   final Map<String, NodeInfo> running = new TreeMap<>();
   final Set<Integer> catchingUp = new HashSet<>();
   ToIntFunction<Group> traffic = _ -> 0;
+  int cpuPercent = 60;
   boolean movesFinish = true;
   int movesStarted;
   int quietSeconds;
@@ -144,6 +145,7 @@ final class Fleet {
   private List<Report> reports() {
     Map<String, Report.Builder> reports = new TreeMap<>();
     running.forEach((id, node) -> reports.put(id, Report.newBuilder().setNode(node)));
+    reports.values().forEach(report -> report.getVitalsBuilder().setCpuPercent(cpuPercent));
     if (layout.map().getDistancesCount() == 0) {
       reports.values().forEach(report -> report.addAllDistances(distances()));
     }

@@ -50,16 +50,33 @@ class StaffingTest {
   }
 
   @Test
-  void whenTrafficRisesForAllAndWobbles_noShareChanges() {
+  void whenTrafficRisesForAllAndWobbles_theMapStandsStill() {
     startWithEach(4, "host-store");
-    List<List<Integer>> before = weights();
     var random = new Random(1);
     fleet.traffic = _ -> random.nextInt(8_000, 12_000);
 
-    for (int second = 0; second < 600; second++) {
-      fleet.run(1);
-      assertThat(weights()).isEqualTo(before);
-    }
+    assertStandsStillFor(600);
+  }
+
+  @Test
+  void whenOneShardIsBusierButNoHostIsBusy_theMapStandsStill() {
+    startWithEach(4, "host-store");
+    fleet.cpuPercent = 20;
+    fleet.traffic = shard -> shard.getId() % 4 == 0 ? 30_000 : 10_000;
+
+    assertStandsStillFor(600);
+  }
+
+  @Test
+  void whenOneShardIsBusierForAMoment_theMapStandsStill() {
+    startWithEach(4, "host-store");
+    fleet.traffic = _ -> 10_000;
+    fleet.run(60);
+    fleet.traffic = shard -> shard.getId() % 4 == 0 ? 20_000 : 10_000;
+
+    assertStandsStillFor(20);
+    fleet.traffic = _ -> 10_000;
+    assertStandsStillFor(100);
   }
 
   @Test
@@ -88,6 +105,12 @@ class StaffingTest {
     assertThat(fleet.shards())
         .allMatch(shard -> shard.getHostsList().equals(List.of("d-host-1")))
         .allMatch(shard -> shard.getHindrance().contains("no other host"));
+  }
+
+  private void assertStandsStillFor(int seconds) {
+    fleet.quietSeconds = 0;
+    fleet.run(seconds);
+    assertThat(fleet.quietSeconds).isEqualTo(seconds);
   }
 
   private void startWithEach(int count, String roles) {
