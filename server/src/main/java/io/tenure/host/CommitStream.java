@@ -3,7 +3,6 @@ package io.tenure.host;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
 import io.tenure.load.ExtraDelay;
-import io.tenure.loop.Beat;
 import io.tenure.loop.Pacer;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
@@ -16,17 +15,6 @@ import java.util.ArrayDeque;
  * kept and sent again until the shard has answered it.
  */
 final class CommitStream {
-  /**
-   * A batch costs as much as some twenty commits, so only this many go out in the time that one
-   * takes. They are evenly spaced: a mere limit would let them bunch, and a commit wait a round
-   * trip.
-   */
-  private static final int BATCHES_PER_ROUND_TRIP = 8;
-
-  // About 1 ms and about 4.
-  private static final long SHORTEST_BEAT_NANOS = 1 << 20;
-  private static final long LONGEST_BEAT_NANOS = 1 << 22;
-
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
   private static final int WINDOW_BYTES = 8 << 20;
@@ -41,10 +29,10 @@ final class CommitStream {
   private final Leaders leaders;
   private final int shard;
   private final Pacer pacer;
+  private final Rhythm rhythm;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
-  private Beat beat = Beat.atMost(SHORTEST_BEAT_NANOS);
   private int openBytes;
   private boolean openIsAwaited;
   private long inFlightBytes;
@@ -58,6 +46,7 @@ final class CommitStream {
     this.leaders = leaders;
     this.shard = shard;
     this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
+    this.rhythm = new Rhythm(context.nanoTime());
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
     this.lastSealedNanos = context.nanoTime() - RENEW_NANOS;
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
@@ -103,15 +92,14 @@ final class CommitStream {
   }
 
   /** The oldest batch in flight has been applied. Returns when it was first sent. */
-  long applied() {
+  long applied(long leaderNanos) {
     Sent sent = inFlight.remove();
     inFlightBytes -= sent.batch().getSerializedSize();
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSentNanos();
     delay.add(tookNanos, lastProgressNanos);
-    // Half as much again, since a beat rounds down.
-    long periodNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
-    beat = Beat.atMost(Math.clamp(periodNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS));
+    rhythm.heardClock(leaderNanos, lastProgressNanos);
+    rhythm.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
     return sent.firstSentNanos();
   }
 
@@ -160,9 +148,7 @@ final class CommitStream {
 
   private void sealIfAwaited() {
     if (openIsAwaited) {
-      // On the clock's beat, so that all of a machine's loops send together, and share an entry.
-      long nowNanos = context.nanoTime();
-      pacer.restFor(Duration.ofNanos(beat.firstAfter(nowNanos) - nowNanos));
+      pacer.restFor(Duration.ofNanos(rhythm.untilNextBeatNanos(context.nanoTime())));
       seal();
     }
   }

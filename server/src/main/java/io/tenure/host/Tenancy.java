@@ -138,7 +138,7 @@ final class Tenancy {
 
   /** The shard has applied the oldest batch in flight. */
   void applied(BatchResult result) {
-    clock.renewed(stream.applied());
+    clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
     gate.release();
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());

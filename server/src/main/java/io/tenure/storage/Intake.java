@@ -19,12 +19,13 @@ final class Intake {
   /** A log entry costs far more than a commit within one, so all hosts' batches share entries. */
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
 
-  /** Tenancies on one machine send at the same moment, give or take this. */
-  private static final Duration WAIT_FOR_OTHERS = Duration.ofNanos(300_000);
+  // All tenancies send on this node's beat. Their batches arrive together, give or take this.
+  private static final Duration WAIT_FOR_OTHER_LOOPS = Duration.ofNanos(300_000);
+  private static final Duration WAIT_FOR_OTHER_HOSTS = Duration.ofNanos(1_200_000);
 
   private static final int ENTRY_BYTES = 1 << 20;
 
-  private record Logged(long batch, long entry) {}
+  private record Logged(String host, long batch, long entry) {}
 
   private final Log log;
   private final Leadership leadership;
@@ -44,7 +45,7 @@ final class Intake {
     Logged latest = latestByTenancy.get(batch.getTenancy());
     long expected = Math.max(lastApplied, latest == null ? 0 : latest.batch()) + 1;
     if (batch.getNumber() == expected) {
-      latestByTenancy.put(batch.getTenancy(), new Logged(expected, next.getNumber()));
+      latestByTenancy.put(batch.getTenancy(), new Logged(host, expected, next.getNumber()));
       add(Command.newBuilder().setHost(host).setBatch(batch));
     } else {
       // Once any later entry is applied, even an empty one, we know whether the first was dropped.
@@ -60,8 +61,18 @@ final class Intake {
     if (nextBytes >= ENTRY_BYTES) {
       propose();
     } else {
-      pacer.requestAfter(latestByTenancy.size() > 1 ? WAIT_FOR_OTHERS : Duration.ZERO);
+      pacer.requestAfter(waitForOthers());
     }
+  }
+
+  private Duration waitForOthers() {
+    if (latestByTenancy.size() <= 1) {
+      return Duration.ZERO;
+    }
+    String one = latestByTenancy.values().iterator().next().host();
+    return latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
+        ? WAIT_FOR_OTHER_LOOPS
+        : WAIT_FOR_OTHER_HOSTS;
   }
 
   /** Whatever was proposed before this entry has been applied by now, or never will be. */

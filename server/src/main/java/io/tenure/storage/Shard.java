@@ -177,7 +177,8 @@ public final class Shard implements Machine {
             .setNumber(batch.getNumber())
             .setVerdict(verdict)
             .setIndex(parts.table().appliedIndex())
-            .setKeyClock(ledger.keys.clock());
+            .setKeyClock(ledger.keys.clock())
+            .setLeaderNanos(loop.nanoTime());
     for (Operation operation : batch.getOperationsList()) {
       if (verdict == Verdict.APPLIED && operation.hasClaim()) {
         result.addClaims(outcomeOf(operation, batch.getTenancy()));
