@@ -8,12 +8,13 @@ import java.time.Duration;
  * stall is not enough, since it makes every batch in flight late.
  */
 final class Relief {
+  /** About 8 ms. */
+  static final long BEAT_NANOS = 1 << 23;
+
   private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int ONE_LATE_IN = 10;
   private static final int BAD_WINDOWS_TO_BEGIN = 3;
   private static final int GOOD_WINDOWS_TO_END = 10;
-
-  final long periodNanos;
 
   private long windowBegunNanos;
   private int batches;
@@ -21,8 +22,7 @@ final class Relief {
   private int contraryWindows;
   private boolean isNeeded;
 
-  Relief(long periodNanos, long nowNanos) {
-    this.periodNanos = periodNanos;
+  Relief(long nowNanos) {
     this.windowBegunNanos = nowNanos;
   }
 
@@ -32,7 +32,7 @@ final class Relief {
 
   void observe(long queuedNanos, long nowNanos) {
     batches++;
-    lateBatches += queuedNanos > periodNanos ? 1 : 0;
+    lateBatches += queuedNanos > BEAT_NANOS ? 1 : 0;
     if (nowNanos - windowBegunNanos >= WINDOW_NANOS) {
       endWindow(lateBatches * ONE_LATE_IN > batches);
       windowBegunNanos = nowNanos;

@@ -2,7 +2,6 @@ package io.tenure.host;
 
 import io.tenure.loop.Beat;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * When a tenancy's batches leave. They keep the beat of the shard leader's clock, so that those of
@@ -26,15 +25,12 @@ final class Rhythm {
   /** A reading that is so far behind is of another leader's clock, or will soon be bettered. */
   private static final long OTHER_CLOCK_NANOS = Duration.ofMillis(10).toNanos();
 
-  private final List<Relief> reliefs;
+  private final Relief relief;
   private Beat beat = Beat.atMost(SHORTEST_BEAT_NANOS);
   private long leaderAheadNanos;
 
   Rhythm(long nowNanos) {
-    reliefs =
-        List.of(
-            new Relief(2 * LONGEST_BEAT_NANOS, nowNanos),
-            new Relief(4 * LONGEST_BEAT_NANOS, nowNanos));
+    relief = new Relief(nowNanos);
   }
 
   long untilNextBeatNanos(long nowNanos) {
@@ -50,16 +46,15 @@ final class Rhythm {
     leaderAheadNanos = wasSlow ? leaderAheadNanos - DRIFT_NANOS : aheadNanos;
   }
 
+  /** {@code queuedNanos} is how much longer than usual the batch took. */
   void answered(long tookNanos, long queuedNanos, long nowNanos) {
+    relief.observe(queuedNanos, nowNanos);
     // Half as much again, since a beat rounds down.
     long periodNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
-    periodNanos = Math.clamp(periodNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS);
-    for (Relief relief : reliefs) {
-      relief.observe(queuedNanos, nowNanos);
-      if (relief.isNeeded() && relief.periodNanos <= tookNanos / 2) {
-        periodNanos = relief.periodNanos;
-      }
-    }
-    beat = Beat.atMost(periodNanos);
+    beat =
+        Beat.atMost(
+            relief.isNeeded() && tookNanos >= 2 * Relief.BEAT_NANOS
+                ? Relief.BEAT_NANOS
+                : Math.clamp(periodNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS));
   }
 }

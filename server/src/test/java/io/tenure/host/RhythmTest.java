@@ -62,17 +62,10 @@ class RhythmTest {
   void batchesKeepQueueing_theBeatSlowsUntilLongAfterThat() {
     answer(1000, FAR, 10 * MILLISECOND);
     answer(1000, FAR, 0);
-    assertThat(periodNanos()).isEqualTo(2 * LONGEST_BEAT_NANOS);
+    assertThat(periodNanos()).isEqualTo(Relief.BEAT_NANOS);
 
     answer(2000, FAR, 0);
     assertThat(periodNanos()).isEqualTo(LONGEST_BEAT_NANOS);
-  }
-
-  @Test
-  void queuesAreLong_theBeatIsSlowerStill() {
-    answer(1000, FAR, 20 * MILLISECOND);
-
-    assertThat(periodNanos()).isEqualTo(4 * LONGEST_BEAT_NANOS);
   }
 
   @Test
