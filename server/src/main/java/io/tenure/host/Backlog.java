@@ -25,8 +25,12 @@ final class Backlog {
   /** Code that has not run before is many times slower at first, so its pace is no guide yet. */
   private static final long WARM_UP_NANOS = Duration.ofMillis(1500).toNanos();
 
+  // A quick object that stands still for so long has waited for a failover, not for its own code.
+  private static final long OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int OUTAGE_SLOWDOWN = 10;
+
   private final Pressure pressure = new Pressure(Duration.ofMillis(200));
-  private final long startNanos;
+  private long startNanos;
   private long windowStartNanos;
   private int served;
   private double previousPerSecond = Double.POSITIVE_INFINITY;
@@ -41,6 +45,10 @@ final class Backlog {
     served++;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       double latest = served * 1e9 / (nowNanos - windowStartNanos);
+      if (wasOutage(nowNanos - windowStartNanos, latest)) {
+        // The next calls wait for leaders and lookups too, so the pace is again no guide.
+        startNanos = nowNanos;
+      }
       // One long wait, for a leader or through a pause, says nothing about the object's pace.
       perSecond = Math.max(latest, previousPerSecond);
       previousPerSecond = latest;
@@ -50,6 +58,12 @@ final class Backlog {
     double fullLength =
         percent() == 0 ? Math.max(allowance(nowNanos), aimedLength()) : aimedLength();
     pressure.observe(stillWaiting / fullLength, nowNanos);
+  }
+
+  private boolean wasOutage(long windowNanos, double latestPerSecond) {
+    return windowNanos >= OUTAGE_NANOS
+        && Double.isFinite(previousPerSecond)
+        && latestPerSecond * OUTAGE_SLOWDOWN < previousPerSecond;
   }
 
   private double allowance(long nowNanos) {

@@ -34,6 +34,27 @@ class BacklogTest {
   }
 
   @Test
+  void anOutageEndsInFitsAndStarts_theFewCallsThatWaitedAreNoFlood() {
+    for (int millis = 1; millis <= 100; millis++) {
+      backlog.served(15, millis * 1_000_000L);
+    }
+    for (int millis : new int[] {2500, 2950, 3230}) {
+      backlog.served(15, millis * 1_000_000L);
+    }
+
+    assertThat(backlog.percent()).isZero();
+  }
+
+  @Test
+  void everyTurnTakesSeconds_aQueueOfThemIsAFlood() {
+    for (int millis = 2000; millis <= 8000; millis += 2000) {
+      backlog.served(15, millis * 1_000_000L);
+    }
+
+    assertThat(backlog.percent()).isPositive();
+  }
+
+  @Test
   void codeThatStaysSlow_isFloodedByAFewHundredCalls() {
     for (int millis = 20; millis <= 2000; millis += 20) {
       backlog.served(180, millis * 1_000_000L);
