@@ -29,3 +29,6 @@ which is [about 0.7 s more](failover-time.md).
 At `156084f` separate processes had a median of 25 to 60 ms above the floor at 100,000 requests/s. We guessed at the links. But `dev` gave every process an equal heap, and
 a store sized its cache of leases by that, so it went to RocksDB for a fifth of the time that it spent applying. And each of several hosts started loops enough for the whole
 machine. With those mended the median is 13 to 15 ms in 24 processes, over a run in which a host dies. We changed them together, and cannot say how much each gave.
+
+That did not carry over to another machine. There, [taking turns](../BENCHMARKS.md#a-host-or-a-region-dies-at-peak), the median before the kill was 50 ms at `156084f`,
+and 41, 51 and 114 at `f6d5168`. So at the full rate, 24 processes on 24 cores are still too many.
