@@ -83,6 +83,9 @@ the hosts. No client can bring that about. The price is that a real flood which 
 calls and bytes. We thought of letting the backlog in a little at a time instead. That would be kinder to bystanders, but it makes the last object later, and
 that is the one that is promised.
 
+At first objects still refused by their pace. But a host takes its objects in turn, so beside thousands of others a busy one seems slow. On a hundred machines the
+busiest objects of a lost host were then refused for 15 s, some 500 calls a second. While edges catch up, an object now goes only by the count of 2,500.
+
 **At the full rate the machine is the limit.** Its 18 processes take 20 of the 24 cores before anything dies, and then there are 300,000 calls and
 167,000 claims to make up. The profiles are flat. Two more tries, each alternating with the version above:
 

@@ -41,13 +41,18 @@ final class Backlog {
     windowStartNanos = nowNanos;
   }
 
+  /** For a while its pace says nothing of its code, so only the number of calls counts. */
+  void distrustPace(long nowNanos) {
+    startNanos = nowNanos;
+  }
+
   void served(int stillWaiting, long nowNanos) {
     served++;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       double latest = served * 1e9 / (nowNanos - windowStartNanos);
       if (wasOutage(nowNanos - windowStartNanos, latest)) {
         // The next calls wait for leaders and lookups too, so the pace is again no guide.
-        startNanos = nowNanos;
+        distrustPace(nowNanos);
       }
       // One long wait, for a leader or through a pause, says nothing about the object's pace.
       perSecond = Math.max(latest, previousPerSecond);

@@ -75,6 +75,10 @@ final class CallQueue {
   Request served(long nowNanos) {
     Request request = waiting.remove();
     if (backlog != null) {
+      if (request.call.getCatchingUp()) {
+        // After a failover each turn waits for those of thousands of other objects.
+        backlog.distrustPace(nowNanos);
+      }
       backlog.served(waiting.size(), nowNanos);
       backlog = waiting.isEmpty() && backlog.percent() == 0 ? null : backlog;
     } else if (waiting.size() > Backlog.SHORTEST_QUEUE) {

@@ -35,6 +35,23 @@ class CallQueueTest {
     assertThat(longestWaitMillis).isLessThan(3500);
   }
 
+  @Test
+  void whileEdgesCatchUpAfterAFailover_aSlowPaceIsNoFloodUntilTheyHaveDone() {
+    for (int call = 0; call < 1000; call++) {
+      var message = Call.newBuilder().setMethod("add").setCatchingUp(call < 100).build();
+      queue.add(new Request(null, message, "counter", COUNTER, (_, _, _) -> {}), 0);
+    }
+
+    for (int turn = 1; turn <= 100; turn++) {
+      queue.served(turn * MILLI * 100);
+      assertThat(queue.pressure()).isZero();
+    }
+    for (int turn = 101; turn <= 120; turn++) {
+      queue.served(turn * MILLI * 100);
+    }
+    assertThat(queue.pressure()).isPositive();
+  }
+
   private void flood(int millisPerTurn) {
     var call = Call.newBuilder().setMethod("add").build();
     for (long nowNanos = 0; nowNanos < 30_000 * MILLI; nowNanos += millisPerTurn * MILLI) {
