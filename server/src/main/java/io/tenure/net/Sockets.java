@@ -93,10 +93,13 @@ public final class Sockets {
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            // With Netty's 16 a pass, a busy loop would leave new clients to time out.
+            // With Netty's 16 a pass, a busy loop would leave new clients to time out. With
+            // epoll it would even stop after one, guessing as for bytes that no more have come.
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_PASS))
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(ACCEPTS_PER_PASS))
             .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
