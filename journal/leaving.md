@@ -53,9 +53,17 @@ We had thought that the way down was the hard part. The longest waits were just 
   Now it is silent until it has its tenancies, or for 4 s. Side by side, with no distance: 1,119, 795 and 1,623 ms before, and the last row above after.
 - The restart gate and the check for twins cost nothing here. Both peers are up, and the old process's connections are closed.
 
-## Where it is missed
+## Five times the load
 
-BIGLOAD
+At 20,000 requests/s and 7,300 sockets the longest wait was 5.1, 8.5, 7.4, 7.7 and 7.6 s. We blamed the generator's connections, then the cold JVM, then too few threads.
+More connections and more threads changed nothing, and with 20 s between nodes it was still 4.5 s. A profile then showed the receiving edge's loops three quarters
+idle, while `ss` showed its accept queue full at 4,096. **An edge accepted one connection in each pass of its loop**, and a busy loop naps between passes. We had set 512, but with
+epoll Netty also stops when a read returns other than it attempted, and for a listener that is the new descriptor's number. The clients of a crashed edge had the same wait.
+
+With that mended: 1,040 ms; and 5,177 ms in a run in which the generator itself was 644 ms late at p99. We have not measured it on a quiet machine, nor at the full peak.
+The table above is from before this.
+
+## What is left
 
 An unkeyed read on a socket can still get `unavailable` when its object moves, if a later write of that socket was already on its way. That is as in a failover.
 
