@@ -60,7 +60,8 @@ More connections and more threads changed nothing, and with 20 s between nodes i
 idle, while `ss` showed its accept queue full at 4,096. **An edge accepted one connection in each pass of its loop**, and a busy loop naps between passes. We had set 512, but with
 epoll Netty also stops when a read returns other than it attempted, and for a listener that is the new descriptor's number. The clients of a crashed edge had the same wait.
 
-With that mended: 1,040 ms; and 5,177 ms in a run in which the generator itself was 644 ms late at p99. We have not measured it on a quiet machine, nor at the full peak.
+With that mended: 1,040 ms. Two more runs met a machine load near 100, with the generator itself 400 to 640 ms late at p99: 5,177 ms, and 1,867 ms
+in one that ended before the last node was back. We have not measured it on a quiet machine, nor at the full peak.
 The table above is from before this.
 
 ## What is left
