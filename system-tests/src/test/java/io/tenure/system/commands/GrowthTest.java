@@ -7,18 +7,15 @@ import static io.tenure.system.Quillroom.post;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
+import io.tenure.system.Newcomer;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Patience;
-import io.tenure.testkit.Ports;
 import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import io.tenure.testkit.Socket;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -29,9 +26,9 @@ class GrowthTest {
   private static final int COUNTERS = 40;
   private static final int ROOMS = 20;
 
-  @AutoClose private final Ports ports = Ports.reserve();
   @AutoClose private final Cluster cluster = Clusters.start("growth");
-  private final Path folder = Clusters.emptyFolder("newcomers");
+  @AutoClose private final Newcomer newHost = nameless("a", "host");
+  @AutoClose private final Newcomer newStore = nameless("b", "store");
   private final Client edge = cluster.edge("a");
   private final List<Name> counters = fresh("counter", COUNTERS);
   private final List<Name> rooms = fresh("chat", ROOMS);
@@ -43,8 +40,8 @@ class GrowthTest {
     sockets.forEach(socket -> assertHello(socket, 0));
     callEveryObject();
 
-    try (Program host = join("a", "host", 0);
-        Program store = join("b", "store", 2)) {
+    try (Program host = newHost.start();
+        Program store = newStore.start()) {
       Patience.await("the new host's share, and the new store's")
           .until(
               () -> {
@@ -101,18 +98,10 @@ class GrowthTest {
     return id.startsWith("b-store-");
   }
 
-  private Program join(String region, String role, int portOffset) {
-    var command = new ArrayList<>(cluster.region(region).getFirst().command());
-    for (String flag : List.of("--id", "--roles")) {
-      command.subList(command.indexOf(flag), command.indexOf(flag) + 2).clear();
-    }
-    Collections.addAll(
-        command,
-        "--roles=" + role,
-        "--data=" + folder.resolve(role),
-        "--listen=127.0.0.1:" + (ports.first() + portOffset),
-        "--http=127.0.0.1:" + (ports.first() + portOffset + 1));
-    return Program.start(folder.resolve(role + ".log"), command);
+  private Newcomer nameless(String region, String role) {
+    return new Newcomer("growth-" + role, cluster.region(region).getFirst())
+        .without("--id")
+        .with("--roles", role);
   }
 
   private static List<Name> fresh(String type, int count) {

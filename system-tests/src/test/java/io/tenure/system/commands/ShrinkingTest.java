@@ -4,15 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.system.Increments;
+import io.tenure.system.Newcomer;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Json;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
-import io.tenure.testkit.Ports;
 import io.tenure.testkit.Program;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
@@ -28,10 +27,11 @@ class ShrinkingTest {
   @AutoClose
   private final Cluster cluster = Clusters.start("shrinking", "--node-option=--repair-after=1h");
 
-  @AutoClose private final Ports spare = Ports.reserve();
-  private final Path folder = Clusters.emptyFolder("newcomers");
+  private final Path folder = Clusters.emptyFolder("shrinking-commands");
   private final Node a = cluster.node("a-node-1");
   private final Node b = cluster.node("b-node-1");
+  @AutoClose private final Newcomer besideA = beside(a);
+  @AutoClose private final Newcomer besideB = beside(b);
 
   @Test
   void nodesAreDrainedOrDie_onceRemovedTheyAreGoneForGood_andNothingIsLost() {
@@ -44,8 +44,8 @@ class ShrinkingTest {
       assertThat(tenure(0, "drain", "--cancel", a.id())).contains("in service again");
       a.awaitReady();
 
-      try (Program _ = startBeside(a, 0);
-          Program _ = startBeside(b, 2)) {
+      try (Program _ = besideA.start();
+          Program _ = besideB.start()) {
         Patience.await("five nodes").until(() -> nodesInStatus().size() == 5);
         drainAndRemove(a);
         killAndRemove(b);
@@ -108,15 +108,8 @@ class ShrinkingTest {
     }
   }
 
-  private Program startBeside(Node neighbour, int portOffset) {
+  private static Newcomer beside(Node neighbour) {
     String id = neighbour.region() + "-node-2";
-    var command = new ArrayList<>(neighbour.command());
-    Collections.addAll(
-        command,
-        "--id=" + id,
-        "--data=" + folder.resolve(id),
-        "--listen=127.0.0.1:" + (spare.first() + portOffset),
-        "--http=127.0.0.1:" + (spare.first() + portOffset + 1));
-    return Program.start(folder.resolve(id + ".log"), command);
+    return new Newcomer("shrinking-" + id, neighbour).with("--id", id);
   }
 }

@@ -4,20 +4,16 @@ import static io.tenure.system.Quillroom.add;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
+import io.tenure.system.Newcomer;
 import io.tenure.testkit.Admin;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
-import io.tenure.testkit.Ports;
 import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -30,8 +26,14 @@ class FourthRegionTest extends FaultTest {
   private static final String FOUND = "tenure_edge_homes_found_total";
   private static final String MISSED = "tenure_edge_homes_missed_total";
 
-  @AutoClose private final Ports spare = Ports.reserve();
-  private final Client newcomer = new Client(URI.create("http://" + address(1)));
+  @AutoClose
+  private final Newcomer fourth =
+      new Newcomer("fourth-region-node", cluster.node("a-node-1"))
+          .with("--id", "d-node-1")
+          .with("--region", "d")
+          .with("--roles", "edge,store");
+
+  private final Client newcomer = fourth.client();
   private final List<Name> names = Stream.generate(() -> Name.fresh("counter")).limit(12).toList();
 
   FourthRegionTest() {
@@ -41,7 +43,7 @@ class FourthRegionTest extends FaultTest {
   @Test
   void everyOtherRegionIsFrozen_itStillFindsWhereOlderNamesLive() {
     names.forEach(name -> cluster.edge("a").insist(add(name, 7).withKey(Keys.timed())).value());
-    try (Program _ = startNewcomer()) {
+    try (Program _ = fourth.start()) {
       Patience.await("a copy of every partition in the fourth region")
           .ignoreException(UncheckedIOException.class)
           .until(() -> isReadyAndLearning() && findsEveryName());
@@ -68,23 +70,5 @@ class FourthRegionTest extends FaultTest {
     double missed = newcomer.metric(MISSED);
     names.forEach(new Admin(newcomer)::placementOf);
     return newcomer.metric(MISSED) == missed;
-  }
-
-  private Program startNewcomer() {
-    Path folder = Clusters.emptyFolder("fourth-region-node");
-    var command = new ArrayList<>(cluster.node("a-node-1").command());
-    command.set(command.indexOf("--roles") + 1, "edge,store");
-    Collections.addAll(
-        command,
-        "--id=d-node-1",
-        "--region=d",
-        "--data=" + folder.resolve("data"),
-        "--listen=" + address(0),
-        "--http=" + address(1));
-    return Program.start(folder.resolve("output.log"), command);
-  }
-
-  private String address(int offset) {
-    return "127.0.0.1:" + (spare.first() + offset);
   }
 }

@@ -4,18 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.system.Increments;
+import io.tenure.system.Newcomer;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
-import io.tenure.testkit.Ports;
 import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -25,8 +21,8 @@ import org.junit.jupiter.api.Test;
 class TwinTest extends FaultTest {
   private static final String DISMISSED = "another process has the id a-node-1";
 
-  @AutoClose private final Ports spare = Ports.reserve();
   private final Node original = cluster.node("a-node-1");
+  @AutoClose private final Newcomer second = new Newcomer("twin", original);
 
   TwinTest() {
     super(Clusters.start("twins"));
@@ -35,7 +31,7 @@ class TwinTest extends FaultTest {
   @Test
   void originalAnswers_theTwinStopsAndSaysWhy() {
     try (Increments increments = incrementsThrough("a", "b", "c");
-        Program twin = startTwin()) {
+        Program twin = second.start()) {
       assertThat(twin.awaitExit()).isNotZero();
 
       assertThat(twin.output()).contains(DISMISSED);
@@ -49,8 +45,8 @@ class TwinTest extends FaultTest {
   void originalIsFrozenWhileTheTwinTakesItsPlace_stopsWhenItWakesAndNothingIsLost() {
     try (Increments increments = incrementsThrough("b", "c")) {
       original.freeze();
-      try (Program twin = startTwin()) {
-        var twinsEdge = new Client(URI.create("http://" + address(1)));
+      try (Program twin = second.start()) {
+        Client twinsEdge = second.client();
         Patience.await("the twin ready")
             .ignoreException(UncheckedIOException.class)
             .until(() -> twinsEdge.get("/readyz"), Reply::isOk);
@@ -65,20 +61,5 @@ class TwinTest extends FaultTest {
         assertThat(twin.isAlive()).isTrue();
       }
     }
-  }
-
-  private Program startTwin() {
-    Path folder = Clusters.emptyFolder("twin");
-    var command = new ArrayList<>(original.command());
-    Collections.addAll(
-        command,
-        "--data=" + folder.resolve("data"),
-        "--listen=" + address(0),
-        "--http=" + address(1));
-    return Program.start(folder.resolve("output.log"), command);
-  }
-
-  private String address(int offset) {
-    return "127.0.0.1:" + (spare.first() + offset);
   }
 }
