@@ -96,6 +96,7 @@ paths:
                     home: {type: string}
                     leader: {type: [string, "null"]}
                     replicas: {type: array, items: {type: string}}
+                    learners: {type: array, items: {type: string}, description: "A partition's copies that do not vote."}
                     hosts: {type: array, items: {type: string}}
   /v1/admin/status:
     get:
