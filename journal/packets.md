@@ -105,6 +105,12 @@ connection. An end whose farewell is not answered reports a loss as ever. `Stand
 
 The first version counted a new connection as one in use, so an edge would have warmed its standbys' standbys, and so the whole cluster. We found that by reading.
 
+A review found two more faults, and each has a test that failed.
+
+- An end that had said farewell asked for no more signs of life. If it heard anything but the answer, and the peer then died silently, the link hung for good: it sent nothing, dialled nobody and reported no loss.
+- After the farewells, one end could drop messages, because its own answer never came or its next dial failed, and the other never heard. An edge would then wait 6.5 s for a lost reply. The end that dropped them
+  now says so first thing on the next connection. It says nothing after an ordinary break, which both ends see: a second report would only void the calls that were resent after the first.
+
 ## What it cost `dev`
 
 Eight cores, before and after, in turn. "After" has other changes of the same hour too.

@@ -13,6 +13,7 @@ import io.tenure.wire.Dismissal;
 import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
 import io.tenure.wire.KeepAlive;
+import io.tenure.wire.LossNotice;
 import io.tenure.wire.NodeInfo;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -80,6 +81,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     return saidFarewell;
   }
 
+  void tellOfLoss() {
+    send(Frame.of(LossNotice.getDefaultInstance()));
+  }
+
   void write(ByteBuf frames) {
     silence.sent();
     channel.writeAndFlush(frames, channel.voidPromise());
@@ -125,6 +130,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
       case KeepAlive keepAlive -> keptAlive(keepAlive);
       case Dismissal notice -> transport.dismissedBy(peer, notice);
       case Farewell farewell -> heardFarewell(farewell);
+      case LossNotice _ -> transport.reportLoss(peer);
       default -> {
         silence.used();
         transport.deliver(peer, frame);
@@ -211,7 +217,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     }
     measureRoundTrip();
     // Only the end that dialled can know that it wants the connection for later.
-    if (met != null && silence.isLongUnused() && transport.canDoWithout(peer)) {
+    if (met != null && !saidFarewell && silence.isLongUnused() && transport.canDoWithout(peer)) {
       sayFarewell();
     } else if (link != null && silence.callsForQuestion()) {
       askForSignOfLife(KeepAlive.getDefaultInstance());

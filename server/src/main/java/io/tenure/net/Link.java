@@ -37,6 +37,10 @@ final class Link {
   private Connection connection;
   private boolean dialling;
   private boolean wasLost;
+
+  /** The last connection ended amid farewells, so the peer may believe that all is well. */
+  private boolean wasParting;
+
   private long delayNanos;
   private long restUntilNanos = System.nanoTime();
 
@@ -169,7 +173,11 @@ final class Link {
     boolean mayHaveMissed = wasLost || connection != null;
     connection = newest;
     delayNanos = transport.delayNanosTo(region);
+    if (wasLost && wasParting) {
+      newest.tellOfLoss();
+    }
     wasLost = false;
+    wasParting = false;
     if (mayHaveMissed) {
       transport.reportLoss(peer);
     }
@@ -177,6 +185,7 @@ final class Link {
   }
 
   void closed(Connection closed, boolean afterFarewells) {
+    wasParting |= connection == closed && closed.isParting();
     if (afterFarewells) {
       // What was sent since has waited, so that it could not overtake on a new connection.
       connection = connection == closed ? null : connection;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tenure.wire.Address;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
 import java.util.Set;
@@ -180,6 +181,44 @@ class IdleLinkTest {
     }
 
     assertThat(caller.inbox.lostLinks).containsOnly("callee");
+  }
+
+  @Test
+  void theFarewellIsReturnedButNeverAnswered_theLinkIsLost() {
+    awaitFarewell();
+    caller.channel.pipeline().fireChannelRead(Frame.of(Farewell.getDefaultInstance()));
+
+    for (int i = 0; i < 20; i++) {
+      caller.passSecond();
+    }
+
+    assertThat(caller.inbox.lostLinks).containsOnly("callee");
+  }
+
+  @Test
+  void onlyOneEndHasItsAnswerAndTheOtherDropsAMessage_bothHearOfItByTheNextConnection() {
+    awaitFarewell();
+    caller.carryTo(callee);
+    callee.send(caller);
+    callee.carryTo(caller);
+    callee.channel.close();
+
+    connect();
+
+    assertThat(caller.inbox.messages).isEmpty();
+    assertThat(callee.inbox.lostLinks).containsOnly("caller");
+    assertThat(caller.inbox.lostLinks).containsOnly("callee");
+  }
+
+  @Test
+  void aLinkThatClosedQuietlyIsOpenedAgain_nobodyHearsOfALoss() {
+    awaitFarewell();
+    carryAll();
+
+    connect();
+
+    assertThat(caller.inbox.lostLinks).isEmpty();
+    assertThat(callee.inbox.lostLinks).isEmpty();
   }
 
   /** Returns with the caller's farewell still on the wire. */
