@@ -22,6 +22,12 @@ final class CallQueue {
   /** ...unless its whole wait would be so long that the edge might take it for lost. */
   private static final long HOPELESS_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /**
+   * An edge gives a call up after ten seconds, and a backlog needs the rest of them to judge the
+   * pace. Without this limit, what a flood queued during a catch-up would excuse it for minutes.
+   */
+  private static final long LONGEST_EXCUSED_WAIT_NANOS = Duration.ofMillis(8500).toNanos();
+
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
   private Backlog backlog;
 
@@ -75,7 +81,8 @@ final class CallQueue {
   Request served(long nowNanos) {
     Request request = waiting.remove();
     if (backlog != null) {
-      if (request.call.getCatchingUp()) {
+      if (request.call.getCatchingUp()
+          && nowNanos - request.queuedNanos <= LONGEST_EXCUSED_WAIT_NANOS) {
         // After a failover each turn waits for those of thousands of other objects.
         backlog.distrustPace(nowNanos);
       }

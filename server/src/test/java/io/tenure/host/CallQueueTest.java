@@ -52,9 +52,21 @@ class CallQueueTest {
     assertThat(queue.pressure()).isPositive();
   }
 
+  @Test
+  void aRealFloodBeginsWhileEdgesCatchUp_itIsShedOnceCallsAreTimingOut() {
+    flood(100, 10_000);
+
+    assertThat(longestWaitMillis).isLessThan(11_000);
+  }
+
   private void flood(int millisPerTurn) {
-    var call = Call.newBuilder().setMethod("add").build();
+    flood(millisPerTurn, 0);
+  }
+
+  private void flood(int millisPerTurn, int catchUpMillis) {
     for (long nowNanos = 0; nowNanos < 30_000 * MILLI; nowNanos += millisPerTurn * MILLI) {
+      boolean isCatchingUp = nowNanos < catchUpMillis * MILLI;
+      var call = Call.newBuilder().setMethod("add").setCatchingUp(isCatchingUp).build();
       for (int i = 0; i < 5; i++) {
         var request = new Request(null, call, "counter", COUNTER, (_, _, _) -> {});
         if (queue.hasRoomFor(request)) {
