@@ -71,5 +71,23 @@ final class Placer {
         seats.seat(group, workforce.layout.nearestFirst(group.getHome(), members));
       }
     }
+    levelThirdMembers(groups, seats);
+  }
+
+  /** The last to choose had the least choice. Mending that is free until the groups exist. */
+  private void levelThirdMembers(List<Group.Builder> groups, Seats seats) {
+    for (boolean hasChanged = true; hasChanged; ) {
+      hasChanged = false;
+      for (Group.Builder group : groups) {
+        String third = group.getMembersList().getLast();
+        List<String> members = new ArrayList<>(Moves.without(group, third));
+        String best = seats.next(group.getHome(), members).orElseThrow();
+        if (seats.wouldLevelReplicas(third, best)) {
+          members.add(best);
+          seats.seat(group, workforce.layout.nearestFirst(group.getHome(), members));
+          hasChanged = true;
+        }
+      }
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +97,7 @@ public final class Planner {
    */
   private static Set<Integer> noteLeaders(
       ClusterMap.Builder map, Census census, Workforce workforce) {
-    Set<Integer> sound = new HashSet<>();
+    Map<Integer, Boolean> isAsMapped = new HashMap<>();
     Set<Integer> catchingUp = new HashSet<>();
     for (Report report : census.reports()) {
       // The last word of a dead leader may be about voters that have since changed, and back again.
@@ -111,11 +112,17 @@ public final class Planner {
           .forEach(catchingUp::add);
       for (Report.Led led : report.getLedList()) {
         List<String> members = workforce.layout.group(led.getGroup()).getMembersList();
-        if (!members.isEmpty() && Set.copyOf(led.getVotersList()).equals(Set.copyOf(members))) {
-          map.getGroupsBuilder(led.getGroup()).setFounded(true).clearLeaving().clearArriving();
-          if (members.stream().allMatch(workforce::isAlive)) {
-            sound.add(led.getGroup());
-          }
+        boolean agrees = Set.copyOf(led.getVotersList()).equals(Set.copyOf(members));
+        // So may that of one that wakes from a long pause, but its successor contradicts it.
+        isAsMapped.merge(led.getGroup(), agrees, Boolean::logicalAnd);
+      }
+    }
+    Set<Integer> sound = new HashSet<>();
+    for (Group.Builder group : map.getGroupsBuilderList()) {
+      if (isAsMapped.getOrDefault(group.getId(), false)) {
+        group.setFounded(true).clearLeaving().clearArriving();
+        if (group.getMembersList().stream().allMatch(workforce::isAlive)) {
+          sound.add(group.getId());
         }
       }
     }

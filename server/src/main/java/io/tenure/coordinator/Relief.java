@@ -61,7 +61,12 @@ final class Relief {
     List<String> staying = Moves.without(group, member);
     Optional<String> silent = staying.stream().filter(it -> !workforce.isAlive(it)).findFirst();
     Optional<String> successor = seats.next(group.getHome(), staying);
-    if (silent.isPresent()) {
+    if (silent.filter(workforce::isGone).isPresent() && workforce.isAlive(group.getLeaving())) {
+      // The new voters have lost their quorum, and the old ones have not: call the move off.
+      if (moves.hasRoomToRelieve(group.getLeaving())) {
+        moves.start(group, member, group.getLeaving());
+      }
+    } else if (silent.isPresent()) {
       group.setHindrance(
           "%s cannot be replaced while %s is silent".formatted(member, silent.get()));
     } else if (successor.isEmpty()) {

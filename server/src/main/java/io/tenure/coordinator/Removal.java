@@ -19,6 +19,8 @@ record Removal(Layout layout, Census census, NodeInfo node) {
   /** Longer than a leader lasts without a quorum, so one that still leads does not rely on it. */
   private static final Duration DEAD_AFTER = Duration.ofSeconds(5);
 
+  private static final int COPIES_NEEDED = 2;
+
   Optional<String> objection() {
     var duties = new Duties(layout.map());
     String id = node.getId();
@@ -40,11 +42,14 @@ record Removal(Layout layout, Census census, NodeInfo node) {
     List<String> others =
         Duties.votersOf(group).stream().filter(voter -> !voter.equals(node.getId())).toList();
     Optional<String> silent = others.stream().filter(other -> !census.isAlive(other)).findFirst();
+    List<String> behind = others.stream().filter(other -> isCatchingUp(other, group)).toList();
     Role role = group.getKind() == Group.Kind.MAP ? Role.COORDINATOR : Role.STORE;
     if (silent.isPresent()) {
       return needed(group, "its replica on %s is silent too".formatted(silent.get()));
     } else if (others.stream().noneMatch(other -> leads(other, group))) {
       return needed(group, "it has no leader");
+    } else if (others.size() - behind.size() < COPIES_NEEDED) {
+      return needed(group, "its replica on %s is still catching up".formatted(behind.getFirst()));
     } else if (group.getMembersList().contains(node.getId()) && !hasSuccessor(group, role)) {
       return needed(
           group,
@@ -63,6 +68,11 @@ record Removal(Layout layout, Census census, NodeInfo node) {
     return census.freshReportOf(voter).stream()
         .flatMap(report -> report.getLedList().stream())
         .anyMatch(led -> led.getGroup() == group.getId());
+  }
+
+  private boolean isCatchingUp(String voter, Group group) {
+    return census.freshReportOf(voter).stream()
+        .anyMatch(report -> report.getCatchingUpList().contains(group.getId()));
   }
 
   private boolean hasSuccessor(Group group, Role role) {

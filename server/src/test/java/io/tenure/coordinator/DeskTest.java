@@ -81,6 +81,24 @@ class DeskTest {
     assertThat(wish("a1", REMOVED)).contains("it has no leader");
   }
 
+  /** Then b1 and the dead node may have the only copies of what was acknowledged. */
+  @Test
+  void anotherReplicaIsCatchingUp_theDeadNodeIsKept() {
+    hearOnly("b1", "a2", "c1");
+    census.note(Report.newBuilder().setNode(store("c1")).addCatchingUp(0).build());
+
+    assertThat(wish("a1", REMOVED)).contains("its replica on c1 is still catching up");
+  }
+
+  @Test
+  void onlyItsSuccessorIsCatchingUp_theDeadNodeIsRemoved() {
+    hearOnly("b1", "a2", "c1");
+    changeGroup(Group.newBuilder().addAllMembers(List.of("a2", "b1", "c1")).setLeaving("a1"));
+    census.note(Report.newBuilder().setNode(store("a2")).addCatchingUp(0).build());
+
+    assertThat(wish("a1", REMOVED)).isEqualTo(GRANTED);
+  }
+
   @Test
   void onlySpareIsInAnotherReplicasRegion_theDeadNodeIsKept() {
     hearOnly("b1", "a1", "a2");

@@ -30,7 +30,12 @@ final class Fleet {
           140, "de", 120);
 
   final Map<String, NodeInfo> running = new TreeMap<>();
+  final Map<String, Integer> roundTripsMillis = new TreeMap<>(ROUND_TRIPS);
   final Set<Integer> catchingUp = new HashSet<>();
+
+  /** What these nodes say of themselves instead of the truth, as one does that has just woken. */
+  final Map<String, Report> staleReports = new HashMap<>();
+
   ToIntFunction<Group> traffic = _ -> 0;
   int cpuPercent = 60;
   boolean movesFinish = true;
@@ -80,6 +85,10 @@ final class Fleet {
         .filter(node -> node.getId().equals(id))
         .forEach(node -> node.setState(state));
     layout = new Layout(map.build());
+  }
+
+  Report lastReportOf(String id) {
+    return census.freshReportOf(id).orElseThrow();
   }
 
   /** The new one plans once before it has heard from more than some of the nodes. */
@@ -166,24 +175,25 @@ final class Fleet {
         firstOf(group.getHostsList(), reports).putTraffic(group.getId(), traffic.applyAsInt(group));
       }
     }
-    return reports.values().stream().map(Report.Builder::build).toList();
+    return reports.values().stream()
+        .map(report -> staleReports.getOrDefault(report.getNode().getId(), report.build()))
+        .toList();
   }
 
   private static Report.Builder firstOf(List<String> nodes, Map<String, Report.Builder> reports) {
     return reports.get(nodes.stream().filter(reports::containsKey).findFirst().orElseThrow());
   }
 
-  private static List<Distance> distances() {
+  private List<Distance> distances() {
     List<Distance> distances = new ArrayList<>();
-    new TreeMap<>(ROUND_TRIPS)
-        .forEach(
-            (pair, millis) ->
-                distances.add(
-                    Distance.newBuilder()
-                        .setFromRegion(pair.substring(0, 1))
-                        .setToRegion(pair.substring(1))
-                        .setRoundTripMillis(millis)
-                        .build()));
+    roundTripsMillis.forEach(
+        (pair, millis) ->
+            distances.add(
+                Distance.newBuilder()
+                    .setFromRegion(pair.substring(0, 1))
+                    .setToRegion(pair.substring(1))
+                    .setRoundTripMillis(millis)
+                    .build()));
     return distances;
   }
 }

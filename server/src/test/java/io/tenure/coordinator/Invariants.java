@@ -45,8 +45,15 @@ record Invariants(Layout before, Layout after, Census census, Policy policy) {
   private void checkMove(Group old, Group group, String left) {
     assertThat(lacking(group.getMembersList(), old.getMembersList()))
         .containsExactly(group.getArriving())
-        .allMatch(after::isServing);
-    assertThat(group.getMembersList()).allMatch(census::isAlive);
+        .allMatch(census::isAlive);
+    boolean isCalledOff =
+        group.getArriving().equals(old.getLeaving())
+            && isGone(left)
+            && group.getMembersList().stream().anyMatch(this::isGone);
+    if (!isCalledOff) {
+      assertThat(after.isServing(group.getArriving())).isTrue();
+      assertThat(group.getMembersList()).allMatch(census::isAlive);
+    }
     assertThat(group.getLeaving()).isNotEmpty().isNotIn(group.getMembersList());
     if (!isGone(left)) {
       assertThat(group.getLeaving()).isEqualTo(left);

@@ -6,9 +6,12 @@ import static io.tenure.wire.NodeInfo.State.SERVING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.Group;
+import io.tenure.wire.Report;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where replicas go. */
 class PlannerTest {
@@ -37,6 +40,13 @@ class PlannerTest {
 
     assertThat(partitions().stream().map(partition -> partition.getMembers(0)))
         .containsOnly("a-store-1", "a-store-2");
+  }
+
+  @Test
+  void withTwoRegionsAboutAsCentral_theyShareTheDirectory() {
+    run(5, "a-store-1", "b-store-1", "c-store-1", "d-store-1", "e-store-1");
+
+    assertThat(partitions().stream().map(Group::getHome)).containsOnly("b", "d");
   }
 
   @Test
@@ -134,6 +144,58 @@ class PlannerTest {
     run(5);
     assertThat(fleet.shards())
         .allMatch(it -> it.getMembers(0).startsWith(it.getHome()) && it.getHindrance().isEmpty());
+  }
+
+  @Test
+  void whenAReplacedLeaderWakesAndItsSeatMovesBack_itsOldWordDoesNotEndTheMove() {
+    run(5, "a-store-1", "b-store-1", "c-store-1");
+    Report beforeFreezing = fleet.lastReportOf("a-store-1");
+    fleet.running.remove("a-store-1");
+    run(200, "a-store-2");
+    fleet.mark("a-store-2", DRAINING);
+    fleet.movesFinish = false;
+
+    fleet.staleReports.put("a-store-1", beforeFreezing);
+    run(3, "a-store-1");
+
+    // Otherwise a-store-2 would delete replicas that still vote.
+    assertThat(fleet.groups())
+        .filteredOn(group -> group.getMembersList().contains("a-store-1"))
+        .isNotEmpty()
+        .allSatisfy(group -> assertThat(group.getLeaving()).isEqualTo("a-store-2"));
+  }
+
+  @Test
+  void whenAMovesNewcomerAndAMemberThatStaysAreBothGone_theTwoVotersLeftRepairTheGroup() {
+    run(5, "a-store-1", "b-store-1", "c-store-1");
+    fleet.movesFinish = false;
+    fleet.mark("a-store-1", DRAINING);
+    run(1, "a-store-2");
+    assertThat(moving()).isNotEmpty();
+
+    fleet.running.remove("a-store-2");
+    fleet.running.remove("b-store-1");
+    fleet.movesFinish = true;
+    run(300, "a-store-3", "b-store-2");
+
+    assertThat(moving()).isEmpty();
+    assertThat(fleet.groups().stream().skip(1).flatMap(group -> group.getMembersList().stream()))
+        .containsOnly("a-store-3", "b-store-2", "c-store-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 7, 30})
+  void whenAllStoresAreThereFromTheStart_noReplicaMoves(int storesPerRegion) {
+    var whole = new Fleet(new Policy(5 * storesPerRegion, 6, 1, Duration.ofSeconds(60)));
+    // Measured a little long, so that e is no longer nearer to d than b is.
+    whole.roundTripsMillis.put("de", 126);
+    for (int i = 0; i < 5 * storesPerRegion; i++) {
+      whole.join("%c-store-%d".formatted("abcde".charAt(i % 5), i));
+    }
+
+    whole.settle();
+
+    assertThat(whole.movesStarted).isZero();
   }
 
   private void run(int seconds, String... joining) {

@@ -7,6 +7,7 @@ import io.tenure.wire.Group;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StaffingTest {
@@ -26,6 +27,27 @@ class StaffingTest {
                   .filteredOn(host -> host.startsWith(shard.getHome()))
                   .hasSize(4);
             });
+  }
+
+  @Test
+  void whenHostsArrive_eachServesAShardAtHomeAndEachShardHasStandbys() {
+    fleet.join("a-store-1", "a-store-2", "b-store-1", "c-store-1", "b-host-1", "c-host-1");
+    fleet.run(5);
+    List<String> hosts = IntStream.rangeClosed(1, 9).mapToObj(i -> "a-host-" + i).toList();
+    for (String host : hosts) {
+      fleet.join(host);
+      fleet.run(1);
+    }
+
+    List<Group> atA = fleet.shards().stream().filter(it -> it.getHome().equals("a")).toList();
+    assertThat(atA.stream().flatMap(shard -> Spread.weights(shard, "a").keySet().stream()))
+        .containsAll(hosts);
+    assertThat(atA)
+        .allSatisfy(
+            shard ->
+                assertThat(shard.getHostsList())
+                    .contains("b-host-1", "c-host-1")
+                    .hasSizeLessThan(9));
   }
 
   @Test
