@@ -47,6 +47,7 @@ class ScaleTest {
   @Test
   void duringFailovers_noNodeIsFloodedWithQuestions() {
     assertThat(RUN.rows)
+        .allMatch(row -> row.mostPacketsInASecond() < 1000)
         .filteredOn(row -> row.stage() == Stage.HOST_LOST || row.stage() == Stage.REGION_LOST)
         .allMatch(row -> row.mostPacketsInASecond() < 450);
   }
@@ -57,6 +58,7 @@ class ScaleTest {
     assertThat(cluster.meters.counter("tenure.map.whole.copies").count())
         .isLessThan(1.5 * cluster.processes.size());
     ClusterMap map = cluster.newest().map();
+    assertThat(cluster.coordinators().loggedBytes()).isLessThan(6L * map.getSerializedSize());
     assertThat(cluster.coordinators().loggedBytes() / map.getVersion())
         .isLessThan(map.getSerializedSize() / 5);
   }
