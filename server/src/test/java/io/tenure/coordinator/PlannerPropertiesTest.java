@@ -14,11 +14,14 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded histories of whole clusters. {@link Fleet} checks the invariants after every step. */
+@Execution(ExecutionMode.CONCURRENT)
 class PlannerPropertiesTest {
   private static final Map<String, String> NEAREST =
       new TreeMap<>(Map.of("a", "b", "b", "a", "c", "d", "d", "c", "e", "d"));

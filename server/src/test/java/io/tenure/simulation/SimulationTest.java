@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** {@code -Dseed=N} replays one seed, and {@code -Dseeds=N} tries more of them. */
+@Isolated("it takes every core")
 class SimulationTest {
   private static final List<String> RARE_PATHS =
       List.of(
@@ -93,11 +98,15 @@ class SimulationTest {
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 
-    seeds
-        .parallel()
-        .mapToObj(seed -> (Simulation.Summary) Simulation.run(seed))
-        .forEach(
-            run -> run.counts().forEach((path, count) -> totals.merge(path, count, Double::sum)));
+    Stream<Simulation.Summary> runs =
+        seeds.parallel().mapToObj(seed -> (Simulation.Summary) Simulation.run(seed));
+    Consumer<Simulation.Summary> add =
+        run -> run.counts().forEach((path, count) -> totals.merge(path, count, Double::sum));
+
+    // A stream runs in its caller's pool, and JUnit's has only a few threads.
+    try (var everyCore = new ForkJoinPool()) {
+      everyCore.submit(() -> runs.forEach(add)).join();
+    }
 
     System.out.println("Simulated: " + totals);
     assertThat(rarePaths).allSatisfy(path -> assertThat(totals.get(path)).isGreaterThan(100));
