@@ -233,11 +233,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     }
   }
 
-  /** On the whole second, so that hundreds of connections wake the thread once. */
+  /**
+   * Ticks drift to the whole second, so that hundreds of connections wake the thread once. They do
+   * so by small steps, and never by waiting longer, because time limits are counted in them.
+   */
   private void scheduleTick() {
     long nowNanos = channel.eventLoop().ticker().nanoTime();
-    long pastNanos = Math.floorMod(nowNanos + TICK_NANOS / 2, TICK_NANOS) - TICK_NANOS / 2;
-    channel.eventLoop().schedule(this::tick, TICK_NANOS - pastNanos, NANOSECONDS);
+    long earlyNanos = Math.min(Math.floorMod(nowNanos, TICK_NANOS), TICK_NANOS / 10);
+    channel.eventLoop().schedule(this::tick, TICK_NANOS - earlyNanos, NANOSECONDS);
   }
 
   private void askForSignOfLife(KeepAlive question) {

@@ -38,7 +38,6 @@ class IdleLinkTest {
       home.runPendingTasks();
     }
 
-    /** In steps, since a tick that runs over half a second late skips the next. */
     void passSecond() {
       channel.freezeTime();
       for (int i = 0; i < 10; i++) {

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several processes say hello under one id. */
 class IncumbencyTest {
@@ -115,6 +117,22 @@ class IncumbencyTest {
 
     assertThat(incumbent.isHeard()).isFalse();
     assertThat(isDismissed(FIRST)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 750})
+  void whereverInTheSecondItsTicksFall_aSilentIncumbentLastsThreeSeconds(int offsetMillis) {
+    Peer incumbent = established(FIRST);
+    incumbent.channel.freezeTime();
+    incumbent.channel.advanceTimeBy(2000 + offsetMillis, TimeUnit.MILLISECONDS);
+    incumbent.channel.runPendingTasks();
+
+    new Peer().greet(SECOND);
+    incumbent.letSecondsPass(2);
+    assertThat(incumbent.channel.isOpen()).isTrue();
+
+    incumbent.letSecondsPass(1);
+    assertThat(incumbent.channel.isOpen()).isFalse();
   }
 
   @Test
