@@ -34,6 +34,8 @@ None that we found lost an acknowledged write or applied one twice.
 | simulation | An edge that started with its clock a day behind could not resend unkeyed writes, even after the clock was corrected | It read the wall clock once, and went on making day-old keys |
 | review | An object could have been quarantined for being starved of CPU | Priority went by its type's use of CPU, but blame by the clock |
 | unit test | The eighth host of a region got no shard | Shards were filled to a quota that earlier hosts had met |
+| unit test, by the clock's phase | A silent peer could outlast its three seconds | Ticks were rounded to the nearest whole second, so one could wait 1.5 s. Now they drift there, a tenth at a time |
+| system test, in one run of three | Many large bodies at once ran a node of 256 MiB out of heap | Each lane could hold 1/16 of the heap in arguments, and there were six. Now all together hold 1/8. We read this from the code: there was no heap dump |
 
 ## At the edge
 

@@ -30,6 +30,7 @@ are in no account, so a full collection that leaves the heap three quarters full
 | | Bound | Beyond it |
 |---|---|---|
 | Half-read requests and frames, unread answers | 1/16 of the heap for each edge thread, at least 32 MiB | those older than 2 s go, then the one that grew: 429, 1013 or a close |
+| Arguments of calls that wait at an edge | 1/16 of the heap a lane, and 1/8 for all lanes | 429 |
 | Connections, and so rooms and seats | descriptors, and one for each 12 KiB of heap | closed |
 | Events kept for sockets that are behind | 4 MiB a room, 1/32 of the heap a lane | read from storage |
 | Loads in flight | 1/8 of the budget for each tenancy, at most 64 | wait |

@@ -18,7 +18,6 @@ final class Calls {
   private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final int MAX_CALLS = 100_000;
-  private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   final KeyMaker keys;
   final Door door;
@@ -29,9 +28,10 @@ final class Calls {
   private final Map<Code, Counter> answers = new EnumMap<>(Code.class);
   private final Counter taken;
   private final Timer waits;
-  private long bytes;
+  private final ArgumentBudget.Share arguments;
 
-  Calls(Context context, Hints hints) {
+  Calls(Context context, Hints hints, ArgumentBudget budget) {
+    this.arguments = budget.new Share();
     this.door = new Door(context, hints);
     this.context = context;
     this.keys = new KeyMaker(context);
@@ -60,18 +60,18 @@ final class Calls {
   /** If there is no room, the call has been answered when this returns false. */
   boolean admit(Pending call) {
     taken.increment();
-    if (open.size() >= MAX_CALLS || bytes >= MAX_BYTES) {
+    if (open.size() >= MAX_CALLS || arguments.isFull()) {
       call.fail(Code.OVERLOADED, "this edge has too many calls waiting");
       return false;
     }
     open.add(call);
-    bytes += call.invocation.arguments().size();
+    arguments.add(call.invocation.arguments().size());
     return true;
   }
 
   void finished(Pending call, Result result) {
     if (open.remove(call)) {
-      bytes -= call.invocation.arguments().size();
+      arguments.add(-call.invocation.arguments().size());
     }
     answers.get(result.code()).increment();
     long waitNanos = nanoTime() - call.startedNanos;

@@ -33,12 +33,12 @@ public final class Lane implements Receiver {
   private final SharedReads<Consumer<Result>> gets;
   private final Map<String, Room> rooms = new HashMap<>();
 
-  public Lane(Context context, Hints hints) {
+  public Lane(Context context, Hints hints, ArgumentBudget arguments) {
     this.context = context;
     asker = new Asker(context);
     rosters = new Rosters(context, asker, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new Calls(context, hints);
+    calls = new Calls(context, hints, arguments);
     var homes = new Homes(context, asker, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters);
     inspector = new Inspector(context, asker, homes);

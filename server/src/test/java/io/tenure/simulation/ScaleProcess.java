@@ -8,6 +8,7 @@ import io.tenure.cluster.Member;
 import io.tenure.coordinator.Coordinator;
 import io.tenure.coordinator.Planner;
 import io.tenure.directory.Partition;
+import io.tenure.edge.ArgumentBudget;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.group.Machine;
@@ -55,7 +56,9 @@ final class ScaleProcess implements Member.Owner {
   private void boot() {
     start(Address.member(node.id()), context -> new Member(context, this));
     if (has(Role.EDGE)) {
-      start(Address.edgeLane(node.id(), 0), context -> new Lane(context, new Hints(10_000)));
+      start(
+          Address.edgeLane(node.id(), 0),
+          context -> new Lane(context, new Hints(10_000), new ArgumentBudget()));
     }
     if (has(Role.HOST)) {
       start(Address.host(node.id()), ScaleProcess::newHost);

@@ -9,6 +9,7 @@ import io.tenure.app.Turns;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.directory.Partition;
+import io.tenure.edge.ArgumentBudget;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.group.Records;
@@ -146,7 +147,9 @@ final class SimCluster {
   private void bootEdge(SimNode node) {
     for (int lane = 0; lane < lanesPerEdge; lane++) {
       Address address = Address.edgeLane(node.id(), lane);
-      node.mailboxes.put(address.mailbox(), new Lane(context(node, address), new Hints(1000)));
+      node.mailboxes.put(
+          address.mailbox(),
+          new Lane(context(node, address), new Hints(1000), new ArgumentBudget()));
     }
   }
 
