@@ -84,10 +84,10 @@ calls and bytes. We thought of letting the backlog in a little at a time instead
 that is the one that is promised.
 
 At first objects still refused by their pace. But a host takes its objects in turn, so beside thousands of others a busy one seems slow. On a hundred machines the
-busiest objects of a lost host were then refused for 15 s, some 500 calls a second. While edges catch up, an object now goes only by the count of 2,500.
+busiest objects of a lost host were then refused for 15 s, some 500 calls a second. So while edges caught up, an object went only by the count of 2,500 (`cd0d976`).
 A review found that this outlasted the catch-up, since a call carries the mark for as long as it is queued. In a unit test, an object that serves 10 calls a second was offered 50. After 30 s it had refused
 none, and its calls were waiting 24 s, long after their edges had given up. A call that has waited over 8.5 s now excuses nothing, and the longest wait in that test is under 11 s. So a real flood in a catch-up is still shed
-late, and some of its calls time out. We have not repeated the run on a hundred machines with this limit.
+late, and some of its calls time out. On real machines with no time to spare [the rule seemed to do harm](many-machines.md#when-the-survivors-are-full), so it now holds only for queues of up to 64 calls.
 
 **At the full rate the machine is the limit.** Its 18 processes take 20 of the 24 cores before anything dies, and then there are 300,000 calls and
 167,000 claims to make up. The profiles are flat. Two more tries, each alternating with the version above:

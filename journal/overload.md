@@ -127,7 +127,7 @@ In the last, other objects' p99 was 17 to 85 ms above the floor. Before rests, h
   opens the window by itself.
 - *After a refusal, a room can resend its other calls.* They were refused one per round trip. Those behind it are now refused with it.
 - *A third more for each answer opens a throttle quickly.* Over HTTP it does. A resting socket is read twice a second, and on a hundred machines some
-  were still being refused 15 s after a slow start. An answer without pressure now earns three calls.
+  were still being refused 15 s after a slow start. We let an answer without pressure earn three calls (`b0735cf`), and [took that back](many-machines.md#when-the-survivors-are-full).
 - *An allowance that decays is simpler than one with a warm-up, and a call that can be served within 4 s may stay* (`8dad5e8`). On two cores
   `torture` then found nine refusals whose outcome was unknown. The decay was slow for slow objects, and we had not counted what a call
   had already waited, so it could outlast the edge's time-out of 6.5 s. That version failed five runs of five on two cores, and the cure passed twelve of twelve.

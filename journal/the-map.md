@@ -137,6 +137,6 @@ in the map. Without those it has 1,534.
 - An edge still talks to every host whose objects its clients use, and a host to every such edge. That is the load's own shape.
 - Each seed is dialled once by every node, and keeps that connection for two minutes.
 - An edge that holds a hundred hosts to be down may take 5 s to notice that one is back. Pinging sooner when a call finds none of a shard's hosts up is one line. It stayed out
-  because seed 2227 then failed, for a reason that is still there: `Backlog` took an object's pace for 10 calls a second when it could serve hundreds, and refused a
-  write just after the faults had ended. Two stalls in a row seem to be enough for that.
+  because seed 2227 then failed: `Backlog` took an object's pace for 10 calls a second when it could serve hundreds, and refused a
+  write just after the faults had ended. That has since been [mended](failover-time.md#at-full-size), and the line could now go in.
 - 1,000 nodes were only simulated here. Relays have run in real processes, but have failed only in the simulation.

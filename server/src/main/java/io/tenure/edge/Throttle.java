@@ -17,9 +17,6 @@ final class Throttle {
   /** The calls that were let in on credit have been refused or lost, and will repay nothing. */
   private static final long WRITE_OFF_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** These pile up, so that soon nothing is refused, even on a socket that is resting by turns. */
-  private static final int EARNED_WITHOUT_PRESSURE = 3;
-
   private static final int LEAST_BURST = 16;
 
   private final Shares shares;
@@ -56,8 +53,9 @@ final class Throttle {
     }
     if (wasServed) {
       shares.served();
-      double earned = Math.clamp(1.5 - 0.5 * percent / Pressure.FULL, 0.1, 1.3);
-      tokens = percent > 0 ? Math.min(burst(), tokens + earned) : tokens + EARNED_WITHOUT_PRESSURE;
+      tokens += Math.clamp(1.5 - 0.5 * percent / Pressure.FULL, 0.1, 1.3);
+      // Without pressure they pile up, so that soon nothing is refused.
+      tokens = percent > 0 ? Math.min(burst(), tokens) : tokens;
     }
   }
 

@@ -28,6 +28,9 @@ final class CallQueue {
    */
   private static final long LONGEST_EXCUSED_WAIT_NANOS = Duration.ofMillis(8500).toNanos();
 
+  /** A host that has no time to spare gets over a failover sooner if its busiest objects refuse. */
+  private static final int MOST_EXCUSED = 64;
+
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
   private Backlog backlog;
 
@@ -82,6 +85,7 @@ final class CallQueue {
     Request request = waiting.remove();
     if (backlog != null) {
       if (request.call.getCatchingUp()
+          && waiting.size() <= MOST_EXCUSED
           && nowNanos - request.queuedNanos <= LONGEST_EXCUSED_WAIT_NANOS) {
         // After a failover each turn waits for those of thousands of other objects.
         backlog.distrustPace(nowNanos);

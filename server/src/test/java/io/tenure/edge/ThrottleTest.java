@@ -61,24 +61,6 @@ class ThrottleTest {
     assertThat(millis).isLessThan(1000);
   }
 
-  @Test
-  void oncePressureIsGone_aSocketThatIsReadTwiceASecondCatchesUpInSeconds() {
-    Client socket = hogs.getFirst();
-    int millis = 0;
-    for (int admitted = 0; admitted < 1000; millis += 500) {
-      long nowNanos = millis * MILLI;
-      for (int i = 0; i < 1000; i++) {
-        offer(socket, nowNanos);
-      }
-      admitted = queue.size();
-      queue.forEach(_ -> throttle.answered(0, true, nowNanos));
-      queue.clear();
-      throttle.tick(nowNanos);
-    }
-
-    assertThat(millis).isLessThan(5000);
-  }
-
   private void run(int fromMillis, int toMillis) {
     for (int millis = fromMillis; millis < toMillis; millis++) {
       long nowNanos = millis * MILLI;

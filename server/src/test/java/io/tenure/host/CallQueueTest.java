@@ -36,20 +36,9 @@ class CallQueueTest {
   }
 
   @Test
-  void whileEdgesCatchUpAfterAFailover_aSlowPaceIsNoFloodUntilTheyHaveDone() {
-    for (int call = 0; call < 1000; call++) {
-      var message = Call.newBuilder().setMethod("add").setCatchingUp(call < 100).build();
-      queue.add(new Request(null, message, "counter", COUNTER, (_, _, _) -> {}), 0);
-    }
-
-    for (int turn = 1; turn <= 100; turn++) {
-      queue.served(turn * MILLI * 100);
-      assertThat(queue.pressure()).isZero();
-    }
-    for (int turn = 101; turn <= 120; turn++) {
-      queue.served(turn * MILLI * 100);
-    }
-    assertThat(queue.pressure()).isPositive();
+  void whileEdgesCatchUpAfterAFailover_aSlowPaceDoesNotMakeAFloodOfAFewCalls() {
+    assertThat(highestPressureCatchingUpWith(60)).isZero();
+    assertThat(highestPressureCatchingUpWith(200)).isPositive();
   }
 
   @Test
@@ -57,6 +46,20 @@ class CallQueueTest {
     flood(100, 10_000);
 
     assertThat(longestWaitMillis).isLessThan(11_000);
+  }
+
+  private static int highestPressureCatchingUpWith(int calls) {
+    var slow = new CallQueue();
+    var call = Call.newBuilder().setMethod("add").setCatchingUp(true).build();
+    for (int i = 0; i < calls; i++) {
+      slow.add(new Request(null, call, "counter", COUNTER, (_, _, _) -> {}), 0);
+    }
+    int highest = 0;
+    for (long turn = 1; turn <= 60; turn++) {
+      slow.served(turn * MILLI * 100);
+      highest = Math.max(highest, slow.pressure());
+    }
+    return highest;
   }
 
   private void flood(int millisPerTurn) {
