@@ -12,8 +12,13 @@ import java.util.Map;
  * <p>Only speed depends on this, never safety. It reads no clock.
  */
 final class Contact {
-  private static final long TIMEOUT_NANOS = Stagger.ELECTION_TIMEOUT.toNanos();
-  private static final long STALL_NANOS = TIMEOUT_NANOS * 3 / 4;
+  /**
+   * Followers that miss their leader elect another without waiting for this. It only ends a leader
+   * that is heard and cannot hear, so it can afford to outlast a stalled thread or lost packets.
+   */
+  private static final long TIMEOUT_NANOS = 3 * Stagger.ELECTION_TIMEOUT.toNanos();
+
+  private static final long STALL_NANOS = Stagger.ELECTION_TIMEOUT.toNanos() * 3 / 4;
 
   private final String self;
   private final Map<String, Long> heardNanos = new HashMap<>();

@@ -13,8 +13,8 @@ class ContactTest {
 
   @Test
   void nobodyAnswersANewLeader_itHasOneTimeOut() {
-    assertThat(contact.hasLost(VOTERS, 11 * SECOND)).isFalse();
-    assertThat(contact.hasLost(VOTERS, 11 * SECOND + 1)).isTrue();
+    assertThat(contact.hasLost(VOTERS, 13 * SECOND)).isFalse();
+    assertThat(contact.hasLost(VOTERS, 13 * SECOND + 1)).isTrue();
     assertThat(contact.hasLost(List.of(), 20 * SECOND)).isFalse();
   }
 
@@ -22,20 +22,20 @@ class ContactTest {
   void oneFollowerAnswers_thatIsAQuorumOnlyOfVotersThatIncludeBoth() {
     contact.heard("b", 20 * SECOND);
 
-    assertThat(contact.hasLost(VOTERS, 21 * SECOND)).isFalse();
-    assertThat(contact.hasLost(List.of("a", "c", "d"), 21 * SECOND)).isTrue();
-    assertThat(contact.hasLost(List.of("b", "c", "d"), 21 * SECOND)).isTrue();
-    assertThat(contact.hasLost(VOTERS, 22 * SECOND)).isTrue();
+    assertThat(contact.hasLost(VOTERS, 23 * SECOND)).isFalse();
+    assertThat(contact.hasLost(List.of("a", "c", "d"), 23 * SECOND)).isTrue();
+    assertThat(contact.hasLost(List.of("b", "c", "d"), 23 * SECOND)).isTrue();
+    assertThat(contact.hasLost(VOTERS, 23 * SECOND + 1)).isTrue();
   }
 
   @Test
   void theLeaderItselfStoodStill_itsFollowersGetAnotherTimeOut() {
-    contact.tick(12 * SECOND);
-    assertThat(contact.hasLost(VOTERS, 12 * SECOND)).isFalse();
+    contact.tick(14 * SECOND);
+    assertThat(contact.hasLost(VOTERS, 14 * SECOND)).isFalse();
 
-    for (int quarter = 1; quarter <= 5; quarter++) {
-      contact.tick(12 * SECOND + quarter * SECOND / 4);
+    for (int quarter = 1; quarter <= 13; quarter++) {
+      contact.tick(14 * SECOND + quarter * SECOND / 4);
     }
-    assertThat(contact.hasLost(VOTERS, 13 * SECOND + SECOND / 4)).isTrue();
+    assertThat(contact.hasLost(VOTERS, 17 * SECOND + SECOND / 4)).isTrue();
   }
 }

@@ -69,6 +69,19 @@ class ElectionTest extends GroupTestBase {
   }
 
   @Test
+  void answersPauseForLongerThanTheElectionTimeOut_butTheLeaderIsHeard_itStays() {
+    group.write("a", 1);
+    long term = Group.await().until(() -> group.status("a"), it -> it.leader().equals("a")).term();
+
+    group.network.delayOneWay("b", "a", 1600);
+    group.network.delayOneWay("c", "a", 1600);
+    group.write("a", 1);
+
+    assertThat(group.status("a").leader()).isEqualTo("a");
+    assertThat(group.status("a").term()).isEqualTo(term);
+  }
+
+  @Test
   void queuesGrowLongerThanTheElectionTimeOut_butAnswersKeepComing_theLeaderStays() {
     long term = Group.await().until(() -> group.status("a"), it -> it.leader().equals("a")).term();
     for (int millis = 200; millis <= 1400; millis += 200) {

@@ -40,6 +40,10 @@ final class Network implements AutoCloseable {
     delaysNanos.put(List.of(other, one), oneWayNanos);
   }
 
+  void delayOneWay(String from, String to, int millis) {
+    delaysNanos.put(List.of(from, to), Duration.ofMillis(millis).toNanos());
+  }
+
   void cutOneWay(String from, String to) {
     cuts.add(List.of(from, to));
   }
