@@ -211,7 +211,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
       return;
     }
     silence.tick();
-    if (link == null ? silence.isTooLongForHello() : silence.meansDeath()) {
+    if (link == null ? silence.isTooLongForHello(transport.isJoining()) : silence.meansDeath()) {
       channel.close();
       return;
     }

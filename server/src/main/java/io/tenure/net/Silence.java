@@ -8,6 +8,12 @@ final class Silence {
   static final int TICKS_WHEN_UNUSED = 120;
 
   private static final int TICKS_FOR_HELLO = 3;
+
+  /**
+   * A seed may have a thousand hellos to answer, and whoever dials again only lengthens its queue.
+   */
+  private static final int TICKS_FOR_HELLO_WHILE_JOINING = 15;
+
   private static final int TICKS_WHEN_IDLE = 10;
   private static final int TICKS_AFTER_SENDING = 2;
   private static final int TICKS_FOR_ANSWER = 3;
@@ -49,8 +55,8 @@ final class Silence {
     }
   }
 
-  boolean isTooLongForHello() {
-    return silentTicks >= TICKS_FOR_HELLO;
+  boolean isTooLongForHello(boolean isJoining) {
+    return silentTicks >= (isJoining ? TICKS_FOR_HELLO_WHILE_JOINING : TICKS_FOR_HELLO);
   }
 
   boolean callsForQuestion() {

@@ -145,6 +145,10 @@ public final class Transport {
     this.cluster = cluster;
   }
 
+  boolean isJoining() {
+    return cluster.isEmpty();
+  }
+
   /** Notes where a node is. Its hello, if it dials us, does the same. */
   public void locate(NodeInfo node) {
     Sockets.parse(node.getAddress()); // A bad address fails here, and not at every later dial.

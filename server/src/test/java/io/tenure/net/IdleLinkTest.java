@@ -9,6 +9,7 @@ import io.tenure.wire.Echo;
 import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -218,6 +219,21 @@ class IdleLinkTest {
 
     assertThat(caller.inbox.lostLinks).isEmpty();
     assertThat(callee.inbox.lostLinks).isEmpty();
+  }
+
+  @Test
+  void aPeerTakesSecondsToSayHello_onlyANodeThatIsJoiningWaits() {
+    var newcomer = new End("newcomer");
+    caller.transport.belongTo("cluster");
+    for (End end : List.of(newcomer, caller)) {
+      end.channel = new EmbeddedChannel(new Connection(end.transport, _ -> {}));
+      for (int i = 0; i < 8; i++) {
+        end.passSecond();
+      }
+    }
+
+    assertThat(newcomer.channel.isOpen()).isTrue();
+    assertThat(caller.channel.isOpen()).isFalse();
   }
 
   /** Returns with the caller's farewell still on the wire. */
