@@ -126,6 +126,11 @@ public final class Layout {
         .getId();
   }
 
+  /** Whether the first groups have been placed, by the distances as they were known then. */
+  public boolean isLaidOut() {
+    return map.getGroupsList().stream().anyMatch(group -> group.getKind() == Group.Kind.PARTITION);
+  }
+
   public int roundTripMillis(String from, String to) {
     return from.equals(to) ? 0 : distances.getOrDefault(List.of(from, to), UNKNOWN_DISTANCE);
   }

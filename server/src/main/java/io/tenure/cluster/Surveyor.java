@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Measures the round trips from this node's region that the map does not have yet. */
+/**
+ * Measures the round trips from this node's region that the map does not have yet. Until the
+ * cluster is laid out, it also tries to better those that the map has.
+ */
 final class Surveyor {
   /** The first sample pays for the connection, and any may meet a pause, so the least counts. */
   private static final int SAMPLES = 3;
@@ -30,14 +33,14 @@ final class Surveyor {
   void tick() {
     Layout layout = context.layout();
     for (String region : layout.regions()) {
-      if (isMissing(region) && !isMeasured(region) && isOurTurn(layout)) {
+      if (isWanted(region) && !isMeasured(region) && isOurTurn(layout)) {
         List<NodeInfo> there = layout.nodesIn(region);
         send(Address.member(there.get(context.random().nextInt(there.size())).getId()));
       }
     }
   }
 
-  /** One measurement is enough, and a new region's first node must not get a thousand. */
+  /** A new region's first node must not be measured by a thousand at once. */
   private boolean isOurTurn(Layout layout) {
     int here = layout.nodesIn(context.self().getRegion()).size();
     // Any number of nodes may be waiting to get into the map.
@@ -65,12 +68,13 @@ final class Surveyor {
     List<Distance> findings = new ArrayList<>();
     byRegion.forEach(
         (region, samples) -> {
-          if (isMissing(region) && isMeasured(region)) {
+          int millis = (int) NANOSECONDS.toMillis(samples.leastNanos());
+          if (isWanted(region) && isMeasured(region) && millis < mappedMillis(region)) {
             findings.add(
                 Distance.newBuilder()
                     .setFromRegion(context.self().getRegion())
                     .setToRegion(region)
-                    .setRoundTripMillis((int) NANOSECONDS.toMillis(samples.leastNanos()))
+                    .setRoundTripMillis(millis)
                     .build());
           }
         });
@@ -81,9 +85,13 @@ final class Surveyor {
     context.outbox().send(to, Echo.newBuilder().setSentNanos(context.nanoTime()).build());
   }
 
-  private boolean isMissing(String region) {
-    return context.layout().roundTripMillis(context.self().getRegion(), region)
-        == Layout.UNKNOWN_DISTANCE;
+  private boolean isWanted(String region) {
+    int millis = mappedMillis(region);
+    return millis == Layout.UNKNOWN_DISTANCE || (millis > 1 && !context.layout().isLaidOut());
+  }
+
+  private int mappedMillis(String region) {
+    return context.layout().roundTripMillis(context.self().getRegion(), region);
   }
 
   private boolean isMeasured(String region) {

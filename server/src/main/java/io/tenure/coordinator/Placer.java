@@ -21,7 +21,7 @@ final class Placer {
   /** Lays out the directory once, and gives each region shards in step with its stores. */
   void addGroups(boolean areArrivalsOver) {
     List<String> regions = List.copyOf(workforce.fit(Role.STORE).keySet());
-    boolean isFirst = workforce.layout.groups(Group.Kind.PARTITION).isEmpty();
+    boolean isFirst = !workforce.layout.isLaidOut();
     if (regions.size() < Seats.MEMBERS
         || !workforce.isSurveyed()
         || (isFirst && workforce.count(Role.STORE) < policy.initialStores())) {

@@ -2,7 +2,6 @@ package io.tenure.coordinator;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
@@ -17,12 +16,14 @@ import java.util.TreeMap;
 /** Works out the next map from the present one and from what the nodes have reported. */
 public final class Planner {
   private final Policy policy;
+  private final Distances distances;
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
   private final Traffic traffic = new Traffic();
 
   Planner(Policy policy) {
     this.policy = policy;
+    this.distances = new Distances(policy);
   }
 
   /** The map of a new cluster: its three coordinators, and their own group. */
@@ -44,13 +45,15 @@ public final class Planner {
   ClusterMap plan(ClusterMap present, Census census) {
     ClusterMap.Builder map = present.toBuilder();
     noteNodes(map, census);
-    noteDistances(map, census);
+    distances.note(map, census);
     var workforce = new Workforce(new Layout(map.build()), census, policy);
     Set<Integer> sound = noteLeaders(map, census, workforce);
     arrivals.observe(workforce.fit(Role.STORE).values(), census.nowNanos());
     traffic.note(map, census, workforce);
 
-    new Placer(map, workforce, policy).addGroups(arrivals.areOver());
+    if (distances.areSettled(workforce.layout, census.nowNanos())) {
+      new Placer(map, workforce, policy).addGroups(arrivals.areOver());
+    }
     var moves = new Moves(map, workforce);
     new Relief(workforce, moves, sound).relieve(map);
     if (arrivals.areLongOver(census.nowNanos()) && workforce.isSurveyed()) {
@@ -73,22 +76,6 @@ public final class Planner {
       nodes.put(said.getId(), said.toBuilder().setState(state).build());
     }
     map.clearNodes().addAllNodes(nodes.values());
-  }
-
-  private static void noteDistances(ClusterMap.Builder map, Census census) {
-    Set<Set<String>> known = new HashSet<>();
-    map.getDistancesList().forEach(distance -> known.add(ends(distance)));
-    for (Report report : census.reports()) {
-      for (Distance found : report.getDistancesList()) {
-        if (known.add(ends(found))) {
-          map.addDistances(found);
-        }
-      }
-    }
-  }
-
-  private static Set<String> ends(Distance distance) {
-    return Set.copyOf(List.of(distance.getFromRegion(), distance.getToRegion()));
   }
 
   /**

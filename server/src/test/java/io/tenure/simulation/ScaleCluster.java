@@ -42,7 +42,7 @@ final class ScaleCluster {
 
   final World world;
   final ScaleNetwork network;
-  final Policy policy;
+  Policy policy;
   final List<String> regions;
   final List<ScaleProcess> processes = new ArrayList<>();
   final List<String> refusals = new ArrayList<>();
@@ -89,6 +89,13 @@ final class ScaleCluster {
           process.node::start);
     }
     world.runFor(joinMillis + SETTLE_MILLIS);
+  }
+
+  /** All start within a second, and the coordinators have been told how many stores to expect. */
+  void startAllAtOnce() {
+    int stores = (int) processes.stream().filter(it -> it.has(Role.STORE)).count();
+    policy = new Policy(stores, policy.partitions(), 1, policy.repairAfter());
+    processes.forEach(process -> world.after(world.nanosBetween(0, 1000), process.node::start));
   }
 
   /** Runs until the map has stopped changing. */

@@ -23,10 +23,15 @@ final class ScaleNetwork {
   private static final long NOTICE_SILENCE_NANOS = MILLISECONDS.toNanos(5000);
   private static final long GIVE_UP_DIALLING_NANOS = MILLISECONDS.toNanos(1700);
 
+  interface Holdup {
+    long nanos(SimNode receiver, boolean isFirstOnItsWire);
+  }
+
   /** One direction between two nodes. */
   private static final class Wire {
     long delayNanos;
     long sentNanos = -1;
+    long arrivesNanos;
     boolean isConnected;
     boolean isFailing;
   }
@@ -36,6 +41,9 @@ final class ScaleNetwork {
 
   /** Says which messages vanish on their way, by sender and receiver. */
   BiPredicate<String, String> drops = (_, _) -> false;
+
+  /** How much longer than usual a message takes. It holds up those behind it. */
+  Holdup holdup = (_, _) -> 0;
 
   private final World world;
   private final Map<String, Map<String, Wire>> wires = new HashMap<>();
@@ -82,6 +90,7 @@ final class ScaleNetwork {
       }
       return;
     }
+    long holdupNanos = holdup.nanos(receiver, !wire.isConnected);
     if (!wire.isConnected) {
       wire.isConnected = true;
       wire.delayNanos = oneWayNanos(sender, receiver);
@@ -91,7 +100,9 @@ final class ScaleNetwork {
     wire.sentNanos = world.nowNanos();
     meters.get(from.node()).count(to.node(), message, isNewPacket);
     meters.get(to.node()).count(from.node(), message, isNewPacket);
-    world.after(wire.delayNanos, () -> deliver(from, to, message));
+    wire.arrivesNanos =
+        Math.max(wire.arrivesNanos, world.nowNanos() + wire.delayNanos + holdupNanos);
+    world.after(wire.arrivesNanos - world.nowNanos(), () -> deliver(from, to, message));
   }
 
   private void fail(Wire wire, SimNode sender, String peer) {
