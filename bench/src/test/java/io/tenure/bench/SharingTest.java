@@ -3,6 +3,8 @@ package io.tenure.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.bench.FakeEdge.Flaw;
+import io.tenure.bench.plot.Plots;
+import io.tenure.bench.plot.Version;
 import io.tenure.bench.report.Aftermath;
 import io.tenure.bench.report.Count;
 import io.tenure.bench.report.Report;
@@ -12,6 +14,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -136,6 +139,9 @@ class SharingTest {
                     + folder.resolve("report")))
         .as("%s", out)
         .isZero();
+    assertThat(Plots.overTime(List.of(new Version("run", List.of(report())))))
+        .contains(">" + fault.split("[@+]", -1)[0] + " is lost")
+        .doesNotContain("NaN");
     return report().tally().aftermath(fault);
   }
 

@@ -13,6 +13,8 @@ record Panel(String title, boolean logarithmic, List<Curve> curves) {
   private static final int RIGHT = 25;
   private static final int BOTTOM = 50;
   private static final String GRID = "#dddddd";
+  private static final String MARK = "#555555";
+  private static final int ROWS_OF_WORDS = 4;
 
   record Curve(String colour, List<Point> line, List<Point> dots) {}
 
@@ -25,7 +27,7 @@ record Panel(String title, boolean logarithmic, List<Curve> curves) {
     }
   }
 
-  void draw(Svg svg, Box box, String acrossLabel) {
+  void draw(Svg svg, Box box, String acrossLabel, List<Mark> marks) {
     Axis across = Axis.linear(values(Point::x));
     Axis up = logarithmic ? Axis.logarithmic(values(Point::y)) : Axis.linear(values(Point::y));
     svg.write(title, moved(box.at(0, 1), 0, -12), "start");
@@ -40,6 +42,9 @@ record Panel(String title, boolean logarithmic, List<Curve> curves) {
       svg.line(List.of(box.at(0, position), box.at(1, position)), GRID, 1);
       svg.write(Axis.label(tick), moved(box.at(0, position), -8, 4), "end");
     }
+    for (int index = 0; index < marks.size(); index++) {
+      draw(svg, box, across, marks.get(index), index % ROWS_OF_WORDS);
+    }
     for (Curve curve : curves) {
       List<Point> line = curve.line().stream().map(point -> place(point, box, across, up)).toList();
       svg.line(line, curve.colour(), 2);
@@ -51,6 +56,16 @@ record Panel(String title, boolean logarithmic, List<Curve> curves) {
         }
       }
     }
+  }
+
+  /** The words go at the foot, where the curves seldom are, and in turns so as not to collide. */
+  private static void draw(Svg svg, Box box, Axis across, Mark mark, int row) {
+    double from = across.position(mark.fromSeconds());
+    svg.shade(box.at(from, 1), box.at(across.position(mark.toSeconds()), 0), MARK);
+    svg.line(List.of(box.at(from, 0), box.at(from, 1)), MARK, 1);
+    boolean isFarRight = from > 0.75;
+    Point place = moved(box.at(from, 0), isFarRight ? -4 : 4, -6 - 15 * row);
+    svg.write(mark.words(), place, isFarRight ? "end" : "start");
   }
 
   private DoubleStream values(ToDoubleFunction<Point> coordinate) {

@@ -39,7 +39,7 @@ public final class Plots {
     }
     panels.add(new Panel("Answered a second", false, byLoad(versions, Report::achievedRate)));
     String note = "A dot is a run, and the line follows the median. A cross: too many failed.";
-    return draw(versions, note, panels, 2, "requests a second");
+    return draw(versions, note, panels, 2, "requests a second", List.of());
   }
 
   public static String overTime(List<Version> versions) {
@@ -47,10 +47,14 @@ public final class Plots {
         bySecond(versions, (timeline, second) -> timeline.warmWrites(second).percentileMillis(99));
     List<Panel> panels =
         List.of(
-            new Panel("Answered a second", false, bySecond(versions, Timeline::goodput)),
+            new Panel(
+                "Goodput: requests answered a second",
+                false,
+                bySecond(versions, Timeline::goodput)),
             new Panel("Warm write, p99 above the floor, ms", true, p99s));
     String note = "A line is a run. A cross: too many failed.";
-    return draw(versions, note, panels, 1, "seconds since the warm-up began");
+    List<Mark> marks = Mark.faultsOf(versions.stream().flatMap(it -> it.runs().stream()).toList());
+    return draw(versions, note, panels, 1, "seconds since the warm-up began", marks);
   }
 
   private static List<Curve> byLoad(List<Version> versions, ToDoubleFunction<Report> value) {
@@ -89,7 +93,12 @@ public final class Plots {
   }
 
   private static String draw(
-      List<Version> versions, String note, List<Panel> panels, int columns, String acrossLabel) {
+      List<Version> versions,
+      String note,
+      List<Panel> panels,
+      int columns,
+      String acrossLabel,
+      List<Mark> marks) {
     Svg svg = new Svg(WIDTH, LEGEND_HEIGHT + panels.size() / columns * PANEL_HEIGHT);
     double left = Panel.LEFT;
     for (int index = 0; index < versions.size(); index++) {
@@ -102,7 +111,7 @@ public final class Plots {
     for (int index = 0; index < panels.size(); index++) {
       int top = LEGEND_HEIGHT + index / columns * PANEL_HEIGHT;
       Panel.Box box = new Panel.Box(index % columns * width, top, width, PANEL_HEIGHT);
-      panels.get(index).draw(svg, box, acrossLabel);
+      panels.get(index).draw(svg, box, acrossLabel, marks);
     }
     return svg.finish();
   }

@@ -24,6 +24,16 @@ final class Svg {
     add("' fill='none' stroke='%s' stroke-width='%.1f'/>", colour, width);
   }
 
+  void shade(Point topLeft, Point bottomRight, String colour) {
+    add(
+        "<rect x='%.1f' y='%.1f' width='%.1f' height='%.1f' fill='%s' fill-opacity='0.15'/>",
+        topLeft.x(),
+        topLeft.y(),
+        bottomRight.x() - topLeft.x(),
+        bottomRight.y() - topLeft.y(),
+        colour);
+  }
+
   void dot(Point point, String colour) {
     add("<circle cx='%.1f' cy='%.1f' r='3' fill='%s'/>", point.x(), point.y(), colour);
   }

@@ -88,6 +88,10 @@ public final class Tally {
   }
 
   /** By fault, in their order. */
+  public boolean hasFaults() {
+    return !aftermaths.isEmpty();
+  }
+
   Map<String, Aftermath> aftermaths() {
     return aftermaths;
   }
