@@ -40,7 +40,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     this.edge = pool.edge();
   }
 
-  void open(Call first) {
+  void open(Call first, boolean keepsPathOpen) {
     call = first;
     HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(1 << 20);
     ChannelFuture connecting =
@@ -53,6 +53,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     channel = connecting.channel();
     connecting.addListener(
         connected -> {
+          if (keepsPathOpen) {
+            Transport.keepPathOpen(channel);
+          }
           if (!connected.isSuccess()) {
             lane.troubled(edge + ": " + connected.cause());
             lane.pools().balancer.refusedBy(edge);

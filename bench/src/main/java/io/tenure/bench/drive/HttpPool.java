@@ -95,7 +95,7 @@ final class HttpPool {
   private void open(Call first) {
     HttpConnection connection = new HttpConnection(lane, this);
     all.add(connection);
-    connection.open(first);
+    connection.open(first, /* keepsPathOpen= */ all.size() == 1);
   }
 
   private Call nextWaiting() {

@@ -28,6 +28,8 @@ public final class Transport {
   /** A snapshot of a board full of the largest shapes still fits. */
   static final int LARGEST_ANSWER_BYTES = 64 << 20;
 
+  private static final int KEEP_ALIVE_SECONDS = 15;
+
   private Transport() {}
 
   public static EventLoopGroup newLoops(int threads) {
@@ -56,6 +58,20 @@ public final class Transport {
         new WebSocketClientProtocolHandler(config),
         new WebSocketFrameAggregator(LARGEST_ANSWER_BYTES),
         receiver);
+  }
+
+  /**
+   * Tunnels and firewalls forget a path that has been silent, and are slow to find it again. That
+   * would count against the cluster when a lost region's clients turn to their spare connections.
+   */
+  static void keepPathOpen(Channel channel) {
+    if (channel instanceof EpollSocketChannel epoll && channel.isActive()) {
+      epoll
+          .config()
+          .setKeepAlive(true)
+          .setTcpKeepIdle(KEEP_ALIVE_SECONDS)
+          .setTcpKeepIntvl(KEEP_ALIVE_SECONDS);
+    }
   }
 
   public static ChannelFuture connect(EventLoop loop, URI edge, ChannelHandler... handlers) {
