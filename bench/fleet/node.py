@@ -1,5 +1,6 @@
 """Starts and stops this machine's node, and looks at all of them from outside."""
 
+import json
 import os
 import shutil
 import time
@@ -8,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import recorder
 from place import ROOT
+
+SAME_DISTANCE_MILLIS = 5
 
 
 def up(place, options):
@@ -45,9 +48,11 @@ def java_options(machine):
     own_mib = memory_mib * min(1, machine.cores / os.cpu_count())
     # A store's memory is better spent on RocksDB and the page cache.
     heap_mib = int(own_mib * (0.4 if "store" in machine.roles else 0.6))
+    # A heap that has to grow while objects are stored or taken over stalls whoever allocates.
+    touched_mib = machine.cores * (1024 if {"host", "store"} & set(machine.roles) else 512)
     return [
         f"-Xmx{heap_mib}m",
-        f"-Xms{min(heap_mib, 512 * machine.cores)}m",
+        f"-Xms{min(heap_mib, touched_mib)}m",
         "-XX:+AlwaysPreTouch",
         f"-XX:ActiveProcessorCount={machine.cores}",
         "-Dtenure.heapReserveMib=0",
@@ -68,18 +73,40 @@ def down(place, options):
 
 
 def ready(place, options):
-    """from one machine: waits until every node is ready"""
+    """from one machine: waits until every node is ready, and every group has a leader"""
     began = time.time()
-    waiting = place.inventory.servers
+    waiting = servers = place.inventory.servers
     while True:
         answers = _ask_all(waiting, lambda machine: recorder.get(machine.url + "/readyz"))
         waiting = [machine for machine, (ok, _) in answers.items() if not ok]
+        obstacles = [f"{machine.id}: {answers[machine][1][:200].strip()}" for machine in waiting]
         if not waiting:
-            return f"all {len(place.inventory.servers)} ready after {time.time() - began:.0f} s"
+            ok, text = recorder.get(servers[0].url + "/v1/admin/status")
+            obstacles = json.loads(text)["problems"] if ok else [f"no status: {text[:200]}"]
+        if not obstacles:
+            done = f"all {len(servers)} ready after {time.time() - began:.0f} s"
+            return "\n".join([done, *_misplaced(json.loads(text), place.inventory)])
         if time.time() - began > options.seconds:
-            some = (f"{machine.id}: {answers[machine][1][:200].strip()}" for machine in waiting[:8])
-            raise SystemExit("\n".join([f"{len(waiting)} are not ready", *some]))
+            raise SystemExit("\n".join([f"{len(waiting)} nodes are not ready", *obstacles[:8]]))
         time.sleep(1)
+
+
+def _misplaced(status, inventory):
+    """The floors assume that a shard has a replica in the region nearest its home."""
+    region_of = {node["id"]: node["region"] for node in status["nodes"]}
+    stores = {machine.region for machine in inventory.having("store")}
+
+    def nearest_millis(home, regions):
+        return min(inventory.round_trip_millis(home, other) for other in regions - {home})
+
+    homes = Counter(
+        group["home"]
+        for group in status["groups"]
+        if group["kind"] == "shard"
+        and nearest_millis(group["home"], {region_of[node] for node in group["replicas"]})
+        > nearest_millis(group["home"], stores) + SAME_DISTANCE_MILLIS
+    )
+    return [f"WARNING: {n} shards of {home} have no replica in its nearest region" for home, n in homes.items()]
 
 
 def look(place, options):
