@@ -1,0 +1,54 @@
+# A rush: storing flat out, and a thousand nodes at once
+
+## Leaders that stepped down with no fault
+
+On real machines it happened four times while objects were stored flat out. The logs are all that we have: the machines' samples of those minutes were not kept.
+
+| Group | Since its node started | Next leader | After |
+|---|--:|---|--:|
+| a shard | 38 s | the same node | 1.5 s |
+| a shard | 59 s | a follower | 1.7 s |
+| a partition | 60 s | the same node | 1.7 s |
+| a partition | 44 s | a follower | 2.2 s |
+
+A follower stands 1.1 s after it last heard its leader, and needs two round trips to win. So in all four the followers had heard the leader until it stepped down, or later. **Nobody had
+missed it. It deposed itself**, after one second without answers. All four were in one region, and in the first minute of load.
+
+We stored 1.2 million objects on nine processes that shared five cores, with a watch on the links' thread and on each Raft loop.
+
+| Guess | What we saw |
+|---|---|
+| RocksDB stalls writes | Not once |
+| Answers wait behind the log or the applier | No stalled loop was in either. A heartbeat is answered without them |
+| **Threads stand still while the heap grows** | Single threads for 0.3 to 0.6 s, mostly where they allocate, in the first 30 s. Followers were silent for up to 0.73 s |
+
+That was the first run. Four shorter ones had no stall under load, with or without a heap touched in advance, perhaps because the machine had used that memory by then. **So we reproduced most
+of a second's silence, and no step-down.** Lost packets would do the same: across regions, TCP needs a second for two losses in a row. We cannot say which it was.
+
+The cure does not depend on that. Stepping down is needed only when a leader is heard but cannot hear: in any other failure the followers elect without it. So it now waits three seconds.
+A one-way partition takes two seconds longer to get over, and P5 does not cover those. `ElectionTest` holds the answers back for 1.6 s, which deposed the old leader.
+A leader whose *own* words stop for over a second is still replaced, as it must be. Against that, `bench/fleet` now touches a GiB of heap for each core of a host or store; that is a precaution, not a measured gain.
+
+## A thousand nodes in one second
+
+**What broke first was the map's distances.** The first measurement of each stood for good. But the first nodes in the map are the three seeds, and they measure while a thousand others are calling on them.
+`RushTest` starts 200 nodes in one second, delays each first message to a peer by up to 2 s, and for 15 s each message to a seed by up to 0.6 s.
+
+| Where a region's shards got their second replica | a | b | c | d |
+|---|---|---|---|---|
+| The nearest | b, 30 ms | a, 30 | d, 40 | c, 40 |
+| As it was, seed 1 | e, 150 | wrong | wrong | wrong |
+| seed 2 | d, 100 | d, 125 | d | c |
+| seed 3 | e, 150 | e, 130 | d | e, 120 |
+| Now, three seeds, with 200 nodes and with 1,000 | b | a | d | c |
+
+Every write there would have paid the difference, for the life of the cluster. Now nodes go on measuring until the first groups are placed, the least figure counts, and a large cluster waits up to 10 s
+for the figures to stop falling. We did not let them change afterwards: noise would then move replicas under load. `fleet ready` compares the outcome with the inventory.
+
+Two more changes come from reading alone.
+
+- **A hello had to come within 3 s.** A seed on one core with a thousand to answer may take longer, and each caller would then dial again, at the back of the same queue. A node without a cluster now waits 15 s.
+- **A generator's spare connections are silent** until its region is lost. Where a network is slow to find a forgotten path again, that would count as our failover. One connection to each edge now has TCP keep-alives.
+  Links between nodes had their own, every ten seconds.
+
+Left as it is: an edge whose first packet to a host is late by over a second takes that host for down, and may send a few unowned objects to the next, which hands them back. That happens in the warm-up.
