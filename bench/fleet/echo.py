@@ -22,7 +22,7 @@ def start(place, options):
     """measures bare round trips; give --at five seconds or more from now"""
     folder = begin_step(place, options.name, options.at, options.at + options.seconds)
     # Half the cores are enough for the interpreters, and the network needs some too.
-    processes = (place.me.cores + 1) // 2
+    processes = (place.me.whole_cores + 1) // 2
     for number in range(processes):
         rate = options.rate * place.me.cores / processes
         file = folder / f"echo-{number}.json"

@@ -1,5 +1,6 @@
 """The machines of a fleet, and the distances between their regions."""
 
+import math
 from dataclasses import dataclass
 
 SERVER_ROLES = ("edge", "host", "store", "coordinator")
@@ -13,7 +14,11 @@ class Machine:
     http_port: int
     region: str
     roles: tuple
-    cores: int
+    cores: float
+
+    @property
+    def whole_cores(self):
+        return math.ceil(self.cores)
 
     @property
     def url(self):
@@ -53,7 +58,7 @@ class Inventory:
                 case [name, address, region, roles, cores] if _are_known(roles):
                     host, _, port = address.partition(":")
                     roles = tuple(roles.split(","))
-                    machines.append(Machine(name, host, int(port or 7400), region, roles, int(cores)))
+                    machines.append(Machine(name, host, int(port or 7400), region, roles, float(cores)))
                 case _:
                     raise SystemExit(f"{path}: not ID ADDRESS REGION ROLES CORES: {line}")
         return Inventory(machines, round_trips)

@@ -51,14 +51,14 @@ def run(place, options):
 
 def parts_of(inventory):
     """A machine for each generator, in the order of their parts."""
-    return [m for m in inventory.having("load") for _ in range(0, m.cores, CORES_PER_GENERATOR)]
+    return [m for m in inventory.having("load") for _ in range(0, m.whole_cores, CORES_PER_GENERATOR)]
 
 
 def _generate(place, folder, options, edges, arguments_for):
     me, parts = place.me, parts_of(place.inventory)
     for number in (index + 1 for index, machine in enumerate(parts) if machine == me):
         # The rest of the machine is for its network.
-        threads = max(1, me.cores * 3 // 4 // parts.count(me))
+        threads = max(1, me.whole_cores * 3 // 4 // parts.count(me))
         place.job(folder / f"load-{number}").tenure(
             [
                 *("bench", options.workload, f"--cluster={_describe(place, folder, edges)}"),

@@ -29,7 +29,7 @@ def arguments(place, further):
         "--id": me.id,
         "--region": me.region,
         "--roles": ",".join(me.server_roles),
-        "--cores": me.cores,
+        "--cores": me.whole_cores,
         "--data": place.work / "data",
         "--listen": f"0.0.0.0:{me.node_port}",
         "--advertise": f"{me.host}:{me.node_port}",
@@ -49,12 +49,12 @@ def java_options(machine):
     # A store's memory is better spent on RocksDB and the page cache.
     heap_mib = int(own_mib * (0.4 if "store" in machine.roles else 0.6))
     # A heap that has to grow while objects are stored or taken over stalls whoever allocates.
-    touched_mib = machine.cores * (1024 if {"host", "store"} & set(machine.roles) else 512)
+    touched_mib = machine.whole_cores * (1024 if {"host", "store"} & set(machine.roles) else 512)
     return [
         f"-Xmx{heap_mib}m",
         f"-Xms{min(heap_mib, touched_mib)}m",
         "-XX:+AlwaysPreTouch",
-        f"-XX:ActiveProcessorCount={machine.cores}",
+        f"-XX:ActiveProcessorCount={machine.whole_cores}",
         "-Dtenure.heapReserveMib=0",
         *([] if "host" in machine.roles else ["-XX:+ExitOnOutOfMemoryError"]),
     ]
