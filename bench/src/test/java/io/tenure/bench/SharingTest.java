@@ -16,12 +16,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What generators need on many machines: stored objects, a common start, and others' faults. */
 @Timeout(60)
@@ -100,6 +103,40 @@ class SharingTest {
     assertThat(report().tally().get(Count.SOCKETS_LOST))
         .isEqualTo(2 * report().tally().get(Count.SOCKETS));
     assertThat(report().successPercent()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nearest, false", "all, true"})
+  void clientsOfALostRegion_goBeyondTheNearestOnlyIfToldTo(String refuge, boolean goesFar)
+      throws IOException {
+    Instant start = Instant.now().plusSeconds(3);
+    var farIsCalled = new AtomicBoolean();
+    String far =
+        edge.listen(
+            () -> {
+              farIsCalled.compareAndSet(false, Instant.now().isAfter(start.plusSeconds(2)));
+              return false;
+            });
+    String lost = edge.listen(() -> Instant.now().isAfter(start.plusSeconds(1)));
+
+    Files.writeString(
+        folder.resolve("cluster.json"),
+        """
+        {"rtt": {"a-b": 1, "a-c": 2, "b-c": 3},
+         "nodes": [{"id": "a-edge", "region": "a", "roles": ["edge"], "url": "%s"},
+                   {"id": "b-edge", "region": "b", "roles": ["edge"], "url": "%s"},
+                   {"id": "c-edge", "region": "c", "roles": ["edge"], "url": "%s"}]}
+        """
+            .formatted(edge.url(), lost, far));
+
+    int exit =
+        run(
+            SMALL
+                + "--cluster=%s --start-at=%s --set=kill.refuge=%s".formatted(folder, start, refuge)
+                + " --region=b --duration=4s --rate=100 --set=faults=b@1s --set=kill.connections=100");
+
+    assertThat(exit).as("%s", out).isZero();
+    assertThat(farIsCalled.get()).isEqualTo(goesFar);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.tenure.bench.drive;
 
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -29,8 +31,8 @@ final class Pools {
     this.lane = lane;
     this.plan = lane.plan();
     usual = open(plan.edges()::get, plan.workload().connections(), plan.edgesInUse());
-    int survivors = plan.clientRegions().stream().mapToInt(i -> nearestSurvivors(i).size()).sum();
-    forTheDown = open(this::nearestSurvivors, plan.spareConnections(), survivors);
+    int survivors = plan.clientRegions().stream().mapToInt(i -> refuges(i).size()).sum();
+    forTheDown = open(this::refuges, plan.spareConnections(), survivors);
   }
 
   private List<List<HttpPool>> open(IntFunction<List<URI>> edges, int connections, int among) {
@@ -75,11 +77,12 @@ final class Pools {
         .orElse(pool);
   }
 
-  /** The clients of each dead edge move to another in their region, or else in the nearest. */
+  /** The clients of each dead edge move to another in their region, or else beyond it. */
   void leaveEdgesOf(Outage outage) {
     for (int region : plan.clientRegions()) {
-      List<URI> survivors = nearestSurvivors(region);
-      int turn = lane.random().nextInt(survivors.size());
+      List<URI> survivors = new ArrayList<>(refuges(region));
+      Collections.shuffle(survivors, lane.random());
+      int turn = 0;
       for (HttpPool pool : usual.get(region)) {
         if (outage.takes(pool.edge())) {
           pool.moveTo(survivors.get(turn++ % survivors.size()));
@@ -104,7 +107,11 @@ final class Pools {
   }
 
   /** Of the edges that no outage of the run takes. */
-  private List<URI> nearestSurvivors(int region) {
+  private List<URI> refuges(int region) {
+    if (plan.workload().fault().scatters()
+        && plan.edges().get(region).stream().noneMatch(this::survives)) {
+      return plan.edges().stream().flatMap(List::stream).filter(this::survives).toList();
+    }
     return nearestFirst(region)
         .map(other -> plan.edges().get(other).stream().filter(this::survives).toList())
         .filter(edges -> !edges.isEmpty())

@@ -51,6 +51,7 @@ public record Workload(
       Duration at,
       boolean silent,
       Duration notice,
+      boolean scatters,
       Duration comeback,
       int connections) {
     public boolean isPlanned() {
@@ -94,6 +95,7 @@ public record Workload(
             settings.duration("warm-up").plus(settings.duration("kill.at")),
             settings.oneOf("kill.silently", "yes", "no").equals("yes"),
             settings.duration("kill.notice"),
+            settings.oneOf("kill.refuge", "nearest", "all").equals("all"),
             settings.duration("faults.return"),
             settings.count("kill.connections", 1));
     if (fault.isPlanned() && fault.at().plusSeconds(1).compareTo(times(settings).total()) > 0) {
