@@ -25,6 +25,12 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
 
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
 
+  /**
+   * Objects take turns by time, not by the call. One that got a single quick turn for each round of
+   * the loop would starve whenever the rounds are long, however little it needs.
+   */
+  private static final long SLICE_NANOS = 250_000;
+
   private final String name;
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1_024);
   private final Timers timers = new Timers();
@@ -37,6 +43,11 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   private final AtomicBoolean parked = new AtomicBoolean();
   private volatile TurnThread thread;
   private volatile boolean closed;
+
+  /** Set while a turn is being finished. One that it asks for then is its object's next. */
+  private Thread finisher;
+
+  private Turn sequel;
 
   public HostLoop(String threadName) {
     this(threadName, DEFAULT_TURN_LIMIT);
@@ -82,7 +93,11 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   public void run(
       String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
     var turn = new Turn(kind, code, finished, abandoned);
-    execute(() -> start(turn));
+    if (Thread.currentThread().equals(finisher) && sequel == null) {
+      sequel = turn;
+    } else {
+      execute(() -> runSlice(turn));
+    }
   }
 
   /**
@@ -153,20 +168,42 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
     }
   }
 
-  private void start(Turn turn) {
+  private void runSlice(Turn first) {
+    long endNanos = nanoTime() + SLICE_NANOS;
+    Turn next = start(first);
+    while (next != null && nanoTime() - endNanos < 0) {
+      next = start(next);
+    }
+    Turn later = next;
+    if (later != null) {
+      execute(() -> runSlice(later));
+    }
+  }
+
+  /** Returns the turn that its end has asked for, or null. */
+  private Turn start(Turn turn) {
     if (lanes.divert(turn)) {
-      return;
+      return null;
     }
     turn.assignToThisThread();
     inline.set(turn);
     watchdog.wake();
     Outcome outcome = turn.runCode();
     if (inline.compareAndSet(turn, null)) {
-      turn.finish(outcome);
-    } else {
-      TurnThread.current().loseLoop();
-      endedAside(turn, turn.end(outcome));
+      return finish(turn, outcome);
     }
+    TurnThread.current().loseLoop();
+    endedAside(turn, turn.end(outcome));
+    return null;
+  }
+
+  private Turn finish(Turn turn, Outcome outcome) {
+    finisher = Thread.currentThread();
+    runTask(() -> turn.finish(outcome));
+    finisher = null;
+    Turn next = sequel;
+    sequel = null;
+    return next;
   }
 
   private void endedAside(Turn turn, Outcome outcome) {

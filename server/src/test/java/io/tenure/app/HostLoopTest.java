@@ -44,6 +44,52 @@ class HostLoopTest {
     };
   }
 
+  /** Starts a turn whenever the last has ended, as an object with a queue does. */
+  private void turnsInARow(int count, Supplier<Outcome> code, Runnable ended) {
+    if (count == 0) {
+      ended.run();
+    } else {
+      loop.run("queue", code, _ -> turnsInARow(count - 1, code, ended), () -> {});
+    }
+  }
+
+  private void countRounds(AtomicInteger rounds, CompletableFuture<?> until) {
+    if (!until.isDone()) {
+      rounds.incrementAndGet();
+      loop.execute(() -> countRounds(rounds, until));
+    }
+  }
+
+  private int roundsTakenBy(int turns, Supplier<Outcome> code) throws Exception {
+    var rounds = new AtomicInteger();
+    var taken = new CompletableFuture<Integer>();
+    loop.execute(
+        () -> {
+          countRounds(rounds, taken);
+          turnsInARow(turns, code, () -> taken.complete(rounds.get()));
+        });
+    return taken.get();
+  }
+
+  @Test
+  void anObjectsTurnsAreQuick_itGetsSeveralInOneRoundOfTheLoop() throws Exception {
+    assertThat(roundsTakenBy(100_000, () -> DONE)).isLessThan(50_000);
+  }
+
+  @Test
+  void anObjectsTurnsEachUseUpItsSlice_othersGoInBetween() throws Exception {
+    Supplier<Outcome> slow =
+        () -> {
+          long startNanos = loop.nanoTime();
+          while (loop.nanoTime() - startNanos < 300_000) {
+            Thread.onSpinWait();
+          }
+          return DONE;
+        };
+
+    assertThat(roundsTakenBy(50, slow)).isGreaterThanOrEqualTo(50);
+  }
+
   @Test
   void tasksFromOneThread_runInOrder() throws Exception {
     var seen = new ArrayList<Integer>();
