@@ -31,15 +31,16 @@ final class Admission {
 
   private final Context context;
   private final Subscriptions subscriptions;
-  private final Pressure pressure = new Pressure(Duration.ofMillis(400));
+  private final Pressure pressure;
   private final Counter refusals;
   private int calls;
   private long bytes;
   private boolean isStopping;
 
-  Admission(Context context, Subscriptions subscriptions) {
-    this.subscriptions = subscriptions;
-    this.context = context;
+  Admission(Shared shared) {
+    this.subscriptions = shared.subscriptions();
+    this.context = shared.context();
+    this.pressure = shared.pressure();
     this.lag = new Lag(context);
     this.refusals = context.meters().counter("tenure.host.refusals");
     Gauge.builder("tenure.host.calls.held", () -> calls).register(context.meters());

@@ -25,6 +25,7 @@ final class CommitStream {
 
   private record Sent(Batch batch, long firstSentNanos) {}
 
+  private final Shared shared;
   private final Context context;
   private final Leaders leaders;
   private final int shard;
@@ -41,9 +42,10 @@ final class CommitStream {
   private long lastResentNanos;
   private boolean lossSuspected;
 
-  CommitStream(Context context, Leaders leaders, int shard, long tenancy) {
-    this.context = context;
-    this.leaders = leaders;
+  CommitStream(Shared shared, int shard, long tenancy) {
+    this.shared = shared;
+    this.context = shared.context();
+    this.leaders = shared.asker().leaders();
     this.shard = shard;
     this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
     this.rhythm = new Rhythm(context.nanoTime());
@@ -154,7 +156,7 @@ final class CommitStream {
   }
 
   private void seal() {
-    Batch batch = open.build();
+    Batch batch = open.setHostIsFull(shared.isFull()).build();
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
     openIsAwaited = false;

@@ -67,7 +67,7 @@ public final class Host implements Receiver {
     this.context = context;
     this.types = types;
     this.shared = new Shared(context, turns, idleRelease, memory);
-    this.admission = new Admission(context, shared.subscriptions());
+    this.admission = new Admission(shared);
     this.trials = new Trials(turns);
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());

@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.tenure.app.Turns;
 import io.tenure.cluster.Asker;
 import io.tenure.cluster.Context;
+import io.tenure.load.Pressure;
+import java.time.Duration;
 
 /** What all of a host's tenancies and activations use. */
 record Shared(
@@ -13,6 +15,7 @@ record Shared(
     Asker asker,
     Subscriptions subscriptions,
     Memory memory,
+    Pressure pressure,
     Counter strikes,
     Counter claims,
     Counter commits,
@@ -30,6 +33,7 @@ record Shared(
         new Asker(context),
         new Subscriptions(context),
         new Memory(context, budget),
+        new Pressure(Duration.ofMillis(400)),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.commits"),
@@ -38,5 +42,10 @@ record Shared(
         context.meters().counter("tenure.host.key.lookups"),
         context.meters().counter("tenure.host.handovers"),
         context.meters().counter("tenure.host.tenancies.lost"));
+  }
+
+  /** It is so far behind with its calls that more objects would be worse off here. */
+  boolean isFull() {
+    return pressure.percent() > 2 * Pressure.FULL;
   }
 }

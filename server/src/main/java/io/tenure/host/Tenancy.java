@@ -47,7 +47,7 @@ final class Tenancy {
     this.id = id;
     this.activations = new Activations(shared.context().random().nextLong());
     this.clock = new TenancyClock(nanoTime());
-    this.stream = new CommitStream(shared.context(), shared.asker().leaders(), shard, id);
+    this.stream = new CommitStream(shared, shard, id);
     this.gate = new OutputGate(stream, this::isValid);
     this.loads = new Loads(this, shared.memory());
   }

@@ -93,6 +93,14 @@ final class Expiry {
     return Math.max(lengthNanos - quietNanos, graceEndsNanos - nowNanos);
   }
 
+  /** It has to prove itself steady all over again. */
+  void unsettle(long tenancy, long nowNanos) {
+    Count count = counts.get(tenancy);
+    if (count != null) {
+      count.steadySinceNanos = nowNanos;
+    }
+  }
+
   boolean isSteady(TenancyRecord tenancy, long nowNanos) {
     Count count = counts.get(tenancy.getId());
     return nowNanos - count.renewedNanos < STEADY_GAP_NANOS

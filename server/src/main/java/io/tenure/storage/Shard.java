@@ -73,6 +73,9 @@ public final class Shard implements Machine {
       leadership.tell(host);
       return;
     }
+    if (batch.getHostIsFull()) {
+      expiry.unsettle(batch.getTenancy(), loop.nanoTime());
+    }
     Optional<Verdict> verdict = ledger.settled(batch);
     if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());

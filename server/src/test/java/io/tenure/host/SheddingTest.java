@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +66,17 @@ class SheddingTest {
 
     assertThat(heldAfterSeconds(1)).isEqualTo(held);
     assertThat(replies.getLast()).isEqualTo(Status.NOT_HERE);
+  }
+
+  @Test
+  void whileItsOwnMailboxIsBehind_aHostAsksToBeHandedNothing() {
+    host.mailboxLag = ofMillis(300);
+    loop.runFor(2000);
+    assertThat(host.saidItIsFull).isTrue();
+
+    host.mailboxLag = ofMillis(1);
+    loop.runFor(2000);
+    assertThat(host.saidItIsFull).isFalse();
   }
 
   private List<String> ownedBy(String owner) {

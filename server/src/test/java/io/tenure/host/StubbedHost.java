@@ -19,6 +19,7 @@ import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
@@ -71,6 +72,8 @@ final class StubbedHost {
   Layout layout = LAYOUT;
   boolean isHeapNearlyFull;
   boolean cutsSmallPagesShort;
+  Duration mailboxLag = Duration.ZERO;
+  boolean saidItIsFull;
 
   private final Loop loop;
   private final Consumer<Reply> replies;
@@ -105,11 +108,14 @@ final class StubbedHost {
       case ClaimAhead claim -> invited.add(claim.getObject());
       case Batch batch -> loop.after(COMMIT_NANOS, () -> host.receive(to, applied(batch)));
       case Question question -> loop.execute(() -> host.receive(to, answer(question)));
+      case Echo echo when !mailboxLag.isZero() ->
+          loop.after(mailboxLag.toNanos(), () -> host.receive(to, echo));
       default -> loop.execute(() -> host.receive(to, message));
     }
   }
 
   private BatchResult applied(Batch batch) {
+    saidItIsFull = batch.getHostIsFull();
     BatchResult.Builder result =
         BatchResult.newBuilder()
             .setShard(SHARD)

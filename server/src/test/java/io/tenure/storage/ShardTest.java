@@ -64,6 +64,17 @@ class ShardTest {
   }
 
   @Test
+  void aHostSaysThatItIsFull_forSomeSecondsItIsNotOfferedAsSteady() {
+    long tenancy = open();
+    assertThat(steadyHostsAfterRenewing(tenancy, 1, 7)).containsExactly("host");
+
+    exchange(batch(tenancy, 8).toBuilder().setHostIsFull(true).build());
+
+    assertThat(steadyHostsAfterRenewing(tenancy, 9, 12)).isEmpty();
+    assertThat(steadyHostsAfterRenewing(tenancy, 13, 15)).containsExactly("host");
+  }
+
+  @Test
   void aTenancyEnds_onlyWhoHasLatelyAskedForTheRosterIsTold() {
     Question.Builder roster = Question.newBuilder().setRoster(Question.Plain.getDefaultInstance());
     long tenancy = open();
@@ -288,6 +299,16 @@ class ShardTest {
   private static Question.Builder load() {
     return Question.newBuilder()
         .setLoad(Load.newBuilder().setTo(ByteString.copyFromUtf8("z")).setLimit(9));
+  }
+
+  private List<String> steadyHostsAfterRenewing(long tenancy, long fromBatch, long toBatch) {
+    for (long number = fromBatch; number <= toBatch; number++) {
+      pass(500);
+      send(tenancy, number);
+    }
+    return ask(Question.newBuilder().setRoster(Question.Plain.getDefaultInstance()))
+        .getRoster()
+        .getSteadyHostsList();
   }
 
   private long open() {
