@@ -20,8 +20,8 @@ final class Door {
   private static final double LAG_AIM_NANOS = Duration.ofMillis(100).toNanos();
 
   /**
-   * With no more calls open than this, only an object may begin to refuse them. A node that has
-   * just started is slow for a while with any load, and its clients would rather wait that out.
+   * With no more calls open than this, the lane does not begin to refuse them. A node that has just
+   * started is slow for a while with any load, and its clients would rather wait that out.
    */
   private static final int BURST_CALLS = 2500;
 
@@ -38,6 +38,7 @@ final class Door {
   private record Holder(String host, long tenancy) {}
 
   final Lag lag;
+  final Leeway leeway;
 
   private final Context context;
   private final Hints hints;
@@ -64,6 +65,7 @@ final class Door {
     this.nextTickNanos = context.nanoTime();
     this.rests = new Rests(context.random(), context.nanoTime());
     this.lag = new Lag(context);
+    this.leeway = new Leeway(context.nanoTime());
   }
 
   /** The pressure on the lane itself, even if the tick that would find it is stuck in the queue. */
@@ -76,11 +78,13 @@ final class Door {
     return pressure.percent();
   }
 
-  /** For a while, only objects refuse calls. */
+  /** For a while the lane refuses nothing for its own sake, and hosts have their leeway. */
   void beginCatchUp() {
     isCatchingUp = true;
     catchUpEndNanos = context.nanoTime() + CATCH_UP_NANOS;
     window = null;
+    leeway.noteFailover(context.nanoTime());
+    throttles.keySet().removeIf(Holder.class::isInstance);
   }
 
   boolean isCatchingUp() {
@@ -88,7 +92,9 @@ final class Door {
   }
 
   boolean admits(Client client, String object, int callsOpen) {
-    if (window == null && throttles.isEmpty() && callsOpen <= BURST_CALLS) {
+    boolean isBurst = callsOpen <= (window == null ? BURST_CALLS : Window.LEAST_SIZE);
+    leeway.setBurst(isBurst);
+    if (window == null && throttles.isEmpty() && isBurst) {
       return true;
     }
     long nowNanos = context.nanoTime();
@@ -100,8 +106,7 @@ final class Door {
         || (window != null && !window.hasRoomFor(client, callsOpen, nowNanos))) {
       return refuse(client, nowNanos);
     }
-    boolean isBurst = callsOpen <= (window == null ? BURST_CALLS : Window.LEAST_SIZE);
-    Throttle host = isBurst || isCatchingUp ? null : hostThrottleOf(object);
+    Throttle host = hostThrottleOf(object);
     if (!hasRoom(host, client, nowNanos)) {
       return refuse(client, nowNanos);
     }
@@ -171,7 +176,8 @@ final class Door {
     boolean wasServed = reply.getStatus() != Status.OVERLOADED;
     note(object, reply.getObjectPressure(), wasServed);
     if (reply.getTenancy() != 0) {
-      note(new Holder(host, reply.getTenancy()), reply.getHostPressure(), wasServed);
+      int percent = leeway.heeded(reply.getHostPressure(), context.nanoTime());
+      note(new Holder(host, reply.getTenancy()), percent, wasServed);
     }
   }
 

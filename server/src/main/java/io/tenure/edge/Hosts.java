@@ -140,6 +140,7 @@ final class Hosts {
     peer.pulse().heard(context.nanoTime());
     if (message instanceof Reply reply) {
       peer.pulse().saidStopping(reply.getHostIsStopping());
+      peer.pulse().saidCrowded(reply.getHostPressure() > 0);
     }
     switch (message) {
       case Reply reply when peer.attempts().containsKey(reply.getId()) ->
@@ -166,6 +167,10 @@ final class Hosts {
       peer.pulse().markDown(context.nanoTime());
       lose(peer.all(), _ -> true);
     }
+  }
+
+  boolean awaitsSilentHost() {
+    return peers.values().stream().anyMatch(it -> it.pulse().isDown() && !it.attempts().isEmpty());
   }
 
   boolean awaitsEndedTenancy() {
@@ -217,7 +222,9 @@ final class Hosts {
         break;
       }
       rosters.check(sent.route().shard());
-      if (ageNanos > TIMEOUT_NANOS && budget >= CALLS_PER_RESEND) {
+      if (ageNanos > TIMEOUT_NANOS
+          && !peer.pulse().isBehind(nowNanos)
+          && budget >= CALLS_PER_RESEND) {
         budget -= CALLS_PER_RESEND;
         timedOut.add(sent);
       }

@@ -148,6 +148,7 @@ public final class Lane implements Receiver {
   private void tick() {
     calls.tick();
     calls.door.tick(TICK);
+    calls.door.leeway.setAwaitsFailover(hosts.awaitsSilentHost() || router.hasParked());
     asker.tick();
     hosts.tick();
     router.unpark();

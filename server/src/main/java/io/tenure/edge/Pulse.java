@@ -32,6 +32,7 @@ final class Pulse {
   private boolean down;
   private boolean doubted;
   private boolean stopping;
+  private boolean crowded;
 
   Pulse(long nowNanos) {
     heardNanos = nowNanos - DOUBT_AGAIN_NANOS;
@@ -63,6 +64,15 @@ final class Pulse {
 
   void saidStopping(boolean isStopping) {
     stopping = isStopping;
+  }
+
+  void saidCrowded(boolean isCrowded) {
+    crowded = isCrowded;
+  }
+
+  /** It is working through a queue, so a call that it has not answered is late rather than lost. */
+  boolean isBehind(long nowNanos) {
+    return crowded && nowNanos - heardNanos < QUIET_WITH_CALLS_NANOS;
   }
 
   /** The next tick pings it, unless it has just been heard or has lately been pinged. */

@@ -52,6 +52,10 @@ final class Router {
     parked.computeIfAbsent(tenancy, _ -> new ArrayList<>()).add(journey);
   }
 
+  boolean hasParked() {
+    return !parked.isEmpty();
+  }
+
   boolean awaitsEndedTenancy() {
     return parked.keySet().stream().anyMatch(rosters::hasEnded);
   }

@@ -2,15 +2,16 @@ package io.tenure.load;
 
 import io.tenure.cluster.Context;
 import io.tenure.wire.Echo;
-import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
-/** How long a message waits in a role's own mailbox, found by sending one to itself. */
+/**
+ * How long a message waits in a role's own mailbox, found by sending some to itself. Several may be
+ * out at once, or the news of a long queue would be as old as the queue is long.
+ */
 public final class Lag {
-  private static final long GIVE_UP_NANOS = Duration.ofSeconds(2).toNanos();
-
   private final Context context;
-  private boolean isOut;
-  private long sentNanos;
+  private final Queue<Long> sentNanos = new ArrayDeque<>();
   private long lastNanos;
 
   public Lag(Context context) {
@@ -20,21 +21,18 @@ public final class Lag {
   /** Returns the latest delay, and measures again. */
   public long sampleNanos() {
     long nowNanos = context.nanoTime();
-    // A full mailbox drops messages, this one too.
-    if (isOut && nowNanos - sentNanos < GIVE_UP_NANOS) {
-      return Math.max(lastNanos, nowNanos - sentNanos);
-    }
-    lastNanos = isOut ? GIVE_UP_NANOS : lastNanos;
-    isOut = true;
-    sentNanos = nowNanos;
+    sentNanos.add(nowNanos);
+    long delayNanos = Math.max(lastNanos, nowNanos - sentNanos.element());
     context.outbox().send(context.address(), Echo.newBuilder().setSentNanos(nowNanos).build());
-    return lastNanos;
+    return delayNanos;
   }
 
   public void returned(Echo echo) {
-    if (echo.getSentNanos() == sentNanos) {
-      isOut = false;
-      lastNanos = context.nanoTime() - sentNanos;
+    // A full mailbox drops messages, so earlier ones may never come. A host's loops hear each
+    // other's too.
+    if (sentNanos.contains(echo.getSentNanos())) {
+      sentNanos.removeIf(nanos -> nanos - echo.getSentNanos() <= 0);
+      lastNanos = context.nanoTime() - echo.getSentNanos();
     }
   }
 }

@@ -10,7 +10,7 @@ public final class Pressure {
   /** The delay is just what is aimed for. */
   public static final int FULL = 100;
 
-  private static final int MOST = 100 * FULL;
+  private static final int MOST = 200 * FULL;
   private static final long CALM_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final long standingNanos;

@@ -87,6 +87,7 @@ class DoorTest {
   void whenOneLoopOfAHostIsCrowded_onlyItsObjectsAreHeldBack() {
     hints.learn(OBJECT, new Hint(2, "host", 7, 1));
     hints.learn("counter/calm", new Hint(2, "host", 8, 1));
+    passes(1, 50, 5000);
     for (int answer = 0; answer < 100; answer++) {
       door.answered(OBJECT, "host", Reply.newBuilder().setTenancy(7).setHostPressure(900).build());
       door.answered("counter/calm", "host", Reply.newBuilder().setTenancy(8).build());
@@ -108,7 +109,7 @@ class DoorTest {
   }
 
   @Test
-  void afterAFailover_aCrowdedHostHoldsNothingBackButACrowdedObjectDoes() {
+  void afterAFailover_aSomewhatCrowdedHostHoldsNothingBackButACrowdedObjectDoes() {
     hints.learn(OBJECT, new Hint(2, "host", 7, 1));
     door.beginCatchUp();
     for (int answer = 0; answer < 100; answer++) {
@@ -118,6 +119,41 @@ class DoorTest {
 
     assertThat(admittedOf100(OBJECT)).isEqualTo(100);
     assertThat(admittedOf100("counter/hot")).isLessThan(20);
+  }
+
+  @Test
+  void aLaneHasOnlyABurstOpen_itHoldsBackOnceTheHostIsSecondsBehind() {
+    assertThat(admittedOf100WithHostBehindBy(2000, 10)).isEqualTo(100);
+    assertThat(admittedOf100WithHostBehindBy(6000, 10)).isLessThan(30);
+  }
+
+  @Test
+  void afterAFailover_aHostMayBeSecondsBehindButNotManyAndNotForEver() {
+    admittedOf100WithHostBehindBy(2000, 5000);
+    door.beginCatchUp();
+    assertThat(admittedOf100WithHostBehindBy(2000, 5000)).isEqualTo(100);
+    assertThat(admittedOf100WithHostBehindBy(6000, 5000)).isLessThan(30);
+
+    passes(400, 50, 0);
+    assertThat(admittedOf100WithHostBehindBy(2000, 5000)).isEqualTo(100);
+
+    passes(201, 50, 0);
+    assertThat(admittedOf100WithHostBehindBy(2000, 5000)).isLessThan(30);
+  }
+
+  @Test
+  void whileCallsPileUpForASilentHost_theOthersAreNotHeldToAFloodsAim() {
+    door.leeway.setAwaitsFailover(true);
+
+    assertThat(admittedOf100WithHostBehindBy(500, 5000)).isEqualTo(100);
+  }
+
+  private long admittedOf100WithHostBehindBy(int millis, int callsOpen) {
+    hints.learn(OBJECT, new Hint(2, "host", 7, 1));
+    door.admits(hog, OBJECT, callsOpen);
+    Reply reply = Reply.newBuilder().setTenancy(7).setHostPressure(2 * millis).build();
+    IntStream.range(0, 100).forEach(_ -> door.answered(OBJECT, "host", reply));
+    return IntStream.range(0, 100).filter(_ -> door.admits(hog, OBJECT, callsOpen)).count();
   }
 
   private long admittedOf100(String object) {

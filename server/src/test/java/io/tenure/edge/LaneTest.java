@@ -115,6 +115,24 @@ class LaneTest {
     assertThat(results).containsExactly(Result.SHED, Result.SHED);
   }
 
+  @Test
+  void aCallIsLongUnanswered_itIsSentAgainOnlyOnceItsHostIsNoLongerBehind() {
+    write();
+
+    hearOtherRepliesFor(8000, Reply.newBuilder().setHostPressure(900));
+    assertThat(calls()).hasSize(1);
+
+    hearOtherRepliesFor(200, Reply.newBuilder());
+    assertThat(calls()).hasSize(2);
+  }
+
+  private void hearOtherRepliesFor(int millis, Reply.Builder reply) {
+    for (int passed = 0; passed < millis; passed += 100) {
+      reply(-1, reply);
+      loop.runFor(99);
+    }
+  }
+
   private void write() {
     hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
     lane.call(
