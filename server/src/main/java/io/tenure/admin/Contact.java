@@ -8,6 +8,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The node that a command talks to. */
@@ -36,6 +37,17 @@ final class Contact {
   boolean help;
 
   private HttpClient client;
+
+  static Contact at(URI url) {
+    var contact = new Contact();
+    contact.url = url;
+    return contact;
+  }
+
+  /** Returns the groups that had been waiting. */
+  JsonNode vouch() throws Failure, InterruptedException {
+    return JsonMapper.shared().readTree(send("POST", "vouch")).path("groups");
+  }
 
   String statusJson() throws Failure, InterruptedException {
     return send("GET", "status");

@@ -3,6 +3,7 @@ package io.tenure.node;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.StatusCommand;
+import io.tenure.admin.VouchCommand;
 import io.tenure.dev.DevCommand;
 import io.tenure.host.IdleRelease;
 import java.time.Duration;

@@ -1,17 +1,12 @@
-package io.tenure.node;
+package io.tenure.admin;
 
-import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
+/** The command line of {@code ./tenure vouch}. It has no default node, unlike the others. */
 @Command(
     name = "vouch",
     description = {
@@ -19,9 +14,9 @@ import tools.jackson.databind.json.JsonMapper;
       "A restarted replica waits to hear from both of its peers. Use this when one of them is gone"
           + " for good. If the disk is in fact old or empty, acknowledged writes can be lost."
     })
-final class VouchCommand implements Callable<Integer> {
+public final class VouchCommand implements Callable<Integer> {
   @Option(
-      names = "--node",
+      names = {"--node", "--url"},
       required = true,
       paramLabel = "URL",
       description = "The waiting store's HTTP address, like http://127.0.0.1:7401.")
@@ -35,24 +30,15 @@ final class VouchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      HttpRequest request =
-          HttpRequest.newBuilder(node.resolve("/v1/admin/vouch"))
-              .timeout(Duration.ofSeconds(10))
-              .POST(HttpRequest.BodyPublishers.noBody())
-              .build();
-      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-      if (response.statusCode() != 200) {
-        throw new IOException("it answered " + response.statusCode() + " " + response.body());
-      }
-      JsonNode groups = new JsonMapper().readTree(response.body()).path("groups");
+    try {
+      JsonNode groups = Contact.at(node).vouch();
       System.out.println(
           groups.isEmpty()
               ? "No replica on that node was waiting, so nothing has changed."
               : "These groups now go on without their silent peers: " + groups);
       return 0;
-    } catch (IOException | IllegalArgumentException e) {
-      System.err.println("tenure vouch: no luck with " + node + ": " + e);
+    } catch (Contact.Failure e) {
+      System.err.println("tenure vouch: " + e.getMessage());
       return 1;
     }
   }
