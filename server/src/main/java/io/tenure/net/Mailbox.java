@@ -1,6 +1,7 @@
 package io.tenure.net;
 
 import com.google.protobuf.Message;
+import io.tenure.loop.Drain;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Receiver;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.MpscChunkedArrayQueue;
 
@@ -27,16 +27,15 @@ public final class Mailbox implements Receiver {
   /** With no message, news of a lost link, which has to keep its place among the messages. */
   private record Letter(Address from, Message message, int countedBytes) {}
 
-  private final Loop loop;
+  private final Drain drain;
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
   private final AtomicLong waitingBytes = new AtomicLong();
-  private final AtomicBoolean scheduled = new AtomicBoolean();
 
   public Mailbox(Loop loop, Receiver receiver) {
-    this.loop = loop;
+    this.drain = new Drain(loop, this::deliverSome);
     this.receiver = receiver;
   }
 
@@ -47,7 +46,7 @@ public final class Mailbox implements Receiver {
         : offer(from, message))) {
       droppedFrom.add(from.node());
     }
-    schedule();
+    drain.schedule();
   }
 
   private boolean offer(Address from, Message message) {
@@ -68,14 +67,7 @@ public final class Mailbox implements Receiver {
     receive(new Address(node, 0), null);
   }
 
-  private void schedule() {
-    if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
-      loop.execute(this::drain);
-    }
-  }
-
-  private void drain() {
-    scheduled.set(false);
+  private boolean deliverSome() {
     deliverSome(urgent);
     deliverSome(letters);
     if (!droppedFrom.isEmpty()) {
@@ -84,9 +76,7 @@ public final class Mailbox implements Receiver {
         receiver.linkLost(node);
       }
     }
-    if (!letters.isEmpty() || !urgent.isEmpty()) {
-      schedule();
-    }
+    return !letters.isEmpty() || !urgent.isEmpty();
   }
 
   private void deliverSome(Queue<Letter> queue) {

@@ -1,10 +1,10 @@
 package io.tenure.replication;
 
 import com.google.protobuf.Message;
+import io.tenure.loop.Drain;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -18,13 +18,12 @@ final class Inbox {
 
   private record Letter(Runnable delivery, long bytes) {}
 
-  private final Executor loop;
+  private final Drain drain;
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private final AtomicLong waitingBytes = new AtomicLong();
-  private final AtomicBoolean scheduled = new AtomicBoolean();
 
   Inbox(Executor loop) {
-    this.loop = loop;
+    this.drain = new Drain(loop, this::deliverSome);
   }
 
   void offer(Message message, Runnable delivery) {
@@ -34,24 +33,15 @@ final class Inbox {
     long bytes = (long) message.getSerializedSize() + OVERHEAD_BYTES;
     waitingBytes.addAndGet(bytes);
     letters.add(new Letter(delivery, bytes));
-    schedule();
+    drain.schedule();
   }
 
-  private void schedule() {
-    if (scheduled.compareAndSet(false, true)) {
-      loop.execute(this::deliverSome);
-    }
-  }
-
-  private void deliverSome() {
-    scheduled.set(false);
+  private boolean deliverSome() {
     for (int i = 0; i < LETTERS_PER_TASK && !letters.isEmpty(); i++) {
       Letter letter = letters.remove();
       waitingBytes.addAndGet(-letter.bytes());
       letter.delivery().run();
     }
-    if (!letters.isEmpty()) {
-      schedule();
-    }
+    return !letters.isEmpty();
   }
 }
