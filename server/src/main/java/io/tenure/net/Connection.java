@@ -31,7 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
   private final Transport transport;
   private final Consumer<NodeInfo> met;
   private final long sinceNanos = System.nanoTime();
-  private final Silence silence = new Silence();
+  private final Silence silence;
   private Channel channel;
   private Link link;
   private String peer;
@@ -47,6 +47,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     super(false);
     this.transport = transport;
     this.met = met;
+    this.silence = new Silence(transport.ticksWhenUnused);
   }
 
   Channel channel() {

@@ -18,11 +18,16 @@ final class Silence {
   private static final int TICKS_AFTER_SENDING = 2;
   private static final int TICKS_FOR_ANSWER = 3;
 
+  private final int ticksWhenUnused;
   private int silentTicks;
   private int unansweredTicks = -1;
   private int unusedTicks;
   private boolean sentSinceHeard;
   private boolean wasEverUsed;
+
+  Silence(int ticksWhenUnused) {
+    this.ticksWhenUnused = ticksWhenUnused;
+  }
 
   /** Anything at all has come from the peer. */
   void heard() {
@@ -74,6 +79,6 @@ final class Silence {
   }
 
   boolean isLongUnused() {
-    return unusedTicks >= TICKS_WHEN_UNUSED;
+    return unusedTicks >= ticksWhenUnused;
   }
 }

@@ -46,6 +46,8 @@ public final class Transport {
 
   public final Tally tally = new Tally();
 
+  final int ticksWhenUnused;
+
   private final NodeInfo self;
   private final EventLoop loop;
   private final ToLongFunction<String> delayNanosByRegion;
@@ -62,6 +64,15 @@ public final class Transport {
 
   /** The delays make regions on one machine seem far apart; in production they are zero. */
   public Transport(NodeInfo self, EventLoop loop, ToLongFunction<String> delayNanosByRegion) {
+    this(self, loop, delayNanosByRegion, Silence.TICKS_WHEN_UNUSED);
+  }
+
+  Transport(
+      NodeInfo self,
+      EventLoop loop,
+      ToLongFunction<String> delayNanosByRegion,
+      int ticksWhenUnused) {
+    this.ticksWhenUnused = ticksWhenUnused;
     this.self = self;
     this.loop = loop;
     this.delayNanosByRegion = delayNanosByRegion;

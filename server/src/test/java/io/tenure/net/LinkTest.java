@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.Message;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -15,10 +17,13 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
+import io.tenure.wire.Receiver;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -88,6 +93,26 @@ class LinkTest {
   }
 
   @Test
+  void anUnusedLinkCloses_eitherEndOpensItAgainAndNothingIsLost() throws Exception {
+    List<NodeInfo> nodes = List.of(node("one"), node("other"));
+    BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+    List<Transport> ends = nodes.stream().map(node -> quickToPart(node, nodes, heard)).toList();
+
+    for (int round = 0; round < 3; round++) {
+      Echo message = Echo.newBuilder().setSentNanos(round).build();
+      ends.get(round % 2)
+          .outbox(Address.host(nodes.get(round % 2).getId()))
+          .send(Address.host(nodes.get(1 - round % 2).getId()), message);
+
+      assertThat(heard.take()).isEqualTo(message);
+      await()
+          .atMost(15, SECONDS)
+          .until(() -> ends.stream().allMatch(end -> end.tally.connections.get() == 0));
+    }
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
   void whateverTheSystemPrefers_aLinkDoesNotUseBbr() throws Exception {
     assumeTrue(Epoll.isAvailable());
     Channel channel = Sockets.newChannel();
@@ -97,6 +122,30 @@ class LinkTest {
 
     ByteBuffer name = channel.config().getOption(new RawUnixChannelOption("name", 6, 13, 4));
     assertThat(US_ASCII.decode(name.clear()).toString()).isIn("cubi", "reno");
+  }
+
+  /** A node of a large cluster, which lets a link go after a second or two. */
+  private Transport quickToPart(NodeInfo self, List<NodeInfo> peers, Queue<Object> heard) {
+    var transport = new Transport(self, loops.next(), _ -> 0, /* ticksWhenUnused= */ 2);
+    peers.forEach(transport::locate);
+    for (int i = 0; i < Transport.LINKS_ALWAYS_KEPT; i++) {
+      transport.locate(self.toBuilder().setId("stranger-" + i).build());
+    }
+    transport.register(
+        Address.host(self.getId()),
+        new Receiver() {
+          @Override
+          public void receive(Address from, Message message) {
+            heard.add(message);
+          }
+
+          @Override
+          public void linkLost(String node) {
+            heard.add("lost " + node);
+          }
+        });
+    transport.listen(Sockets.parse(self.getAddress()));
+    return transport;
   }
 
   private static NodeInfo node(String id) throws IOException {
