@@ -29,10 +29,11 @@ are in no account, so a full collection that leaves the heap three quarters full
 
 | | Bound | Beyond it |
 |---|---|---|
-| Half-read requests and frames, unread answers | 1/16 of the heap for each edge thread, at least 32 MiB | those older than 2 s go, then the one that grew: 429, 1013 or a close |
+| Half-read requests and frames, unread answers | 1/16 of the heap for each edge thread, at least 32 MiB, and twice that for all | those older than 2 s go, then the one that grew: 429, 1013 or a close |
 | Arguments of calls that wait at an edge | 1/16 of the heap a lane, and 1/8 for all lanes | 429 |
 | Connections, and so rooms and seats | descriptors, and one for each 12 KiB of heap | closed |
-| Events kept for sockets that are behind | 4 MiB a room, 1/32 of the heap a lane | read from storage |
+| Events kept for sockets that are behind | 4 MiB a room, 1/32 of the heap a lane, and 1/16 for all lanes | read from storage |
+| Frames that sockets have copied and not sent | 4 MiB a socket, 1/16 of the heap a lane, and 1/8 for all lanes | sockets that are behind get 1013 |
 | Loads in flight | 1/8 of the budget for each tenancy, at most 64 | wait |
 | Large answers to reads | 1/16 of the heap waiting for one edge, at most 32 MiB | 429 |
 | All links' queues | 1/4 of the heap, at least 128 MiB | the longest is reset |

@@ -28,10 +28,10 @@ final class Calls {
   private final Map<Code, Counter> answers = new EnumMap<>(Code.class);
   private final Counter taken;
   private final Timer waits;
-  private final ArgumentBudget.Share arguments;
+  private final Budget.Share arguments;
 
-  Calls(Context context, Hints hints, ArgumentBudget budget) {
-    this.arguments = budget.new Share();
+  Calls(Context context, Hints hints, Budget budget) {
+    this.arguments = budget.newShare();
     this.door = new Door(context, hints);
     this.context = context;
     this.keys = new KeyMaker(context);
@@ -60,7 +60,7 @@ final class Calls {
   /** If there is no room, the call has been answered when this returns false. */
   boolean admit(Pending call) {
     taken.increment();
-    if (open.size() >= MAX_CALLS || arguments.isFull()) {
+    if (open.size() >= MAX_CALLS || arguments.isExceeded()) {
       call.fail(Code.OVERLOADED, "this edge has too many calls waiting");
       return false;
     }

@@ -27,7 +27,7 @@ final class Feed {
   private long latest;
   private boolean fetching;
 
-  Feed(String object, Asker asker, RecentEvents.Total keptByLane) {
+  Feed(String object, Asker asker, Budget.Share keptByLane) {
     this.recent = new RecentEvents(keptByLane);
     this.object = object;
     this.asker = asker;

@@ -33,14 +33,14 @@ public final class Lane implements Receiver {
   private final SharedReads<Consumer<Result>> gets;
   private final Map<String, Room> rooms = new HashMap<>();
 
-  public Lane(Context context, Hints hints, ArgumentBudget arguments) {
+  public Lane(Context context, Hints hints, Budgets budgets) {
     this.context = context;
     asker = new Asker(context);
     rosters = new Rosters(context, asker, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new Calls(context, hints, arguments);
+    calls = new Calls(context, hints, budgets.arguments());
     var homes = new Homes(context, asker, "edge");
-    router = new Router(context, calls, hints, homes, hosts, rosters);
+    router = new Router(context, calls, hints, homes, hosts, rosters, budgets.events());
     inspector = new Inspector(context, asker, homes);
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);

@@ -13,7 +13,7 @@ final class Router {
   final Context context;
   final Calls calls;
   final Hints hints;
-  final RecentEvents.Total recentEvents = new RecentEvents.Total();
+  final Budget.Share recentEvents;
   final Homes homes;
   final Hosts hosts;
   final Rosters rosters;
@@ -26,7 +26,15 @@ final class Router {
   /** By the tenancy that they wait for, so that a tick looks at each dead host once. */
   private final Map<Hint, List<Journey>> parked = new LinkedHashMap<>();
 
-  Router(Context context, Calls calls, Hints hints, Homes homes, Hosts hosts, Rosters rosters) {
+  Router(
+      Context context,
+      Calls calls,
+      Hints hints,
+      Homes homes,
+      Hosts hosts,
+      Rosters rosters,
+      Budget events) {
+    this.recentEvents = events.newShare();
     this.context = context;
     this.calls = calls;
     this.hints = hints;

@@ -3,6 +3,7 @@ package io.tenure.http;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tenure.edge.Budget;
 import java.util.ArrayDeque;
 
 /**
@@ -17,7 +18,7 @@ final class Flusher {
   private static final int SOCKETS_PER_SLICE = 64;
 
   /** What the loop's sockets have copied and not yet sent. */
-  long copiedBytes;
+  final Budget.Share copies;
 
   private final EventExecutor loop;
   private final ArrayDeque<SocketWriter> fresh = new ArrayDeque<>();
@@ -25,7 +26,8 @@ final class Flusher {
   private boolean scheduled;
   private long scheduledNanos;
 
-  Flusher(EventExecutor loop) {
+  Flusher(EventExecutor loop, Budget copies) {
+    this.copies = copies.newShare();
     this.loop = loop;
   }
 

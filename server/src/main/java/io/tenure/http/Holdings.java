@@ -1,5 +1,6 @@
 package io.tenure.http;
 
+import io.tenure.edge.Budget;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,9 +13,6 @@ import java.util.function.LongSupplier;
  * Giving up on the oldest instead would waste the uploads that are nearest their end.
  */
 final class Holdings {
-  /** Room for the largest result and the largest frame at once, however small the heap. */
-  static final long BYTES_PER_LOOP = Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 16);
-
   /** An ordinary request that came in two packets is never the one to go. */
   private static final int SMALL_BYTES = 8 << 10;
 
@@ -27,19 +25,18 @@ final class Holdings {
 
   private record Held(long bytes, long sinceNanos) {}
 
-  private final long limitBytes;
+  private final Budget.Share share;
   private final LongSupplier nanoTime;
   private final SequencedMap<Holder, Held> holders = new LinkedHashMap<>();
-  private long bytes;
   private long shedCount;
 
-  Holdings(long limitBytes, LongSupplier nanoTime) {
-    this.limitBytes = limitBytes;
+  Holdings(Budget budget, LongSupplier nanoTime) {
+    this.share = budget.newShare();
     this.nanoTime = nanoTime;
   }
 
   long bytes() {
-    return bytes;
+    return share.bytes();
   }
 
   long shedCount() {
@@ -49,18 +46,18 @@ final class Holdings {
   void hold(Holder holder, long heldBytes) {
     Held before = holders.getOrDefault(holder, new Held(0, nanoTime.getAsLong()));
     holders.put(holder, new Held(heldBytes, before.sinceNanos()));
-    bytes += heldBytes - before.bytes();
-    while (bytes > limitBytes && isDawdling(holders.firstEntry())) {
+    share.add(heldBytes - before.bytes());
+    while (share.isExceeded() && isDawdling(holders.firstEntry())) {
       shed(holders.firstEntry().getKey());
     }
-    if (bytes > limitBytes && heldBytes > SMALL_BYTES && holders.containsKey(holder)) {
+    if (share.isExceeded() && heldBytes > SMALL_BYTES && holders.containsKey(holder)) {
       shed(holder);
     }
   }
 
   void release(Holder holder) {
     Held held = holders.remove(holder);
-    bytes -= held == null ? 0 : held.bytes();
+    share.add(held == null ? 0 : -held.bytes());
   }
 
   private boolean isDawdling(Map.Entry<Holder, Held> holder) {

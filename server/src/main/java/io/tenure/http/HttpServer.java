@@ -11,6 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.tenure.edge.Budgets;
 import io.tenure.edge.Lane;
 import io.tenure.net.Sockets;
 import java.lang.management.ManagementFactory;
@@ -41,12 +42,13 @@ public final class HttpServer {
       InetSocketAddress address,
       EventLoopGroup loops,
       Map<Executor, Lane> lanes,
+      Budgets budgets,
       NodeControls node,
       MeterRegistry meters) {
     List<EventLoop> all = new ArrayList<>();
     loops.forEach(loop -> all.add((EventLoop) loop));
     List<Routes> routes =
-        all.stream().map(loop -> new Routes(node, lanes.get(loop), loop)).toList();
+        all.stream().map(loop -> new Routes(node, lanes.get(loop), loop, budgets)).toList();
     measure(routes.stream().map(each -> each.holdings).toList(), meters);
     var spread = new Spread(all.size());
     if (all.size() > 1) {

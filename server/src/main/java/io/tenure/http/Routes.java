@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import io.tenure.admin.ClusterControls;
+import io.tenure.edge.Budgets;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
@@ -31,18 +32,19 @@ final class Routes {
   private static final AsciiString READ = AsciiString.cached("tenure-read");
 
   final EventLoop loop;
-  final Holdings holdings = new Holdings(Holdings.BYTES_PER_LOOP, System::nanoTime);
+  final Holdings holdings;
 
   private final NodeControls node;
   private final Lane lane;
   private final Flusher flusher;
 
   /** The lane is null on a node that is not an edge. */
-  Routes(NodeControls node, Lane lane, EventLoop loop) {
+  Routes(NodeControls node, Lane lane, EventLoop loop, Budgets budgets) {
     this.node = node;
     this.lane = lane;
     this.loop = loop;
-    this.flusher = new Flusher(loop);
+    this.holdings = new Holdings(budgets.holdings(), System::nanoTime);
+    this.flusher = new Flusher(loop, budgets.copies());
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {

@@ -26,7 +26,6 @@ final class SocketWriter {
   /** A larger frame is shared by all the sockets that it goes to, instead of copied for each. */
   private static final int COPIED_BYTES = 16 << 10;
 
-  private static final long MAX_COPIED_BYTES_PER_LOOP = Runtime.getRuntime().maxMemory() / 16;
   private static final int SECONDS_TO_READ_CLOSE = 60;
 
   private final ChannelHandlerContext wire;
@@ -89,8 +88,8 @@ final class SocketWriter {
 
   /** Judged only between passes: the reader has had no chance at what this one writes. */
   private boolean keepsUp() {
-    boolean memoryIsShort = flusher.copiedBytes > MAX_COPIED_BYTES_PER_LOOP;
-    if (backlogBytes > (memoryIsShort ? COPIED_BYTES : MAX_BACKLOG_BYTES)) {
+    if (backlogBytes > MAX_BACKLOG_BYTES
+        || (backlogBytes > COPIED_BYTES && flusher.copies.isExceeded())) {
       close(WebSocketCloseStatus.TRY_AGAIN_LATER, "reading too slowly; resume with ?after=");
     }
     return !closing;
@@ -124,7 +123,7 @@ final class SocketWriter {
       for (ByteBuffer frame : frames) {
         copy.writeBytes(frame.duplicate());
       }
-      flusher.copiedBytes += bytes;
+      flusher.copies.add(bytes);
       write(copy, bytes);
     }
   }
@@ -136,7 +135,7 @@ final class SocketWriter {
             _ -> {
               boolean wasReady = isReady();
               backlogBytes -= bytes;
-              flusher.copiedBytes -= copiedBytes;
+              flusher.copies.add(-copiedBytes);
               if (!wasReady && isReady()) {
                 wire.executor().execute(onDrained);
               }

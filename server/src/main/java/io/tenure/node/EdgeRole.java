@@ -3,7 +3,7 @@ package io.tenure.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoopGroup;
-import io.tenure.edge.ArgumentBudget;
+import io.tenure.edge.Budgets;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.http.Curfew;
@@ -30,15 +30,15 @@ final class EdgeRole {
   EdgeRole(SocketLoops sockets, Wiring wiring, InetSocketAddress http, NodeControls node) {
     EventLoopGroup loops = sockets.http;
     var hints = new Hints(HINTS);
-    var arguments = new ArgumentBudget();
+    var budgets = Budgets.ofHeap();
     for (int i = 0; i < sockets.httpThreads; i++) {
       var loop = new NettyLoop(loops.next());
       Address address = Address.edgeLane(wiring.self.getId(), i);
-      Lane lane = wiring.start(address, loop, context -> new Lane(context, hints, arguments));
+      Lane lane = wiring.start(address, loop, context -> new Lane(context, hints, budgets));
       lanes.put(loop.events(), lane);
       sockets.allowPauses(loop.events(), lane::patienceNanos);
     }
-    curfew = HttpServer.start(http, loops, lanes, node, wiring.meters);
+    curfew = HttpServer.start(http, loops, lanes, budgets, node, wiring.meters);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
 import io.tenure.app.Application;
 import io.tenure.app.Heap;
+import io.tenure.edge.Budgets;
 import io.tenure.http.HttpServer;
 import io.tenure.http.NodeControls;
 import io.tenure.net.NettyLoop;
@@ -103,7 +104,7 @@ final class Node implements NodeControls {
     if (options.has(Role.EDGE)) {
       edge = Optional.of(new EdgeRole(sockets, wiring, address, this));
     } else {
-      HttpServer.start(address, sockets.http, Map.of(), this, meters);
+      HttpServer.start(address, sockets.http, Map.of(), Budgets.ofHeap(), this, meters);
     }
   }
 

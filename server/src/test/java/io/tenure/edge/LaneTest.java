@@ -32,7 +32,7 @@ class LaneTest {
   private final ManualLoop loop = new ManualLoop();
   private final List<Map.Entry<String, Message>> sent = new ArrayList<>();
   private final Hints hints = new Hints(10);
-  private final Lane lane = new Lane(context(), hints, new ArgumentBudget());
+  private final Lane lane = new Lane(context(), hints, Budgets.ofHeap());
   private final List<Result> results = new ArrayList<>();
 
   @Test

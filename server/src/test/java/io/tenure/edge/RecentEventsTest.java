@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 class RecentEventsTest {
   private static final ByteString MEGABYTE = ByteString.copyFrom(new byte[1_000_000]);
 
-  private final RecentEvents.Total lane = new RecentEvents.Total();
+  private static final long LANE_BYTES = 32 << 20;
+
+  private final Budget.Share lane = new Budget(0, LANE_BYTES, LANE_BYTES).newShare();
 
   @Test
   void roomOutgrowsItsBound_theOldestGo() {
@@ -29,7 +31,7 @@ class RecentEventsTest {
 
   @Test
   void roomsTogetherOutgrowTheLane_newcomersKeepNothingUntilOneCloses() {
-    long fitting = RecentEvents.MAX_LANE_BYTES / MEGABYTE.size();
+    long fitting = LANE_BYTES / MEGABYTE.size();
     List<RecentEvents> rooms = Stream.generate(() -> roomWith(1)).limit(2 * fitting).toList();
 
     assertThat(rooms.stream().filter(room -> room.get(1) != null).count())

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tenure.edge.Budgets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class FlusherTest {
   private static final int BYSTANDER = -1;
 
   private final EmbeddedChannel loop = new EmbeddedChannel();
-  private final Flusher flusher = new Flusher(loop.eventLoop());
+  private final Flusher flusher = new Flusher(loop.eventLoop(), Budgets.ofHeap().copies());
   private final List<Integer> written = new ArrayList<>();
 
   @Test
@@ -35,7 +36,7 @@ class FlusherTest {
 
     assertThat(written).hasSize(ROOM + 1).doesNotHaveDuplicates();
     assertThat(written.indexOf(BYSTANDER)).isBetween(1, ROOM / 4);
-    assertThat(flusher.copiedBytes).isZero();
+    assertThat(flusher.copies.bytes()).isZero();
   }
 
   @Test

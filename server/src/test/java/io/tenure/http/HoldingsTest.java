@@ -3,6 +3,7 @@ package io.tenure.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.edge.Budget;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class HoldingsTest {
   private final List<String> shed = new ArrayList<>();
   private long nowNanos;
-  private final Holdings holdings = new Holdings(100_000, () -> nowNanos);
+  private final Budget budget = new Budget(20_000, 100_000, 150_000);
+  private final Holdings holdings = new Holdings(budget, () -> nowNanos);
 
   @Test
   void allAreBrisk_theOneThatGrewGoes() {
@@ -38,6 +40,15 @@ class HoldingsTest {
     holdings.hold(named("small"), 500);
 
     assertThat(shed).isEmpty();
+  }
+
+  @Test
+  void anotherLoopHoldsMuch_thisOneHasLessRoom() {
+    new Holdings(budget, () -> nowNanos).hold(named("elsewhere"), 100_000);
+    holdings.hold(named("first"), 40_000);
+    holdings.hold(named("second"), 40_000);
+
+    assertThat(shed).containsExactly("second");
   }
 
   private Holdings.Holder named(String name) {

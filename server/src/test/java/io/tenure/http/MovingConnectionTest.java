@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.admin.ClusterControls;
+import io.tenure.edge.Budgets;
 import io.tenure.net.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -131,6 +132,6 @@ class MovingConnectionTest {
             return List.of();
           }
         };
-    return new Routes(node, null, loop);
+    return new Routes(node, null, loop, Budgets.ofHeap());
   }
 }

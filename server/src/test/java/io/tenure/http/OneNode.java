@@ -10,7 +10,7 @@ import io.tenure.app.Turns;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.directory.Partition;
-import io.tenure.edge.ArgumentBudget;
+import io.tenure.edge.Budgets;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.group.Log;
@@ -66,7 +66,7 @@ final class OneNode implements NodeControls {
 
   OneNode() {
     Address edge = Address.edgeLane(ID, 0);
-    lane = new Lane(context(edge), new Hints(100), new ArgumentBudget());
+    lane = new Lane(context(edge), new Hints(100), Budgets.ofHeap());
     receivers.put(edge, lane);
     Turns turns = (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get()));
     Address host = Address.host(ID);

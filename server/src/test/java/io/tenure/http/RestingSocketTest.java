@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.edge.Budgets;
 import io.tenure.fuzz.Wire;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +19,7 @@ class RestingSocketTest {
 
   @BeforeEach
   void openASocketAndTellItToRest() {
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop());
+    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     wire.channel.freezeTime();
     send(

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tenure.edge.Budgets;
 import io.tenure.fuzz.Logged;
 import io.tenure.fuzz.Piece;
 import io.tenure.fuzz.Wire;
@@ -31,7 +32,7 @@ final class Visit {
   private boolean stayedOpen;
 
   private Visit() {
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop());
+    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     ChannelPipeline pipeline = wire.channel.pipeline();
     pipeline.addAfter(

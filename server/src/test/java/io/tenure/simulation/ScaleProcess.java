@@ -8,7 +8,7 @@ import io.tenure.cluster.Member;
 import io.tenure.coordinator.Coordinator;
 import io.tenure.coordinator.Planner;
 import io.tenure.directory.Partition;
-import io.tenure.edge.ArgumentBudget;
+import io.tenure.edge.Budgets;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.group.Machine;
@@ -58,7 +58,7 @@ final class ScaleProcess implements Member.Owner {
     if (has(Role.EDGE)) {
       start(
           Address.edgeLane(node.id(), 0),
-          context -> new Lane(context, new Hints(10_000), new ArgumentBudget()));
+          context -> new Lane(context, new Hints(10_000), Budgets.ofHeap()));
     }
     if (has(Role.HOST)) {
       start(Address.host(node.id()), ScaleProcess::newHost);

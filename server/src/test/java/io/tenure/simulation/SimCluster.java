@@ -9,7 +9,7 @@ import io.tenure.app.Turns;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.directory.Partition;
-import io.tenure.edge.ArgumentBudget;
+import io.tenure.edge.Budgets;
 import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
 import io.tenure.group.Records;
@@ -148,8 +148,7 @@ final class SimCluster {
     for (int lane = 0; lane < lanesPerEdge; lane++) {
       Address address = Address.edgeLane(node.id(), lane);
       node.mailboxes.put(
-          address.mailbox(),
-          new Lane(context(node, address), new Hints(1000), new ArgumentBudget()));
+          address.mailbox(), new Lane(context(node, address), new Hints(1000), Budgets.ofHeap()));
     }
   }
 
