@@ -1,10 +1,11 @@
 package io.tenure.cluster;
 
-import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparing;
 
 import io.tenure.wire.Group;
 import io.tenure.wire.Hashes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -15,22 +16,22 @@ import java.util.function.Predicate;
  * that must move.
  */
 public final class Crew {
-  private record Hand(String host, long hash, int millisFromHome, int weight) {}
+  private record Hand(String host, long hash, String region, int weight) {}
 
-  /** The hosts at each distance from home, nearest first. */
+  /** The hosts at each place in the line of succession, which begins at home. */
   private final List<List<Hand>> rings = new ArrayList<>();
 
   Crew(Layout layout, Group shard) {
     List<Hand> hands = new ArrayList<>();
     for (int i = 0; i < shard.getHostsCount(); i++) {
       String host = shard.getHosts(i);
-      int millis = layout.roundTripMillis(shard.getHome(), layout.regionOf(host));
       int weight = i < shard.getWeightsCount() ? shard.getWeights(i) : 0;
-      hands.add(new Hand(host, Hashes.of(host), millis, weight));
+      hands.add(new Hand(host, Hashes.of(host), layout.regionOf(host), weight));
     }
-    hands.sort(comparingInt(Hand::millisFromHome));
+    Comparator<Hand> order = comparing(Hand::region, layout.lineOfSuccession(shard));
+    hands.sort(order);
     for (Hand hand : hands) {
-      if (rings.isEmpty() || rings.getLast().getFirst().millisFromHome != hand.millisFromHome) {
+      if (rings.isEmpty() || order.compare(rings.getLast().getFirst(), hand) != 0) {
         rings.add(new ArrayList<>());
       }
       rings.getLast().add(hand);
@@ -60,7 +61,7 @@ public final class Crew {
     return Optional.empty();
   }
 
-  /** Whether the host is among the nearest to home. */
+  /** Whether the host is among the first in line. */
   public boolean isAtFront(String host) {
     return ringOf(host) == 0;
   }

@@ -1,15 +1,18 @@
 package io.tenure.cluster;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
+import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +136,13 @@ public final class Layout {
 
   public int roundTripMillis(String from, String to) {
     return from.equals(to) ? 0 : distances.getOrDefault(List.of(from, to), UNKNOWN_DISTANCE);
+  }
+
+  /** The order in which regions serve a shard: its home, its refuge, and then the nearest. */
+  public Comparator<String> lineOfSuccession(GroupOrBuilder shard) {
+    return comparing((String region) -> !region.equals(shard.getHome()))
+        .thenComparing(region -> !region.equals(shard.getRefuge()))
+        .thenComparingInt(region -> roundTripMillis(shard.getHome(), region));
   }
 
   public List<String> nearestFirst(String region, List<String> candidates) {

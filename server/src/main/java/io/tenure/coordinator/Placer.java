@@ -4,7 +4,9 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Role;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Creates groups. A group's id is its place in the map's list. */
 final class Placer {
@@ -56,14 +58,23 @@ final class Placer {
     return homes;
   }
 
-  /** All get their second members before any gets its third, which has the freer choice. */
+  /**
+   * All get their second members before any gets its third, which has the freer choice. Homes take
+   * turns, or the first would put all its thirds into the emptiest region.
+   */
   private void add(Group.Kind kind, List<String> homes) {
     var seats = new Seats(kind, map.getGroupsOrBuilderList(), workforce);
-    List<Group.Builder> groups = new ArrayList<>();
+    List<List<Group.Builder>> rounds = new ArrayList<>();
+    Map<String, Integer> counts = new HashMap<>();
     for (String home : homes) {
       int id = map.getGroupsCount();
-      groups.add(map.addGroupsBuilder().setId(id).setKind(kind).setHome(home));
+      int round = counts.merge(home, 1, Integer::sum) - 1;
+      if (round == rounds.size()) {
+        rounds.add(new ArrayList<>());
+      }
+      rounds.get(round).add(map.addGroupsBuilder().setId(id).setKind(kind).setHome(home));
     }
+    List<Group.Builder> groups = rounds.stream().flatMap(List::stream).toList();
     for (int seat = 0; seat < Seats.MEMBERS; seat++) {
       for (Group.Builder group : groups) {
         List<String> members = new ArrayList<>(group.getMembersList());

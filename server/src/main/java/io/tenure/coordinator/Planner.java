@@ -60,6 +60,7 @@ public final class Planner {
       new Leveller(workforce, moves, sound).level(map);
     }
     learners.place(map, census);
+    new Refuges(workforce).name(map);
     new Staffing(workforce).assignHosts(map);
 
     ClusterMap next = map.build();

@@ -86,11 +86,10 @@ final class Relief {
   private void chooseLeader(Group.Builder group, Role role) {
     boolean isHindered = !group.getHindrance().isEmpty();
     List<String> order =
-        workforce.layout.nearestFirst(group.getHome(), group.getMembersList()).stream()
+        Refuges.leadersInOrder(group, workforce).stream()
             .sorted(comparing(member -> isHindered && workforce.mustGiveUp(role, member)))
             .toList();
-    if (!order.getFirst().equals(group.getMembers(0))
-        && !workforce.mustGiveUp(role, order.getFirst())) {
+    if (!order.equals(group.getMembersList()) && !workforce.mustGiveUp(role, order.getFirst())) {
       moves.reseat(group, order);
     }
   }

@@ -18,7 +18,8 @@ import java.util.function.Predicate;
  *
  * <p>A group's members are in three regions, so that every quorum spans two. The first leads, at
  * home. The second is in the nearest other region, since every write waits for it. No write waits
- * for the third, so it goes wherever there is most room.
+ * for the third, so it goes wherever there is most room. Other things being equal, the groups of
+ * one home go to different regions and nodes, which can then share its load if it is lost.
  */
 final class Seats {
   static final int MEMBERS = 3;
@@ -26,11 +27,26 @@ final class Seats {
   /** Distances are measured, so a region must be nearer by this much to count as nearer. */
   static final int TOLERANCE_MILLIS = 5;
 
+  /** How many replicas of each home's groups are in each place. */
+  private static final class Tally {
+    private final Map<List<String>, Integer> counts = new HashMap<>();
+
+    int count(String home, String place) {
+      return counts.getOrDefault(List.of(home, place), 0);
+    }
+
+    void add(String home, String place, int change) {
+      counts.merge(List.of(home, place), change, Integer::sum);
+    }
+  }
+
   final Role role;
 
   private final Workforce workforce;
   private final Map<String, Integer> held = new HashMap<>();
   private final Map<String, Integer> led = new HashMap<>();
+  private final Tally inRegion = new Tally();
+  private final Tally onNode = new Tally();
 
   Seats(Group.Kind kind, List<? extends GroupOrBuilder> groups, Workforce workforce) {
     this.role = kind == Group.Kind.MAP ? Role.COORDINATOR : Role.STORE;
@@ -62,7 +78,7 @@ final class Seats {
     long nearestMillis = (long) millis(home, free.getFirst()) + TOLERANCE_MILLIS;
     long nearEnough = taken.stream().filter(it -> millis(home, it) <= nearestMillis).count();
     return roomiest(
-        free, region -> nearEnough == MEMBERS - 1 || millis(home, region) <= nearestMillis);
+        home, free, region -> nearEnough == MEMBERS - 1 || millis(home, region) <= nearestMillis);
   }
 
   /** The region must have a fit node. */
@@ -82,11 +98,15 @@ final class Seats {
     return loadWithOneMore(to) < (double) held.get(from) / workforce.cores(from);
   }
 
-  private Optional<String> roomiest(List<String> regions, Predicate<String> isNearEnough) {
+  private Optional<String> roomiest(
+      String home, List<String> regions, Predicate<String> isNearEnough) {
     return regions.stream()
         .filter(isNearEnough)
         .flatMap(region -> workforce.fit(role, region).stream())
-        .min(comparingDouble(this::loadWithOneMore));
+        .min(
+            comparingDouble(this::loadWithOneMore)
+                .thenComparingInt(node -> inRegion.count(home, workforce.layout.regionOf(node)))
+                .thenComparingInt(node -> onNode.count(home, node)));
   }
 
   private double loadWithOneMore(String node) {
@@ -102,7 +122,11 @@ final class Seats {
   }
 
   private void count(GroupOrBuilder group, int change) {
-    group.getMembersList().forEach(member -> held.merge(member, change, Integer::sum));
+    for (String member : group.getMembersList()) {
+      held.merge(member, change, Integer::sum);
+      inRegion.add(group.getHome(), workforce.layout.regionOf(member), change);
+      onNode.add(group.getHome(), member, change);
+    }
     if (group.getMembersCount() > 0) {
       led.merge(group.getMembers(0), change, Integer::sum);
     }

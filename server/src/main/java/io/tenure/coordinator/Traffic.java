@@ -28,13 +28,13 @@ final class Traffic {
   private static final int BUSY_PERCENT = 33;
 
   /** Differences far below this many calls a second are not worth moving anything for. */
-  private static final int TRIFLE = 200;
+  private static final long TRIFLE = 200;
 
   private final Map<Integer, Double> smoothed = new HashMap<>();
   private final Map<String, Integer> samplesOfStrain = new HashMap<>();
   private long sampledNanos;
 
-  static double loadOf(Group.Builder shard) {
+  static long loadOf(Group.Builder shard) {
     return TRIFLE + shard.getCallsPerSecond();
   }
 

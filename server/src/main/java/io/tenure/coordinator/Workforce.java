@@ -3,6 +3,7 @@ package io.tenure.coordinator;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -19,12 +20,14 @@ import java.util.TreeMap;
 final class Workforce {
   final Layout layout;
 
+  private final Census census;
   private final Map<Role, NavigableMap<String, List<String>>> fit = new EnumMap<>(Role.class);
   private final Set<String> alive = new HashSet<>();
   private final Set<String> gone = new HashSet<>();
 
   Workforce(Layout layout, Census census, Policy policy) {
     this.layout = layout;
+    this.census = census;
     for (NodeInfo node : layout.map().getNodesList()) {
       String id = node.getId();
       if (node.getState() == NodeInfo.State.REMOVED
@@ -71,6 +74,12 @@ final class Workforce {
 
   int cores(String node) {
     return Math.max(1, layout.node(node).orElseThrow().getCores());
+  }
+
+  boolean areHostsSilentFor(String region, Duration time) {
+    return layout.nodesIn(region).stream()
+        .map(NodeInfo::getId)
+        .allMatch(node -> mustGiveUp(Role.HOST, node) || census.isSilentFor(node, time));
   }
 
   int millisTo(String region, String node) {

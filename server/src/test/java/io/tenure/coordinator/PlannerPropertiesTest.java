@@ -125,7 +125,9 @@ class PlannerPropertiesTest {
       assertThat(leaders.getMin()).isPositive().isGreaterThanOrEqualTo(leaders.getMax() - 1);
       assertThat(replicas.getMax() - replicas.getMin()).isLessThanOrEqualTo(1);
       assertThat(spread.peakOverMean(region, region)).isLessThan(1.35);
-      assertThat(spread.peakOverMean(region, NEAREST.get(region))).isLessThan(1.35);
+      for (String refuge : spread.refuges(region)) {
+        assertThat(spread.peakOverMean(region, refuge)).isLessThan(1.35);
+      }
     }
     assertThat(spread.pairs().getAverage()).isLessThan(2.5);
   }

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** How evenly a fleet's map spreads the work. */
 record Spread(Fleet fleet) {
+  /** A refuge that has so many at work for each shard may leave its other hosts out. */
+  private static final int ENOUGH_STANDBYS = 16;
+
   DoubleSummaryStatistics replicas(Predicate<NodeInfo> stores) {
     return count(Role.STORE, stores, shard -> shard.getMembersList().stream());
   }
@@ -29,15 +32,22 @@ record Spread(Fleet fleet) {
   /** The busiest core over the mean, when the hosts of a region serve the shards of a home. */
   double peakOverMean(String home, String region) {
     Map<String, Double> loads = new HashMap<>();
+    int served = 0;
     for (Group shard : fleet.shards()) {
-      if (shard.getHome().equals(home)) {
-        Map<String, Integer> weights = weights(shard, region);
+      Map<String, Integer> weights = weights(shard, region);
+      if (shard.getHome().equals(home) && !weights.isEmpty()) {
+        served++;
         double load = Math.max(1, fleet.traffic.applyAsInt(shard));
         double perSlot = load / weights.values().stream().mapToInt(it -> it).sum();
         weights.forEach((host, slots) -> loads.merge(host, slots * perSlot, Double::sum));
       }
     }
-    List<NodeInfo> hosts = serving(Role.HOST).filter(in(region)).toList();
+    boolean areEnough = !region.equals(home) && loads.size() >= ENOUGH_STANDBYS * served;
+    List<NodeInfo> hosts =
+        serving(Role.HOST)
+            .filter(in(region))
+            .filter(it -> !areEnough || loads.containsKey(it.getId()))
+            .toList();
     double mean =
         loads.values().stream().mapToDouble(it -> it).sum()
             / hosts.stream().mapToInt(NodeInfo::getCores).sum();
@@ -45,6 +55,16 @@ record Spread(Fleet fleet) {
         .mapToDouble(host -> loads.getOrDefault(host.getId(), 0.0) / host.getCores() / mean)
         .max()
         .orElseThrow();
+  }
+
+  /** The regions that would serve the shards of this home if it were lost. */
+  List<String> refuges(String home) {
+    return fleet.shards().stream()
+        .filter(shard -> shard.getHome().equals(home))
+        .map(shard -> shard.getHostsList().stream().filter(it -> !it.startsWith(home)).findFirst())
+        .map(standby -> fleet.layout().regionOf(standby.orElseThrow()))
+        .distinct()
+        .toList();
   }
 
   static Predicate<NodeInfo> in(String region) {

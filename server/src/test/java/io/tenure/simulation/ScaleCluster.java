@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Any number of nodes with one role each, which form a cluster by themselves: three coordinators,
- * and then a store, six hosts and three edges in every ten.
+ * Any number of nodes, which form a cluster by themselves: three coordinators, and then, unless
+ * they are listed, a store, six hosts and three edges in every ten.
  */
 final class ScaleCluster {
   private static final List<Role> TEN =
@@ -62,15 +62,31 @@ final class ScaleCluster {
     policy = new Policy(regions.size(), 6, 1, repairAfter);
   }
 
+  /** Five regions that each have these nodes. The first map waits for all the stores. */
+  ScaleCluster(long seed, List<List<Role>> inEachRegion) {
+    world = new World(seed);
+    network = new ScaleNetwork(world);
+    regions = List.of("a", "b", "c", "d", "e");
+    regions.subList(0, 3).forEach(region -> add(region, Role.COORDINATOR));
+    inEachRegion.forEach(roles -> regions.forEach(region -> add(region, roles)));
+    int stores = (int) processes.stream().filter(it -> it.has(Role.STORE)).count();
+    policy = new Policy(stores, 6, 1, Duration.ofMinutes(5));
+  }
+
   private void add(String region, Role role) {
+    add(region, List.of(role));
+  }
+
+  private void add(String region, List<Role> roles) {
     int number = processes.size();
-    String id = "%s-%s-%d".formatted(region, role.name().toLowerCase(Locale.ROOT), number);
+    String role = roles.getFirst().name().toLowerCase(Locale.ROOT);
+    String id = "%s-%s-%d".formatted(region, role, number);
     add(
         NodeInfo.newBuilder()
             .setId(id)
             .setRegion(region)
             .setAddress("machine-%d.example:7500".formatted(number))
-            .addRoles(role)
+            .addAllRoles(roles)
             .build());
   }
 
