@@ -11,9 +11,6 @@ import java.util.Optional;
  * same one, so hundreds of edges cause one claim; edges that disagree cost only a redirect.
  */
 final class Candidates {
-  /** A link that merely blinked should not send objects to another region. */
-  private static final long WAIT_FOR_DOWN_NANOS = Duration.ofMillis(500).toNanos();
-
   private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
 
   private record Shunned(int shard, String host) {}
@@ -44,6 +41,6 @@ final class Candidates {
     Long sinceNanos = shunnedSinceNanos.get(new Shunned(shard, host));
     return (sinceNanos == null || context.nanoTime() - sinceNanos > SHUN_NANOS)
         && !hosts.isStopping(host)
-        && hosts.downForNanos(host) < WAIT_FOR_DOWN_NANOS;
+        && !hosts.isGivenUp(host);
   }
 }

@@ -2,9 +2,11 @@ package io.tenure.edge;
 
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Events;
+import io.tenure.wire.Group;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceView;
@@ -82,8 +84,8 @@ final class Hosts {
     return peerOf(host).pulse().isDown();
   }
 
-  long downForNanos(String host) {
-    return peerOf(host).pulse().downForNanos(context.nanoTime());
+  boolean isGivenUp(String host) {
+    return peerOf(host).pulse().isGivenUp(context.nanoTime());
   }
 
   boolean isStopping(String host) {
@@ -91,12 +93,12 @@ final class Hosts {
   }
 
   boolean isCutOff(String host) {
-    return downForNanos(host) > CUT_OFF_NANOS;
+    return peerOf(host).pulse().downForNanos(context.nanoTime()) > CUT_OFF_NANOS;
   }
 
   /**
-   * One of the shard's hosts is down. Its neighbours may be too, and finding that out for each in
-   * turn would take seconds, so all are pinged now. That also warms the links to the standbys.
+   * One of the shard's hosts seems down. Its neighbours may be too, and finding that out for each
+   * in turn would take seconds, so all are pinged now. That also warms the links to the standbys.
    */
   void troubleAt(int shard) {
     if (troubled.add(shard)) {
@@ -191,9 +193,13 @@ final class Hosts {
             count(peer -> !peer.subscriptions().isEmpty()), count(peer -> peer.pulse().isDown()));
     for (var entry : List.copyOf(peers.entrySet())) {
       Peer peer = entry.getValue();
+      boolean wasDown = peer.pulse().isDown();
       if (peer.pulse()
           .tick(nowNanos, !peer.attempts().isEmpty(), !peer.subscriptions().isEmpty(), pauses)) {
         context.outbox().send(Address.host(entry.getKey()), Ping.getDefaultInstance());
+      }
+      if (peer.pulse().isDown() && !wasDown) {
+        doubtRegionOf(entry.getKey());
       }
       if (peer.pulse().isDown()) {
         // What it holds a lease for can go nowhere else until its tenancy ends. The rest can.
@@ -210,6 +216,23 @@ final class Hosts {
     }
   }
 
+  /**
+   * When two hosts of a region fall silent together, it may be lost. Its clients are then about to
+   * come here, for shards that this lane has not been calling.
+   */
+  private void doubtRegionOf(String silent) {
+    Layout layout = context.layout();
+    String region = layout.regionOf(silent);
+    Predicate<String> isThere = host -> layout.regionOf(host).equals(region);
+    List<String> known = peers.keySet().stream().filter(isThere).toList();
+    if (known.stream().filter(host -> isDown(host) && !isCutOff(host)).count() >= 2) {
+      layout.groups(Group.Kind.SHARD).stream()
+          .flatMap(shard -> shard.getHostsList().stream())
+          .filter(isThere)
+          .forEach(host -> peerOf(host).pulse().doubt());
+    }
+  }
+
   private int count(Predicate<Peer> which) {
     return (int) peers.values().stream().filter(which).count();
   }
@@ -222,6 +245,9 @@ final class Hosts {
         break;
       }
       rosters.check(sent.route().shard());
+      if (peer.pulse().isOverdue(nowNanos)) {
+        troubleAt(sent.route().shard());
+      }
       if (ageNanos > TIMEOUT_NANOS
           && !peer.pulse().isBehind(nowNanos)
           && budget >= CALLS_PER_RESEND) {

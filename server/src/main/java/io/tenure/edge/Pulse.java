@@ -6,7 +6,9 @@ import java.time.Duration;
 final class Pulse {
   private static final long QUIET_WITH_CALLS_NANOS = Duration.ofMillis(400).toNanos();
   private static final long QUIET_WITH_ROOMS_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long PING_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
+  private static final long PING_TIMEOUT_NANOS = Duration.ofMillis(650).toNanos();
+  private static final long PING_OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long BLINK_NANOS = Duration.ofMillis(500).toNanos();
   private static final long PING_WHILE_DOWN_NANOS = Duration.ofMillis(300).toNanos();
   private static final long DOUBT_AGAIN_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long NANOS_PER_HOST = Duration.ofMillis(50).toNanos();
@@ -28,7 +30,9 @@ final class Pulse {
 
   private long pingedNanos;
   private long downSinceNanos;
+  private long lastTickNanos;
   private boolean pinged;
+  private boolean fellSilent;
   private boolean down;
   private boolean doubted;
   private boolean stopping;
@@ -38,6 +42,7 @@ final class Pulse {
     heardNanos = nowNanos - DOUBT_AGAIN_NANOS;
     pingedNanos = heardNanos;
     quietSinceNanos = nowNanos;
+    lastTickNanos = nowNanos;
   }
 
   boolean isDown() {
@@ -48,6 +53,16 @@ final class Pulse {
     return down ? nowNanos - downSinceNanos : 0;
   }
 
+  /** A link that merely blinked should not send objects elsewhere. Silence has had its time. */
+  boolean isGivenUp(long nowNanos) {
+    return down && (fellSilent || downForNanos(nowNanos) >= BLINK_NANOS);
+  }
+
+  /** Its answer to a ping has taken longer than any distance explains. */
+  boolean isOverdue(long nowNanos) {
+    return pinged && nowNanos - pingedNanos >= PING_OVERDUE_NANOS;
+  }
+
   void heard(long nowNanos) {
     heardNanos = nowNanos;
     quietSinceNanos = nowNanos;
@@ -55,6 +70,7 @@ final class Pulse {
     // Whoever speaks after a break may be the next process. If not, its next reply says so.
     stopping &= !down;
     down = false;
+    fellSilent = false;
   }
 
   /** It has said that it is about to end, and has not come back since. */
@@ -90,9 +106,12 @@ final class Pulse {
 
   /** Returns whether to ping now. */
   boolean tick(long nowNanos, boolean hasCalls, boolean hasRooms, Pauses pauses) {
-    if (pinged && nowNanos - pingedNanos > PING_TIMEOUT_NANOS) {
+    // As of the last tick, since the lane has read its sockets since. It may have stalled itself.
+    if (pinged && lastTickNanos - pingedNanos > PING_TIMEOUT_NANOS) {
       markDown(nowNanos);
+      fellSilent = true;
     }
+    lastTickNanos = nowNanos;
     if (!hasCalls && !hasRooms) {
       quietSinceNanos = nowNanos;
     }

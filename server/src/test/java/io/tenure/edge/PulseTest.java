@@ -46,6 +46,37 @@ class PulseTest {
     assertThat(pulse.tick(1050 * MILLI, false, false, AMONG_MANY)).isTrue();
   }
 
+  @Test
+  void aHostStaysSilent_itIsGivenUpAsSoonAsItIsDown() {
+    long nowNanos = 0;
+    while (!pulse.isDown()) {
+      nowNanos += 50 * MILLI;
+      pulse.tick(nowNanos, /* hasCalls= */ true, false, AMONG_FEW);
+    }
+
+    assertThat(nowNanos).isEqualTo(1200 * MILLI);
+    assertThat(pulse.isGivenUp(nowNanos)).isTrue();
+  }
+
+  @Test
+  void aLinkIsLost_itsHostIsGivenUpOnlyIfThatLasts() {
+    pulse.markDown(0);
+
+    assertThat(pulse.isGivenUp(400 * MILLI)).isFalse();
+    assertThat(pulse.isGivenUp(500 * MILLI)).isTrue();
+  }
+
+  @Test
+  void theLaneStallsAfterAPing_itReadsOnceMoreBeforeItBlamesTheHost() {
+    assertThat(pulse.tick(500 * MILLI, /* hasCalls= */ true, false, AMONG_FEW)).isTrue();
+
+    pulse.tick(2000 * MILLI, true, false, AMONG_FEW);
+    assertThat(pulse.isDown()).isFalse();
+
+    pulse.tick(2050 * MILLI, true, false, AMONG_FEW);
+    assertThat(pulse.isDown()).isTrue();
+  }
+
   private int pingsInTenSeconds(Runnable eachTick, boolean hasRooms, Pulse.Pauses pauses) {
     int pings = 0;
     for (long nowNanos = 0; nowNanos < 10_000 * MILLI; nowNanos += 50 * MILLI) {
