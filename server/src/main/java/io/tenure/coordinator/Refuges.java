@@ -67,7 +67,7 @@ final class Refuges {
             (home, shards) -> {
               if (shards.size() == 1 || isOnlyForStorage(home)) {
                 shards.forEach(Group.Builder::clearRefuge);
-              } else {
+              } else if (cores.containsKey(home) || !hasStores(home)) {
                 share(shards);
               }
             });
@@ -76,6 +76,12 @@ final class Refuges {
   /** Its objects are abroad for good, and so should be as near as they can. */
   private boolean isOnlyForStorage(String home) {
     return !cores.containsKey(home) && !workforce.fit(Role.STORE, home).isEmpty();
+  }
+
+  /** Silent ones too. While those are all that a region has, its objects stay where they are. */
+  private boolean hasStores(String region) {
+    return layout.nodesIn(region).stream()
+        .anyMatch(node -> !workforce.mustGiveUp(Role.STORE, node.getId()));
   }
 
   /** Each change lowers the higher of two regions' loads, so they come to an end. */
@@ -91,7 +97,10 @@ final class Refuges {
         shard.setRefuge(choices.getFirst());
       }
       loads.merge(shard.getRefuge(), Traffic.loadOf(shard), Long::sum);
-      loads.merge(choices.getFirst(), Traffic.loadOf(shard) * LEADING_PERCENT / 100, Long::sum);
+      // Among equals the first is the refuge, once the lead has followed. That must not feed back.
+      if (isNearestAlone(shard.getHome(), choices)) {
+        loads.merge(choices.getFirst(), Traffic.loadOf(shard) * LEADING_PERCENT / 100, Long::sum);
+      }
     }
     for (boolean hasChanged = true; hasChanged; ) {
       hasChanged = false;
@@ -101,6 +110,12 @@ final class Refuges {
         }
       }
     }
+  }
+
+  private boolean isNearestAlone(String home, List<String> nearestFirst) {
+    return nearestFirst.size() == 1
+        || layout.roundTripMillis(home, nearestFirst.get(0))
+            < layout.roundTripMillis(home, nearestFirst.get(1));
   }
 
   private boolean moveIfFairer(Group.Builder shard, String to, Map<String, Long> loads) {

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the objects of a lost region, or of a lost node, would go. */
 class RefugesTest {
@@ -126,9 +127,40 @@ class RefugesTest {
         .allMatch(shard -> shard.getHosts(0).startsWith(shard.getRefuge()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 9})
+  void whileARegionIsAwayAndTheOthersAreEquallyFar_noRefugeChanges(int nodes) {
+    start("a b c", nodes, Map.of("ab", 30, "ac", 30));
+    List<String> refuges = shardsOf("a").stream().map(Group::getRefuge).toList();
+    fleet.running.keySet().removeIf(node -> node.startsWith("a"));
+
+    for (int second = 0; second < 60; second++) {
+      fleet.run(1);
+      assertThat(shardsOf("a")).map(Group::getRefuge).as("at %d s", second).isEqualTo(refuges);
+    }
+  }
+
+  @Test
+  void whenARegionWithOnlyStoresIsBrieflySilent_itsObjectsStayInTheNearest() {
+    start("a b c", 0);
+    fleet.join("a-store-1", "a-store-2", "b-host-store-1", "c-host-store-1");
+    fleet.settle();
+    assertThat(shardsOf("a")).hasSize(2).allMatch(shard -> shard.getHosts(0).startsWith("b"));
+
+    fleet.running.keySet().removeIf(node -> node.startsWith("a-store"));
+    fleet.run(5);
+
+    assertThat(shardsOf("a")).allMatch(shard -> shard.getHosts(0).startsWith("b"));
+  }
+
   private void start(String regions, int nodesInEach) {
+    start(regions, nodesInEach, Map.of());
+  }
+
+  private void start(String regions, int nodesInEach, Map<String, Integer> roundTripsMillis) {
     int stores = regions.split(" ", -1).length * nodesInEach;
     fleet = new Fleet(new Policy(stores, 6, 1, Duration.ofSeconds(REPAIR_SECONDS)));
+    fleet.roundTripsMillis.putAll(roundTripsMillis);
     for (String region : regions.split(" ", -1)) {
       IntStream.range(0, nodesInEach).forEach(i -> fleet.join(region + "-host-store-" + i));
     }
