@@ -125,6 +125,7 @@ class PlannerPropertiesTest {
       assertThat(leaders.getMin()).isPositive().isGreaterThanOrEqualTo(leaders.getMax() - 1);
       assertThat(replicas.getMax() - replicas.getMin()).isLessThanOrEqualTo(1);
       assertThat(spread.peakOverMean(region, region)).isLessThan(1.35);
+      assertThat(spread.mostAddedOverEvenShare(region, NEAREST.get(region))).isLessThan(1.35);
       for (String refuge : spread.refuges(region)) {
         assertThat(spread.peakOverMean(region, refuge)).isLessThan(1.35);
       }

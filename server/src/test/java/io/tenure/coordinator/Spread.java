@@ -57,14 +57,41 @@ record Spread(Fleet fleet) {
         .orElseThrow();
   }
 
+  /** The most that a lost home adds to a core, over what an even share of that region's would. */
+  double mostAddedOverEvenShare(String home, String region) {
+    Map<String, Double> loads = new HashMap<>();
+    for (Group shard : fleet.shards()) {
+      if (shard.getHome().equals(home)) {
+        Map<String, Integer> weights = weights(shard, refugeOf(shard));
+        double load = Math.max(1, fleet.traffic.applyAsInt(shard));
+        double perSlot = load / weights.values().stream().mapToInt(it -> it).sum();
+        weights.forEach((host, slots) -> loads.merge(host, slots * perSlot, Double::sum));
+      }
+    }
+    double evenShare =
+        loads.values().stream().mapToDouble(it -> it).sum()
+            / serving(Role.HOST).filter(in(region)).mapToInt(NodeInfo::getCores).sum();
+    return serving(Role.HOST)
+        .mapToDouble(host -> loads.getOrDefault(host.getId(), 0.0) / host.getCores() / evenShare)
+        .max()
+        .orElseThrow();
+  }
+
   /** The regions that would serve the shards of this home if it were lost. */
   List<String> refuges(String home) {
     return fleet.shards().stream()
         .filter(shard -> shard.getHome().equals(home))
-        .map(shard -> shard.getHostsList().stream().filter(it -> !it.startsWith(home)).findFirst())
-        .map(standby -> fleet.layout().regionOf(standby.orElseThrow()))
+        .map(this::refugeOf)
         .distinct()
         .toList();
+  }
+
+  private String refugeOf(Group shard) {
+    return shard.getHostsList().stream()
+        .map(fleet.layout()::regionOf)
+        .filter(region -> !region.equals(shard.getHome()))
+        .findFirst()
+        .orElseThrow();
   }
 
   static Predicate<NodeInfo> in(String region) {
