@@ -113,7 +113,7 @@ final class Leveller {
   }
 
   private void move(Group.Builder group, String member, String successor) {
-    if (!moves.involves(member) && !moves.involves(successor)) {
+    if (!workforce.isShunned(successor) && !moves.involves(member) && !moves.involves(successor)) {
       moves.start(group, member, successor);
     }
   }

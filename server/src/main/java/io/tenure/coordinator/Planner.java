@@ -20,6 +20,7 @@ public final class Planner {
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
   private final Traffic traffic = new Traffic();
+  private final Stalls stalls = new Stalls();
 
   Planner(Policy policy) {
     this.policy = policy;
@@ -46,7 +47,8 @@ public final class Planner {
     ClusterMap.Builder map = present.toBuilder();
     noteNodes(map, census);
     distances.note(map, census);
-    var workforce = new Workforce(new Layout(map.build()), census, policy);
+    var workforce =
+        new Workforce(new Layout(map.build()), census, policy, stalls.shunned(census.nowNanos()));
     Set<Integer> sound = noteLeaders(map, census, workforce);
     arrivals.observe(workforce.fit(Role.STORE).values(), census.nowNanos());
     traffic.note(map, census, workforce);
@@ -56,6 +58,7 @@ public final class Planner {
     }
     var moves = new Moves(map, workforce);
     new Relief(workforce, moves, sound).relieve(map);
+    stalls.callOff(map, workforce, moves, census.nowNanos());
     if (arrivals.areLongOver(census.nowNanos()) && workforce.isSurveyed()) {
       new Leveller(workforce, moves, sound).level(map);
     }
@@ -99,9 +102,13 @@ public final class Planner {
                   !workforce.layout.group(id).getLearnersList().contains(report.getNode().getId()))
           .forEach(catchingUp::add);
       for (Report.Led led : report.getLedList()) {
-        List<String> members = workforce.layout.group(led.getGroup()).getMembersList();
-        boolean agrees = Set.copyOf(led.getVotersList()).equals(Set.copyOf(members));
-        // So may that of one that wakes from a long pause, but its successor contradicts it.
+        Group group = workforce.layout.group(led.getGroup());
+        // A move that was called off ends only once the leader has stopped adding the newcomer.
+        boolean agrees =
+            led.getRevision() >= group.getRevision()
+                && Set.copyOf(led.getVotersList()).equals(Set.copyOf(group.getMembersList()));
+        // One that wakes from a long pause may be out of date too, but its successor contradicts
+        // it.
         isAsMapped.merge(led.getGroup(), agrees, Boolean::logicalAnd);
       }
     }

@@ -1,7 +1,9 @@
 package io.tenure.coordinator;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
+import static java.util.function.Predicate.not;
 
 import io.tenure.wire.Group;
 import io.tenure.wire.GroupOrBuilder;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Counts the replicas that each node has in groups of one kind, and finds the node for another.
@@ -63,10 +66,15 @@ final class Seats {
 
   /** The best node to join these members, in a region that has none of them. */
   Optional<String> next(String home, List<String> members) {
+    return next(home, members, not(workforce::isShunned)).or(() -> next(home, members, _ -> true));
+  }
+
+  private Optional<String> next(String home, List<String> members, Predicate<String> isEligible) {
     List<String> taken = members.stream().map(workforce.layout::regionOf).toList();
     List<String> free =
         workforce.fit(role).keySet().stream()
             .filter(region -> !taken.contains(region))
+            .filter(region -> workforce.fit(role, region).stream().anyMatch(isEligible))
             .sorted(comparingInt(region -> millis(home, region)))
             .toList();
     if (free.contains(home)) {
@@ -78,12 +86,16 @@ final class Seats {
     long nearestMillis = (long) millis(home, free.getFirst()) + TOLERANCE_MILLIS;
     long nearEnough = taken.stream().filter(it -> millis(home, it) <= nearestMillis).count();
     return roomiest(
-        home, free, region -> nearEnough == MEMBERS - 1 || millis(home, region) <= nearestMillis);
+        home,
+        free.stream()
+            .filter(region -> nearEnough == MEMBERS - 1 || millis(home, region) <= nearestMillis)
+            .flatMap(region -> workforce.fit(role, region).stream())
+            .filter(isEligible));
   }
 
   /** The region must have a fit node. */
   String leaderIn(String region) {
-    Comparator<String> order = comparingInt(this::led);
+    Comparator<String> order = comparing(workforce::isShunned).thenComparingInt(this::led);
     return workforce.fit(role, region).stream()
         .min(order.thenComparingDouble(this::loadWithOneMore))
         .orElseThrow();
@@ -98,15 +110,11 @@ final class Seats {
     return loadWithOneMore(to) < (double) held.get(from) / workforce.cores(from);
   }
 
-  private Optional<String> roomiest(
-      String home, List<String> regions, Predicate<String> isNearEnough) {
-    return regions.stream()
-        .filter(isNearEnough)
-        .flatMap(region -> workforce.fit(role, region).stream())
-        .min(
-            comparingDouble(this::loadWithOneMore)
-                .thenComparingInt(node -> inRegion.count(home, workforce.layout.regionOf(node)))
-                .thenComparingInt(node -> onNode.count(home, node)));
+  private Optional<String> roomiest(String home, Stream<String> nodes) {
+    return nodes.min(
+        comparingDouble(this::loadWithOneMore)
+            .thenComparingInt(node -> inRegion.count(home, workforce.layout.regionOf(node)))
+            .thenComparingInt(node -> onNode.count(home, node)));
   }
 
   private double loadWithOneMore(String node) {

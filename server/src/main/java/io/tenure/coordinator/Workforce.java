@@ -21,13 +21,15 @@ final class Workforce {
   final Layout layout;
 
   private final Census census;
+  private final Set<String> shunned;
   private final Map<Role, NavigableMap<String, List<String>>> fit = new EnumMap<>(Role.class);
   private final Set<String> alive = new HashSet<>();
   private final Set<String> gone = new HashSet<>();
 
-  Workforce(Layout layout, Census census, Policy policy) {
+  Workforce(Layout layout, Census census, Policy policy, Set<String> shunned) {
     this.layout = layout;
     this.census = census;
+    this.shunned = shunned;
     for (NodeInfo node : layout.map().getNodesList()) {
       String id = node.getId();
       if (node.getState() == NodeInfo.State.REMOVED
@@ -59,6 +61,11 @@ final class Workforce {
 
   boolean isAlive(String node) {
     return alive.contains(node);
+  }
+
+  /** It lately failed to take a replica, so it gets another only if no other node can. */
+  boolean isShunned(String node) {
+    return shunned.contains(node);
   }
 
   boolean isGone(String node) {

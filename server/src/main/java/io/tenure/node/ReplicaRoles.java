@@ -103,7 +103,12 @@ final class ReplicaRoles {
     return replicas.status().stream()
         .filter(replica -> leads(replica) && !replica.voters().isEmpty())
         .map(
-            led -> Report.Led.newBuilder().setGroup(led.group()).addAllVoters(led.voters()).build())
+            led ->
+                Report.Led.newBuilder()
+                    .setGroup(led.group())
+                    .addAllVoters(led.voters())
+                    .setRevision(led.revision())
+                    .build())
         .toList();
   }
 

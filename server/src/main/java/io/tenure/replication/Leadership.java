@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -36,7 +37,9 @@ final class Leadership {
   private final Teaching teaching;
   private long idleUntilNanos;
   private long stuckSinceNanos;
-  private volatile boolean changingVoters;
+
+  /** What the voters are being changed to. Null if they are not. */
+  private volatile Placement changingTo;
 
   /**
    * What had been applied one to two seconds ago. A peer that has applied as much is keeping up.
@@ -61,6 +64,11 @@ final class Leadership {
 
   long term() {
     return term;
+  }
+
+  /** The placement that the voters may come to match. */
+  Placement aim(Placement latest) {
+    return Objects.requireNonNullElse(changingTo, latest);
   }
 
   void heard(String peer, Answer answer, long nowNanos) {
@@ -89,14 +97,20 @@ final class Leadership {
       markedNanos = nowNanos;
     }
     List<String> voters = engine.raft.settledVoters();
-    teaching.update(placement, changingVoters ? List.of() : voters);
+    if (isAddingInVain(placement, voters)) {
+      // JRaft would wait for as long as the newcomer answers, and has no other way to give up.
+      LOG.warn("Group {}: {} steps down, to call off a move", placement.group(), self);
+      engine.raft.stepDown(term, "move called off");
+      return Set.of();
+    }
+    teaching.update(placement, changingTo != null ? List.of() : voters);
     boolean asMapped = Set.copyOf(voters).equals(Set.copyOf(placement.members()));
     boolean stuck = engine.isStuck();
     if (stuck) {
       makeWay(placement, nowNanos);
     } else {
       stuckSinceNanos = nowNanos;
-      if (!voters.isEmpty() && !changingVoters && nowNanos - idleUntilNanos >= 0) {
+      if (!voters.isEmpty() && changingTo == null && nowNanos - idleUntilNanos >= 0) {
         improve(placement, voters, asMapped, nowNanos);
       }
     }
@@ -107,6 +121,13 @@ final class Leadership {
     }
     toProbe.remove(self);
     return toProbe;
+  }
+
+  /** Whether a newcomer that the map no longer wants is still catching up. */
+  private boolean isAddingInVain(Placement placement, List<String> voters) {
+    return !voters.isEmpty()
+        && aim(placement).members().stream()
+            .anyMatch(member -> !voters.contains(member) && !placement.members().contains(member));
   }
 
   private void makeWay(Placement placement, long nowNanos) {
@@ -128,9 +149,9 @@ final class Leadership {
     } else if (!asMapped && isAgreed(placement, voters, nowNanos)) {
       LOG.info(
           "Group {}: changing voters {} to {}", placement.group(), voters, placement.members());
-      changingVoters = true;
+      changingTo = placement;
       idleUntilNanos = nowNanos + RETRY_NANOS;
-      engine.raft.changeVoters(placement.members(), _ -> changingVoters = false);
+      engine.raft.changeVoters(placement.members(), _ -> changingTo = null);
     } else {
       betters(placement).stream()
           .filter(peer -> voters.contains(peer) && isSteadilyFit(peer, nowNanos))

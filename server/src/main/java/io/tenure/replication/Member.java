@@ -96,6 +96,9 @@ final class Member {
   }
 
   ReplicaStatus status() {
+    // Read before the voters, or a change that ended in between would be missing from both.
+    long revision =
+        (leadership == null ? placement.get() : leadership.aim(placement.get())).revision();
     List<String> voters = engine.raft.leads() ? engine.raft.settledVoters() : List.of();
     boolean isReplaying = !replay.isOver() && !engine.leader().isEmpty();
     return new ReplicaStatus(
@@ -105,6 +108,7 @@ final class Member {
         engine.leader(),
         engine.term(),
         voters.stream().sorted(Comparator.comparingInt(placement.get()::rank)).toList(),
+        revision,
         engine.appliedIndex(),
         seat.checkpoints().get(),
         seat.checkpointsInstalled().get());

@@ -201,7 +201,7 @@ final class Replica {
   private void waitingFor(String what) {
     long made = seat.checkpoints().get();
     long installed = seat.checkpointsInstalled().get();
-    status = new ReplicaStatus(seat.group(), false, what, "", 0, List.of(), 0, made, installed);
+    status = new ReplicaStatus(seat.group(), false, what, "", 0, List.of(), 0, 0, made, installed);
   }
 
   private static Path folder(Shared shared, int group) {

@@ -10,6 +10,7 @@ import java.util.List;
  * @param waitingFor why it has not been let in, or is not yet up to date, as a sentence; or empty
  * @param leader empty if it knows of none
  * @param voters the committed, stable configuration if this replica leads; otherwise empty
+ * @param revision of the placement; if it is changing the voters, of the one that it set out for
  * @param checkpoints how many it has made since the process started
  * @param checkpointsInstalled how many have replaced its table since the process started
  */
@@ -20,6 +21,7 @@ public record ReplicaStatus(
     String leader,
     long term,
     List<String> voters,
+    long revision,
     long appliedIndex,
     long checkpoints,
     long checkpointsInstalled) {}

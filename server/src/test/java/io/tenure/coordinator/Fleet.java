@@ -23,7 +23,6 @@ import java.util.stream.Stream;
  * with its region and names its roles. Every new map is held to the {@link Invariants}.
  */
 final class Fleet {
-  private static final int SECONDS_PER_MOVE = 3;
   private static final Map<String, Integer> ROUND_TRIPS =
       Map.of(
           "ab", 30, "ac", 80, "ad", 100, "ae", 150, "bc", 110, "bd", 125, "be", 130, "cd", 40, "ce",
@@ -32,6 +31,7 @@ final class Fleet {
   final Map<String, NodeInfo> running = new TreeMap<>();
   final Map<String, Integer> roundTripsMillis = new TreeMap<>(ROUND_TRIPS);
   final Set<Integer> catchingUp = new HashSet<>();
+  final Set<String> fullDisks = new HashSet<>();
 
   /** What these nodes say of themselves instead of the truth, as one does that has just woken. */
   final Map<String, Report> staleReports = new HashMap<>();
@@ -39,6 +39,8 @@ final class Fleet {
   ToIntFunction<Group> traffic = _ -> 0;
   int cpuPercent = 60;
   boolean movesFinish = true;
+  boolean leadersLag;
+  int secondsPerMove = 3;
   int movesStarted;
   int quietSeconds;
 
@@ -138,13 +140,17 @@ final class Fleet {
     boolean canMove =
         movesFinish
             && hasQuorum(old)
-            && members.stream().allMatch(it -> old.contains(it) || running.containsKey(it));
-    if (canMove
-        && !old.equals(members)
-        && secondsMoving.merge(group.getId(), 1, Integer::sum) >= SECONDS_PER_MOVE) {
+            && members.stream().allMatch(it -> old.contains(it) || canTakeReplica(it));
+    if (old.equals(members)) {
+      secondsMoving.remove(group.getId());
+    } else if (canMove && secondsMoving.merge(group.getId(), 1, Integer::sum) >= secondsPerMove) {
       secondsMoving.remove(group.getId());
       voters.put(group.getId(), members);
     }
+  }
+
+  private boolean canTakeReplica(String node) {
+    return running.containsKey(node) && !fullDisks.contains(node);
   }
 
   private boolean hasQuorum(List<String> nodes) {
@@ -162,7 +168,11 @@ final class Fleet {
       List<String> own = voters.getOrDefault(group.getId(), List.of());
       if (hasQuorum(own)) {
         Report.Builder leader = firstOf(own, reports);
-        leader.addLed(Report.Led.newBuilder().setGroup(group.getId()).addAllVoters(own));
+        leader.addLed(
+            Report.Led.newBuilder()
+                .setGroup(group.getId())
+                .addAllVoters(own)
+                .setRevision(leadersLag ? 0 : group.getRevision()));
         if (catchingUp.contains(group.getId())) {
           firstOf(own.reversed(), reports).addCatchingUp(group.getId());
         }

@@ -44,8 +44,11 @@ record Invariants(Layout before, Layout after, Census census, Policy policy) {
 
   private void checkMove(Group old, Group group, String left) {
     assertThat(lacking(group.getMembersList(), old.getMembersList()))
-        .containsExactly(group.getArriving())
-        .allMatch(census::isAlive);
+        .containsExactly(group.getArriving());
+    if (hasStalled(old, group)) {
+      return;
+    }
+    assertThat(census.isAlive(group.getArriving())).isTrue();
     boolean isCalledOff =
         group.getArriving().equals(old.getLeaving())
             && isGone(left)
@@ -59,6 +62,13 @@ record Invariants(Layout before, Layout after, Census census, Policy policy) {
       assertThat(group.getLeaving()).isEqualTo(left);
       assertThat(census.isAlive(left) || !after.isServing(left)).as("a sound group").isTrue();
     }
+  }
+
+  /** The living newcomer and the member that it was to replace have changed places. */
+  private boolean hasStalled(Group old, Group group) {
+    return census.isAlive(old.getArriving())
+        && group.getLeaving().equals(old.getArriving())
+        && group.getArriving().equals(old.getLeaving());
   }
 
   private void checkHosts(Group old, Group group) {

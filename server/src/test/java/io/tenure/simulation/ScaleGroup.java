@@ -49,6 +49,10 @@ final class ScaleGroup {
     return voters.stream().map(SimNode::id).toList();
   }
 
+  long revision() {
+    return group.getRevision();
+  }
+
   long loggedBytes() {
     return loggedBytes;
   }

@@ -142,7 +142,11 @@ final class ScaleProcess implements Member.Owner {
     groups.forEach(
         (id, group) -> {
           if (group.leader() == node) {
-            report.addLedBuilder().setGroup(id).addAllVoters(group.voters());
+            report
+                .addLedBuilder()
+                .setGroup(id)
+                .addAllVoters(group.voters())
+                .setRevision(group.revision());
           }
         });
     if (node.mailboxes.get(Address.host(node.id()).mailbox()) instanceof Host host) {
