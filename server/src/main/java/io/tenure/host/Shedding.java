@@ -46,9 +46,11 @@ final class Shedding {
     this.tenancy = tenancy;
     this.self = tenancy.shared.context().self().getId();
     this.crew = crew;
-    this.restUntilNanos = tenancy.nanoTime();
-    this.askedNanos = restUntilNanos - ASK_EVERY_NANOS;
-    this.answeredNanos = restUntilNanos - NEWS_LASTS_NANOS;
+    long nowNanos = tenancy.nanoTime();
+    // Nothing could go sooner, and in a failover the shard has enough questions to answer.
+    this.restUntilNanos = nowNanos + STAY_NANOS;
+    this.askedNanos = nowNanos - ASK_EVERY_NANOS;
+    this.answeredNanos = nowNanos - NEWS_LASTS_NANOS;
   }
 
   void expectStrays() {
