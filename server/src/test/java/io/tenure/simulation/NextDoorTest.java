@@ -10,7 +10,6 @@ import io.tenure.wire.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +21,11 @@ class NextDoorTest {
   private static final int OBJECTS = 100;
   private static final ByteString ARGUMENTS =
       ByteString.copyFromUtf8("{\"mark\":1,\"padBytes\":0,\"refuse\":false}");
+
+  /** A far refuge is a round trip from the edge, and from the leader for a claim and a write. */
+  private static final long FURTHER_TRIPS = 3;
+
+  private record Back(String region, long nanos) {}
 
   private final ScaleCluster cluster = new ScaleCluster(1, 100, Duration.ofMinutes(5));
 
@@ -40,21 +44,20 @@ class NextDoorTest {
     long lostNanos = cluster.world.nowNanos();
     inRegion("c", cluster.processes).forEach(process -> process.node.kill());
     cluster.world.runFor(movedAfterMillis);
-    List<Long> answeredNanos = writeToAllAt("d");
+    List<Back> answers = writeToAllAt("d");
     cluster.world.runFor(5000);
 
-    LongSummaryStatistics backMillis =
-        answeredNanos.stream()
-            .mapToLong(nanos -> (nanos - lostNanos) / 1_000_000)
-            .summaryStatistics();
-    assertThat(backMillis.getCount()).isEqualTo(OBJECTS);
-    assertThat(backMillis.getMax()).isLessThan(backAfterMillis);
+    assertThat(answers).hasSize(OBJECTS);
+    for (Back back : answers) {
+      long detourMillis = FURTHER_TRIPS * cluster.newest().roundTripMillis("d", back.region());
+      assertThat((back.nanos() - lostNanos) / 1_000_000).isLessThan(backAfterMillis + detourMillis);
+    }
   }
 
-  /** The list fills with the times at which they succeed. */
-  private List<Long> writeToAllAt(String region) {
+  /** The list fills with where and when they succeed. */
+  private List<Back> writeToAllAt(String region) {
     List<ScaleProcess> edges = inRegion(region, cluster.alive(Role.EDGE));
-    List<Long> answeredNanos = new ArrayList<>();
+    List<Back> answers = new ArrayList<>();
     for (int i = 0; i < OBJECTS; i++) {
       var write = new Invocation("tape/moved" + i, "append", ARGUMENTS, false, "", "", false);
       edges
@@ -65,11 +68,13 @@ class NextDoorTest {
               write,
               result -> {
                 if (result.code() == Code.OK) {
-                  answeredNanos.add(cluster.world.nowNanos());
+                  answers.add(
+                      new Back(
+                          cluster.newest().regionOf(result.owner()), cluster.world.nowNanos()));
                 }
               });
     }
-    return answeredNanos;
+    return answers;
   }
 
   private static List<ScaleProcess> inRegion(String region, List<ScaleProcess> processes) {
