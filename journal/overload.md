@@ -26,7 +26,7 @@ demands that no light load is ever refused for one.
 **A burst is no flood.** An object allows 2,500 waiting calls, or 2.5 s of its work if that is less. For the first 1.5 s only the
 count applies, since cold code is no guide to its pace. A lane refuses nothing of its own accord with under 2,500 calls open.
 
-**Nor is what a failover held up**, at any size: see [catching up](failover-time.md#at-full-size).
+**Nor is what a failover held up**: see [catching up](failover-time.md#at-full-size). Both now end where a host is [four seconds behind](full-survivors.md).
 
 **Fair shares.** A host has at most one turn of each object in its queue, so objects take turns. Within a throttle, a connection
 that stays under an equal share may borrow against answers to come. That is fairness among *connections*, since clients
