@@ -9,7 +9,6 @@ import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides which calls a lane takes on. There is a {@link Throttle} for each object and each host
@@ -44,7 +43,6 @@ final class Door {
   private final Hints hints;
   private final Rests rests;
   private final Counter refusals;
-  private final AtomicLong refusedCalls = new AtomicLong();
   private final Pressure pressure = new Pressure(Duration.ofMillis(400));
 
   /** By an object's name, or by {@link Holder}. */
@@ -61,7 +59,7 @@ final class Door {
   Door(Context context, Hints hints) {
     this.context = context;
     this.hints = hints;
-    this.refusals = context.meters().counter("tenure.edge.shed");
+    this.refusals = context.meters().counter(Lane.SHED_METER);
     this.nextTickNanos = context.nanoTime();
     this.rests = new Rests(context.random(), context.nanoTime());
     this.lag = new Lag(context);
@@ -144,11 +142,6 @@ final class Door {
 
   void countRefusal() {
     refusals.increment();
-    refusedCalls.incrementAndGet();
-  }
-
-  long refusedCalls() {
-    return refusedCalls.get();
   }
 
   /** How long to hear nothing from a client that has just been refused. */

@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 
 /** The edge role on one thread. Call it only from its loop. */
 public final class Lane implements Receiver {
+  /** Counts the calls that an edge has refused for want of room. */
+  public static final String SHED_METER = "tenure.edge.shed";
+
   private static final Duration TICK = Duration.ofMillis(50);
 
   private final Context context;
@@ -105,11 +108,6 @@ public final class Lane implements Receiver {
   /** How long a request may be left unread, for the sake of reading several at once. */
   public long patienceNanos() {
     return calls.patience.nanos();
-  }
-
-  /** How many calls this lane has shed. Unlike the rest, any thread may call it. */
-  public long refusedCalls() {
-    return calls.door.refusedCalls();
   }
 
   public Inspector inspector() {

@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.micrometer.core.instrument.Counter;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.edge.Budgets;
 import io.tenure.edge.Hints;
@@ -26,8 +27,10 @@ final class EdgeRole {
 
   private final Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
   private final Curfew curfew;
+  private final Counter refusals;
 
   EdgeRole(SocketLoops sockets, Wiring wiring, InetSocketAddress http, NodeControls node) {
+    refusals = wiring.meters.counter(Lane.SHED_METER);
     EventLoopGroup loops = sockets.http;
     var hints = new Hints(HINTS);
     var budgets = Budgets.ofHeap();
@@ -50,6 +53,6 @@ final class EdgeRole {
   }
 
   long refusedCalls() {
-    return lanes.values().stream().mapToLong(Lane::refusedCalls).sum();
+    return (long) refusals.count();
   }
 }
