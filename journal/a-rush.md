@@ -29,6 +29,25 @@ The cure does not depend on that. Stepping down is needed only when a leader is 
 A one-way partition takes two seconds longer to get over, and P5 does not cover those. `ElectionTest` holds the answers back for 1.6 s, which deposed the old leader.
 A leader whose *own* words stop for over a second is still replaced, as it must be. Against that, `bench/fleet` now touches a GiB of heap for each core of a host or store; that is a precaution, not a measured gain.
 
+## What storing leaves behind
+
+We stored 2.4 million objects in three shards, so that each store held as much of them as one of fifty does with 40 million. It took 242 s on five cores that a build also used, and no leader changed.
+
+- **Compactions do not linger.** RocksDB's threads had used 49 s of CPU by then, and used 0.03 s in the next two minutes. No write was stalled. Each store had 1.5 GB.
+- **The rate is bound by CPU.** It fell from 20,000 to 15,000 answers a second after a minute, which is when hosts begin to release what they made first. The last releases come about 70 s after the last creation.
+- **One call waited 45 s.** Names go to all hosts alike, so the generator's calls pile up at the slowest, which refuses most of them each time. With fifty hosts of unequal speed that could pass the 180 s after which a
+  generator gave up, so it now waits ten minutes.
+
+We also tried to stop the pile from forming, by starting nothing while an eighth of the window was being retried. These runs stored 160,000 objects, most of them with many writes. Other work shared the cores, at least in the last two.
+
+| | Took, s | Longest wait, s |
+|---|--:|--:|
+| As it is | 58, 68 | 7, 18 |
+| No new objects meanwhile | 71, 69 | 17, 18 |
+| No further writes either | over 150, 104 | 39, 26 |
+
+Neither showed a gain, and neither was kept.
+
 ## A thousand nodes in one second
 
 **What broke first was the map's distances.** The first measurement of each stood for good. But the first nodes in the map are the three seeds, and they measure while a thousand others are calling on them.

@@ -16,7 +16,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Sweep implements Call.Owner {
   private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(180);
+
+  /** Calls pile up at the slowest host, and one may be refused many times while others get in. */
+  private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private static final int SMALLEST_WINDOW = 16;
 
   private final Lane lane;
