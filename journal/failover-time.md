@@ -101,3 +101,72 @@ The second may gain a little, but no more than runs differ, and it is a third ki
 
 **Wrong guesses.** We suspected standbys whose code had never been compiled. Their compilers took under a core for two seconds. And we blamed
 the 64 loads that a tenancy might have out, but allowing 2,000 changed nothing until the shard could answer them.
+
+## On real machines
+
+With room to spare, a node's 50,000 objects took 7.6 s there, and a region's 100,000 took 9.9. We looked in two ways: at real processes on one machine, with hosts and stores
+combined, reading their counters and threads four times a second; and at the simulation, where work is free and only the waits are left.
+
+A region is lost, with its neighbour 40 ms away and the next replica 100 ms from that. From the real processes, to a quarter of a second:
+
+| s | |
+|---|---|
+| 1.1 to 1.2 | edges find its hosts silent |
+| 1.25 to 1.5 | new leaders |
+| 2.5 | the tenancies run out; the leaders' second of grace has passed by then |
+| 2.6 | their end is committed, and edges are told |
+| 2.75 | the first claims are won |
+| 3.0 | the first writes are answered |
+
+After that an object needs two commits in series, its claim and its write. A load or the lookup of a key adds a trip to the leader, but under 1% of the calls needed a lookup.
+A tenancy may have 2,048 loads out, and two hosts together sent at most 821 in a quarter of a second, though few of these objects had full histories.
+
+### Waits that small clusters hid
+
+With one host in a region, an edge that has found it silent knows all there is to know. With many, the clients of a lost region come to edges that have not lately called most of its shards.
+For each such shard the edge waited 1.1 s for the first host, 0.7 s more for the others, and half a second in case a link had only blinked, and then slept out a back-off. The standby that it
+turned to asked the dead leader for a tenancy, and wondered who led only 0.4 s later. Now:
+
+- Silence needs no further half second. Only a lost link does.
+- A shard's other hosts are pinged when the first one's answer is overdue, not when it is down.
+- When two hosts of a region have just fallen silent, all of that region's are pinged.
+- A host that opens a tenancy asks who leads at once.
+- Since silence now counts sooner, a lane that has stalled reads its sockets once more before it blames a host.
+
+`NextDoorTest` simulates 100 nodes in five regions, and writes to 100 objects of the lost region through its neighbour's edges. Seconds from the loss, mean / last, one seed:
+
+| The edges | Clients arrive after | Before | Now |
+|---|--:|--:|--:|
+| make ten calls a second | 1.6 s | 3.3 / 4.6 | **2.9 / 2.9** |
+| | 3.0 s | 3.6 / 6.0 | **3.2 / 3.3** |
+| were idle | 1.0 s | 3.8 / 4.2 | **2.9 / 3.0** |
+| | 1.6 s | 4.4 / 4.8 | **3.3 / 3.5** |
+| | 3.0 s | 5.8 / 6.2 | **4.7 / 4.9** |
+
+The price: a host that pauses for 1.1 s, where it used to take 1.6, has its unclaimed objects go to a neighbour for a while.
+
+### The clients' connections
+
+An HTTP connection carries one call at a time, and so brings back one object for every two commits. With 2,700 spare connections and 140 ms a commit, a lost host's 25,000 objects came back at
+about 9,000 a second, while the survivor's loop was a third busy. The real run had 20,000 for a region, so its 100,000 objects needed at least five such rounds. That part of the figure is the generator's.
+
+We thought of having the heirs claim a dead tenancy's objects unasked, which would leave one commit for each call. We did not build it: the shard keeps no list of a tenancy's leases, it would claim objects that nobody
+wants, and it saves no work on survivors that are short of CPU.
+
+### The compiler
+
+With more connections, and the survivors held to one core for each host and two for four edges, the run looked like the real one: little comes back in the first two seconds. The profiles are flat, and a
+claim is cheap. But code that was compiled on the bet that nothing fails is thrown away: 200 to 400 methods are optimised afresh in each process. In the eight seconds after the loss that took 1.0 to 1.4 s of each edge, and 1.8 to 2.5 s of each
+host, which is more than the host's loop used. It is the same for a process of any size, so many small edges pay most.
+
+| A region's 50,000 objects, 15,000 requests/s, one run each on a busy machine | Half back | Last back | Compiling, s: an edge; a host |
+|---|--:|--:|--:|
+| As it was | 5.9 s | 7.9 s | 1.2; 1.9 |
+| Without the waits above | 5.5 s | 7.7 s | 1.2; 2.5 |
+| As it was, with no bets (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) | 5.2 s | 7.2 s | 0.7; 1.0 |
+| Without the waits, and the optimiser at `nice` 10; the machine was busier still | 5.4 s | 7.8 s | 1.0; 2.4 |
+
+So here, unlike [in a small failover](cold-jvms.md#the-compiler-in-a-failover), forbidding bets does help. But it costs every other second. Side by side, a light `peak` took 229 µs a request against 234, and a full closed loop
+of counters 102 against 89. The flags stay off.
+
+We could not try TCP's slow start on a standby's idle link, since one machine's delays are made above the socket.

@@ -37,7 +37,7 @@ without that, the simulation once found a few calls refused after an outage. Tha
 ## What has to change
 
 - **A cluster needs room, and this one had none.** A region's neighbour gets twice its load. At half the rate nothing failed.
-- **With room it is still slow:** 7.6 s for a node and 9.9 s for a region, against 3.7 and 5.8 with a few thousand objects. We have not profiled that.
+- **With room it is still slow:** 7.6 s for a node and 9.9 s for a region, against 3.7 and 5.8 with a few thousand objects. We [later found](failover-time.md#on-real-machines) waits, the generators' connections, and the compiler.
 - **Without room it should fail better.** Refused calls come back at once over sockets, and the trouble outlasted the fault by half a minute. A lost host's objects all go to its neighbours, however
   full those are, while the standbys in the next region have time to spare.
 - Leaders several times stepped down for want of a quorum while objects were being stored flat out, with no fault. We guessed that their own loops had been late, and allowed for that (`bb29faf`). It happened again. [More on that](a-rush.md).

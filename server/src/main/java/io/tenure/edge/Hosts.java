@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +38,9 @@ final class Hosts {
   private static final int CALLS_PER_RESEND = 10;
 
   private static final int MAX_BUDGET = 1000 * CALLS_PER_RESEND;
+
+  /** A lost region may have had a hundred hosts, and each ping to one means dialling it. */
+  private static final int SUSPECTS_PER_TICK = 2;
 
   interface Listener {
     default void replied(Reply reply) {}
@@ -71,6 +76,7 @@ final class Hosts {
   private final Rosters rosters;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final Set<Integer> troubled = new HashSet<>();
+  private final SequencedSet<String> suspects = new LinkedHashSet<>();
   private long nextId;
   private int budget = MAX_BUDGET;
 
@@ -188,6 +194,7 @@ final class Hosts {
     long nowNanos = context.nanoTime();
     budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
     troubled.clear();
+    doubtSomeSuspects(nowNanos);
     Pulse.Pauses pauses =
         Pulse.Pauses.among(
             count(peer -> !peer.subscriptions().isEmpty()), count(peer -> peer.pulse().isDown()));
@@ -199,7 +206,7 @@ final class Hosts {
         context.outbox().send(Address.host(entry.getKey()), Ping.getDefaultInstance());
       }
       if (peer.pulse().isDown() && !wasDown) {
-        doubtRegionOf(entry.getKey());
+        suspectRegionOf(entry.getKey());
       }
       if (peer.pulse().isDown()) {
         // What it holds a lease for can go nowhere else until its tenancy ends. The rest can.
@@ -220,7 +227,7 @@ final class Hosts {
    * When two hosts of a region fall silent together, it may be lost. Its clients are then about to
    * come here, for shards that this lane has not been calling.
    */
-  private void doubtRegionOf(String silent) {
+  private void suspectRegionOf(String silent) {
     Layout layout = context.layout();
     String region = layout.regionOf(silent);
     Predicate<String> isThere = host -> layout.regionOf(host).equals(region);
@@ -229,7 +236,17 @@ final class Hosts {
       layout.groups(Group.Kind.SHARD).stream()
           .flatMap(shard -> shard.getHostsList().stream())
           .filter(isThere)
-          .forEach(host -> peerOf(host).pulse().doubt());
+          .forEach(suspects::add);
+    }
+  }
+
+  private void doubtSomeSuspects(long nowNanos) {
+    for (int left = SUSPECTS_PER_TICK; left > 0 && !suspects.isEmpty(); ) {
+      Pulse pulse = peerOf(suspects.removeFirst()).pulse();
+      if (!pulse.isDown() && !pulse.isOverdue(nowNanos)) {
+        pulse.doubt();
+        left--;
+      }
     }
   }
 

@@ -152,8 +152,10 @@ final class Residence {
     }
     opening = true;
     openingSinceNanos = nanoTime();
-    // A standby is mostly called on because home has gone, and the leader that it knew with it.
-    shared.asker().leaders().doubt(shard);
+    if (!isAtFront()) {
+      // A standby is mostly called on because home has gone, and the leader that it knew with it.
+      shared.asker().leaders().doubt(shard);
+    }
     OpenTenancy.Builder terms =
         OpenTenancy.newBuilder().setLengthMillis((int) TenancyClock.LENGTH.toMillis());
     Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
