@@ -129,19 +129,23 @@ turned to asked the dead leader for a tenancy, and wondered who led only 0.4 s l
 
 - Silence needs no further half second. Only a lost link does.
 - A shard's other hosts are pinged when the first one's answer is overdue, not when it is down.
-- When two hosts of a region have just fallen silent, all of that region's are pinged.
-- A host that opens a tenancy asks who leads at once.
+- When two hosts of a region have just fallen silent, all of that region's are pinged, forty a second.
+- A standby that opens a tenancy asks who leads at once.
 - Since silence now counts sooner, a lane that has stalled reads its sockets once more before it blames a host.
 
 `NextDoorTest` simulates 100 nodes in five regions, and writes to 100 objects of the lost region through its neighbour's edges. Seconds from the loss, mean / last, one seed:
 
 | The edges | Clients arrive after | Before | Now |
 |---|--:|--:|--:|
-| make ten calls a second | 1.6 s | 3.3 / 4.6 | **2.9 / 2.9** |
-| | 3.0 s | 3.6 / 6.0 | **3.2 / 3.3** |
-| were idle | 1.0 s | 3.8 / 4.2 | **2.9 / 3.0** |
-| | 1.6 s | 4.4 / 4.8 | **3.3 / 3.5** |
-| | 3.0 s | 5.8 / 6.2 | **4.7 / 4.9** |
+| make ten calls a second | 1.6 s | 3.7 / 5.0 | **3.1 / 3.4** |
+| | 3.0 s | 4.0 / 6.3 | **3.6 / 3.6** |
+| were idle | 1.6 s | 4.9 / 5.5 | **3.7 / 4.0** |
+| | 3.0 s | 6.3 / 6.9 | **5.1 / 5.4** |
+
+Some of these objects go to refuges further off than the neighbour. While all went next door, the last came back 0.4 to 0.7 s sooner.
+
+At first (`3093556`) a whole region was pinged at once, and every host asked who leads. Among 1,000 simulated nodes that broke two of `ScaleTest`'s limits: an edge had 494 packets in a second, and a store 1,472 while the
+cluster formed. Their longest wait after a region's loss was 4.2 s before any of this, and 3.4 s after.
 
 The price: a host that pauses for 1.1 s, where it used to take 1.6, has its unclaimed objects go to a neighbour for a while.
 
