@@ -46,6 +46,8 @@ Runs fall into two kinds by chance. If the survivor finds its shard unreachable 
 The last object is back no sooner. In the run with 99.56%, refusals ended 5 s after the core was free again; before, they had not ended after 11 s.
 We did not measure slices and leeway apart. The first three runs after the change were of a draft that gave a mere burst only 1 s.
 
+Two more runs at `d906579`, with the later work on failover, had no failure either. Standbys helped in both; others' p99 was 3.8 and 1.4 s, and the last object was back after 7.8 and 6.0.
+
 Floods are much as they were. These have a given capacity and last 20 or 25 s, and `flood` ran twice on each side:
 
 | | Goodput before, writes/s | After | Longest refusal before, s | After |
