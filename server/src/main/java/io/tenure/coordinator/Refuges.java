@@ -7,6 +7,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Role;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
  * in step with their cores. A new refuge moves no object while home is well.
  */
 final class Refuges {
+  /** By then the objects are back, and a change of leader does not hold them up. */
+  private static final Duration LEAD_FOLLOWS_AFTER = Duration.ofSeconds(15);
+
   /** The nearest region leads all the shards at first, so it gets the smaller of uneven parts. */
   private static final int LEADING_PERCENT = 5;
 
@@ -37,10 +41,20 @@ final class Refuges {
         .forEach(host -> cores.merge(layout.regionOf(host), workforce.cores(host), Integer::sum));
   }
 
-  /** Elections favour the refuge's member, whether the region or only the leader has died. */
+  /**
+   * Elections favour the nearest member, which is best if only the leader has died, since the
+   * objects then stay at home. Once they have gone to the refuge, the lead follows them.
+   */
   static List<String> leadersInOrder(Group.Builder group, Workforce workforce) {
     Layout layout = workforce.layout;
-    return group.getMembersList().stream()
+    List<String> members = List.copyOf(group.getMembersList());
+    if (group.getRefuge().isEmpty() || !workforce.fit(Role.HOST, group.getHome()).isEmpty()) {
+      return layout.nearestFirst(group.getHome(), members);
+    }
+    if (!workforce.areHostsSilentFor(group.getHome(), LEAD_FOLLOWS_AFTER)) {
+      return members;
+    }
+    return members.stream()
         .sorted(comparing(layout::regionOf, layout.lineOfSuccession(group)))
         .toList();
   }
