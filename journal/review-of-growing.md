@@ -39,6 +39,6 @@ replica. Both are back. That the third replica is in the second-nearest region i
 ## Left as it is
 
 - A newcomer that is alive but cannot take its replica, say for a full disk, holds its move open. Draining it does not help, and that group is not repaired meanwhile. Stop the node, and remove it.
-  To call off a move whose newcomer lives, the leader would first have to say that it is no longer adding it.
+  To call off a move whose newcomer lives, the leader would first have to say that it is no longer adding it. [That has since been done](placement.md#a-move-that-never-ends).
 - A group that loses a member before it has ever had a leader is not repaired until somebody vouches for the others. A shard in that state takes no names.
 - A store deletes a replica that its map does not name. With a map that is older than its replicas (a failed save, or a damaged file and a seed that is behind) that costs one copy, as an emptied disk does.
