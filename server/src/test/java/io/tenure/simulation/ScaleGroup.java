@@ -107,7 +107,14 @@ final class ScaleGroup {
   private void announceTo(SimNode node) {
     String id = leader.id();
     long ofTerm = term;
-    catchUp(node, machine -> machine.leaderChanged(id, ofTerm));
+    catchUp(
+        node,
+        machine -> {
+          // News of a nearer leader may have overtaken this.
+          if (term == ofTerm) {
+            machine.leaderChanged(id, ofTerm);
+          }
+        });
   }
 
   private void propose(SimNode from, ByteString entry) {
