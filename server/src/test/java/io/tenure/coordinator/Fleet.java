@@ -47,6 +47,7 @@ final class Fleet {
   private final Policy policy;
   private final Map<Integer, List<String>> voters = new HashMap<>();
   private final Map<Integer, Integer> secondsMoving = new HashMap<>();
+  private final Map<Integer, Long> arrivingSinceNanos = new HashMap<>();
   private Planner planner;
   private Census census = new Census(0);
   private Layout layout;
@@ -131,7 +132,10 @@ final class Fleet {
     quietSeconds = 0;
     Layout before = layout;
     layout = new Layout(next);
-    movesStarted += new Invariants(before, layout, census, policy).check();
+    movesStarted += new Invariants(before, layout, census, policy, arrivingSinceNanos).check();
+    groups().stream()
+        .filter(group -> !group.getArriving().equals(before.group(group.getId()).getArriving()))
+        .forEach(group -> arrivingSinceNanos.put(group.getId(), census.nowNanos()));
   }
 
   private void carryOutMove(Group group) {

@@ -6,10 +6,17 @@ import io.tenure.cluster.Layout;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** What must hold of every step from one map to the next. */
-record Invariants(Layout before, Layout after, Census census, Policy policy) {
+record Invariants(
+    Layout before,
+    Layout after,
+    Census census,
+    Policy policy,
+    Map<Integer, Long> arrivingSinceNanos) {
   /** Returns how many moves the step starts. */
   int check() {
     int started = 0;
@@ -64,9 +71,11 @@ record Invariants(Layout before, Layout after, Census census, Policy policy) {
     }
   }
 
-  /** The living newcomer and the member that it was to replace have changed places. */
+  /** After ten minutes, a living newcomer has changed places with the member it was to replace. */
   private boolean hasStalled(Group old, Group group) {
     return census.isAlive(old.getArriving())
+        && census.nowNanos() - arrivingSinceNanos.get(old.getId())
+            >= Duration.ofMinutes(10).toNanos()
         && group.getLeaving().equals(old.getArriving())
         && group.getArriving().equals(old.getLeaving());
   }

@@ -25,7 +25,7 @@ class NextDoorTest {
   /** A far refuge is a round trip from the edge, and from the leader for a claim and a write. */
   private static final long FURTHER_TRIPS = 3;
 
-  private record Back(String region, long nanos) {}
+  private record Back(String object, String region, long nanos) {}
 
   private final ScaleCluster cluster = new ScaleCluster(1, 100, Duration.ofMinutes(5));
 
@@ -49,6 +49,8 @@ class NextDoorTest {
 
     assertThat(answers).hasSize(OBJECTS);
     for (Back back : answers) {
+      int shard = cluster.newest().shardForNew(back.object(), "c");
+      assertThat(back.region()).isEqualTo(cluster.newest().group(shard).getRefuge());
       long detourMillis = FURTHER_TRIPS * cluster.newest().roundTripMillis("d", back.region());
       assertThat((back.nanos() - lostNanos) / 1_000_000).isLessThan(backAfterMillis + detourMillis);
     }
@@ -70,7 +72,9 @@ class NextDoorTest {
                 if (result.code() == Code.OK) {
                   answers.add(
                       new Back(
-                          cluster.newest().regionOf(result.owner()), cluster.world.nowNanos()));
+                          write.object(),
+                          cluster.newest().regionOf(result.owner()),
+                          cluster.world.nowNanos()));
                 }
               });
     }
