@@ -117,6 +117,7 @@ class SharingTest {
               farIsCalled.compareAndSet(false, Instant.now().isAfter(start.plusSeconds(2)));
               return false;
             });
+    // An edge's clients move together, so it takes two lost edges to be sure of both refuges.
     String lost = edge.listen(() -> Instant.now().isAfter(start.plusSeconds(1)));
 
     Files.writeString(
@@ -124,7 +125,8 @@ class SharingTest {
         """
         {"rtt": {"a-b": 1, "a-c": 2, "b-c": 3},
          "nodes": [{"id": "a-edge", "region": "a", "roles": ["edge"], "url": "%s"},
-                   {"id": "b-edge", "region": "b", "roles": ["edge"], "url": "%s"},
+                   {"id": "b-edge-1", "region": "b", "roles": ["edge"], "url": "%s"},
+                   {"id": "b-edge-2", "region": "b", "roles": ["edge"], "url": "%<s"},
                    {"id": "c-edge", "region": "c", "roles": ["edge"], "url": "%s"}]}
         """
             .formatted(edge.url(), lost, far));
