@@ -78,12 +78,26 @@ off, freezes all coordinators, and lets nothing through but the leader's own que
 ## Changes
 
 Three other pieces of work were adding fields to the map, so a change knows none of them. It is taken between the two *encodings*: "keep these bytes,
-add those", a node or a group at a time. It ends with a checksum of the result. A node whose result differs says so, and fetches the map whole.
+add those". It ends with a checksum of the result. A node whose result differs says so, and fetches the map whole.
 Every node keeps the last 64 changes, and can serve them or the whole map. So a newcomer asks one seed, and a node that restarts asks its relay.
 
 We expected to need an incremental `Layout` and lazier saving. With one version a second we did not: applying, parsing, indexing and encoding
 a map of 1,000 nodes takes 0.55 ms. It is still saved before it is used, because a store that restarted with an older map would delete replicas
 that this map does not give it. The leader's planning and asking take 10 to 20 ms of CPU a second, and 60 ms at most in one go.
+
+At first a change kept or replaced a whole node or group. At 1,000 nodes `ScaleTest` then failed its limit on the log, with 626 kB for a map of 84. We listed
+the fields that each version changed. While nodes join, a region has only one shard, whose crew grows to hundreds of names, and every version wrote all five crews
+out again for the few hosts that had come. Those versions were nearly nine tenths of the log. One more took 35 kB to mark 94 groups as founded.
+
+Now the encodings are compared in blocks, wherever fields end. The format of a change is as it was. The same 90 versions, replayed:
+
+| Compared by | Log, kB | Time to make a change, ms |
+|---|--:|--:|
+| Whole nodes and groups | 626 | 0.25 |
+| Blocks of 48 bytes | 99 | 0.48 |
+| 32 | 87 | 0.71 |
+| 24 | 95 | 0.49 |
+| **16** | **84** | 0.47 |
 
 ## What else it showed
 

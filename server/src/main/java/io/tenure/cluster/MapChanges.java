@@ -1,12 +1,11 @@
 package io.tenure.cluster;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.MapChange;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,37 +13,49 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * The difference between two versions of the map. It is taken between their encodings, a node or a
- * group at a time, so it holds for whatever fields the map has or comes to have.
+ * The difference between two versions of the map. It is taken between their encodings, so it holds
+ * for whatever fields the map has or comes to have. It takes no notice of where fields end, so a
+ * host that joins a large crew costs about its name, and not the whole group.
  */
 public final class MapChanges {
+  /** About twice what it takes to refer to a stretch of the old encoding. */
+  private static final int BLOCK_BYTES = 16;
+
   private MapChanges() {}
 
   public static MapChange between(ByteString before, ClusterMap next) {
-    Map<ByteString, Integer> offsets = new HashMap<>();
-    int offset = 0;
-    for (ByteString field : fieldsOf(before)) {
-      offsets.put(field, offset);
-      offset += field.size();
+    byte[] old = before.toByteArray();
+    Map<ByteBuffer, Integer> offsets = new HashMap<>();
+    for (int offset = 0; offset + BLOCK_BYTES <= old.length; offset += BLOCK_BYTES) {
+      offsets.putIfAbsent(ByteBuffer.wrap(old, offset, BLOCK_BYTES), offset);
     }
-    ByteString after = next.toByteString();
+    byte[] after = next.toByteArray();
     MapChange.Builder change =
         MapChange.newBuilder().setVersion(next.getVersion()).setChecksum(checksum(after));
-    MapChange.Piece.Builder piece = change.addPiecesBuilder();
-    for (ByteString field : fieldsOf(after)) {
-      Integer found = offsets.get(field);
-      boolean followsOn = found != null && found == piece.getKeptOffset() + piece.getKeptLength();
-      if (piece.getKeptLength() > 0 && !followsOn) {
-        piece = change.addPiecesBuilder();
-      }
+    int covered = 0;
+    int start = 0;
+    while (start + BLOCK_BYTES <= after.length) {
+      Integer found = offsets.get(ByteBuffer.wrap(after, start, BLOCK_BYTES));
       if (found == null) {
-        piece.setAdded(piece.getAdded().concat(field));
-      } else if (piece.getKeptLength() == 0) {
-        piece.setKeptOffset(found).setKeptLength(field.size());
-      } else {
-        piece.setKeptLength(piece.getKeptLength() + field.size());
+        start++;
+        continue;
       }
+      int offset = found;
+      while (start > covered && offset > 0 && after[start - 1] == old[offset - 1]) {
+        start--;
+        offset--;
+      }
+      int mismatch = Arrays.mismatch(old, offset, old.length, after, start, after.length);
+      int length = mismatch < 0 ? after.length - start : mismatch;
+      change
+          .addPiecesBuilder()
+          .setAdded(ByteString.copyFrom(after, covered, start - covered))
+          .setKeptOffset(offset)
+          .setKeptLength(length);
+      start += length;
+      covered = start;
     }
+    change.addPiecesBuilder().setAdded(ByteString.copyFrom(after, covered, after.length - covered));
     return change.build();
   }
 
@@ -61,28 +72,15 @@ public final class MapChanges {
       parts.add(before.substring(start, start + length));
     }
     // Copied, or each version would hold on to pieces of all that came before.
-    ByteString after = ByteString.copyFrom(ByteString.copyFrom(parts).toByteArray());
-    return checksum(after) == change.getChecksum() ? Optional.of(after) : Optional.empty();
+    byte[] after = ByteString.copyFrom(parts).toByteArray();
+    return checksum(after) == change.getChecksum()
+        ? Optional.of(ByteString.copyFrom(after))
+        : Optional.empty();
   }
 
-  private static List<ByteString> fieldsOf(ByteString message) {
-    List<ByteString> fields = new ArrayList<>();
-    CodedInputStream in = message.newCodedInput();
-    try {
-      while (!in.isAtEnd()) {
-        int start = in.getTotalBytesRead();
-        in.skipField(in.readTag());
-        fields.add(message.substring(start, in.getTotalBytesRead()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return fields;
-  }
-
-  private static int checksum(ByteString bytes) {
+  private static int checksum(byte[] bytes) {
     var crc = new CRC32C();
-    crc.update(bytes.asReadOnlyByteBuffer());
+    crc.update(bytes);
     return (int) crc.getValue();
   }
 }

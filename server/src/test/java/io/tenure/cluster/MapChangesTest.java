@@ -45,6 +45,20 @@ class MapChangesTest {
   }
 
   @Test
+  void whenAHostJoinsALargeCrew_theChangeDoesNotRepeatTheCrew() {
+    Group.Builder shard = Group.newBuilder().setId(1);
+    for (int i = 0; i < 200; i++) {
+      shard.addHosts("host-" + i).addWeights(1);
+    }
+    ClusterMap before = mapOf(3).toBuilder().addGroups(shard).build();
+    ClusterMap after =
+        mapOf(3).toBuilder().addGroups(shard.addHosts("newcomer").addWeights(2)).build();
+
+    assertThat(MapChanges.between(before.toByteString(), after).getSerializedSize())
+        .isLessThan(100);
+  }
+
+  @Test
   void aFieldThatThisVersionDoesNotKnow_travelsToo() {
     var unknown = UnknownFieldSet.Field.newBuilder().addVarint(7).build();
     ClusterMap after =
