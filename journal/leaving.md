@@ -61,8 +61,28 @@ idle, while `ss` showed its accept queue full at 4,096. **An edge accepted one c
 epoll Netty also stops when a read returns other than it attempted, and for a listener that is the new descriptor's number. The clients of a crashed edge had the same wait.
 
 With that mended: 1,040 ms. Two more runs met a machine load near 100, with the generator itself 400 to 640 ms late at p99: 5,177 ms, and 1,867 ms
-in one that ended before the last node was back. We have not measured it on a quiet machine, nor at the full peak.
+in one that ended before the last node was back.
 The table above is from before this.
+
+Then on a quiet machine, at `ec2bb6d`, with the servers on 24 cores and the generator on the other 8. These are all the runs that we made. Each had 100,000 active objects
+and 7,300 sockets, at 30/80/150 ms, and lasted until after the last node was back. No request failed, no answer was wrong, and no tenancy was lost.
+
+```sh
+./tenure bench peak --cluster D --scale 0.2 --set objects.named=100000 --set objects.filled=20000 --set share.dormant=0 \
+  --set connections=12000 --warm-up 8s --duration 42s    # 72s for twelve processes; 40s and 80s in the first runs
+bench/rolling-restart D                                  # two seconds into the measured time
+```
+
+| One figure a run | Three processes with every role | Twelve: `--hosts 2` |
+|---|---|---|
+| **Longest wait of any request, ms** | **1,167, 1,213, 1,109** | **1,197, 1,285, 1,242** |
+| Warm write, p99 | 470, 461, 459 | 330, 339, 337 |
+| &emsp;p99.9 | 776, 743, 711 | 609, 627, 619 |
+| Retries | 1,082, 1,007, 1,046 | 341, 318, 342 |
+| Seconds to restart all | 31, 26, 24 | 60, 56, 54 |
+| The generator's worst lateness, ms | 36, 19, 17 | 29, 29, 24 |
+
+So the 2 s hold at this rate, and we changed nothing. We take the 5.2 s to have been the busy machine's. A simulation used a core or two beside three of these runs. We have not measured a restart at the full peak.
 
 ## What is left
 
