@@ -82,7 +82,8 @@ def _load(packs, scratch, to, summary):
         return table
     # The generators cannot see the servers' CPU. The recorders can.
     table = "".join(line for line in table.splitlines(True) if not line.startswith("servers "))
-    table += _bench("plot", f"--time={to / 'time.svg'}", scratch / f"{to.resolve().name}.json")
+    if whole["scored"]:
+        table += _bench("plot", f"--time={to / 'time.svg'}", scratch / f"{to.resolve().name}.json")
     summary["load"] = _figures_of(whole)
     summary["timeline"] = _columns_of(whole["timeline"])
     summary["regions"] = {name: _figures_of(each)["waits"] for name, (_, each) in merged.items()}
@@ -170,7 +171,7 @@ def _machines(packs, inventory, summary):
         rows.append([kind, *(form.format(group[name]) for name, _, form in usage.COLUMNS)])
     lines = [_table(rows)]
     lines.append(", ".join(f"{n} +{metrics[n]['rise']}" for n in FAILOVER_METRICS if n in metrics))
-    if rate := summary.get("load", {}).get("achievedRate"):
+    if "all servers" in roles and (rate := summary.get("load", {}).get("achievedRate")):
         micros = [roles["all servers"][name] * 1e6 / rate for name in ("node_cores", "busy_cores")]
         lines.append("server CPU per request: {:.0f} us in the nodes, {:.0f} us in all".format(*micros))
     return "\n".join(lines)
