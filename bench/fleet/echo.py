@@ -51,7 +51,7 @@ class _Echo:
             select.select([self.poller], [], [], max(0, due - time.time()) if due < end else 0.1)
             for descriptor, _ in self.poller.poll(0):
                 self._serve(descriptor)
-        file.write_text(json.dumps({r: _summary(each) for r, each in self.samples.items()}))
+        file.write_text(json.dumps({r: _summary(each) for r, each in self.samples.items() if each}))
 
     def _connect(self):
         """Peers are taken in a ring, so that all machines are called about equally."""
