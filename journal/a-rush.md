@@ -71,3 +71,19 @@ Two more changes come from reading alone.
   Links between nodes had their own, every ten seconds.
 
 Left as it is: an edge whose first packet to a host is late by over a second takes that host for down, and may send a few unowned objects to the next, which hands them back. That happens in the warm-up.
+
+## Idle nodes with 150 connections
+
+A minute after 703 real nodes had started together, with no load yet, an average edge had 158 connections. We suspected the measuring of distances, which now goes on for longer.
+**It dials few.** In the simulation of that cluster an average edge had exchanged messages with 12 nodes in all.
+
+The rest were links kept warm for a failover, which the simulation had left out. An edge that uses a host keeps links to the crews and replicas of that host's shards, and *any* message
+counted as use. So one echo from a host cost dozens of links for minutes. A host that was the edge's relay, or reported through it, cost them for good. Now only what a peer says as a host counts.
+
+| Links of an average node, and the most | Edge | Host | Store |
+|---|--:|--:|--:|
+| Real machines, before | 158, 415 | 173 | 135 |
+| Simulated, before | 147, 374 | 164, 245 | 117, 168 |
+| Simulated, now | 12, 55 | 37, 79 | 55, 106 |
+
+The simulated figures count every peer since the start, as no link closes within two minutes. `RushTest` bounds them. An edge under load warms the same links as before. We have not measured real machines again.

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.loop.Fatal;
+import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
@@ -74,8 +75,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
     askForSignOfLife(KeepAlive.newBuilder().setRival(rival).build());
   }
 
-  boolean isInUse() {
-    return silence.isInUse();
+  boolean isHostInUse() {
+    return silence.isHostInUse();
   }
 
   boolean isParting() {
@@ -132,11 +133,17 @@ final class Connection extends SimpleChannelInboundHandler<Frame> implements Inc
       case Dismissal notice -> transport.dismissedBy(peer, notice);
       case Farewell farewell -> heardFarewell(farewell);
       case LossNotice _ -> transport.reportLoss(peer);
-      default -> {
-        silence.used();
-        transport.deliver(peer, frame);
-      }
+      default -> deliver(frame);
     }
+  }
+
+  private void deliver(Frame frame) {
+    var from = new Address(peer, frame.from());
+    silence.used();
+    if (from.isHost()) {
+      silence.heardFromHost();
+    }
+    transport.deliver(from, frame);
   }
 
   private void keptAlive(KeepAlive keepAlive) {

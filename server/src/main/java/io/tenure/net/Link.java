@@ -58,8 +58,8 @@ final class Link {
     return connection != null && !connection.isParting();
   }
 
-  boolean isInUse() {
-    return connection != null && connection.isInUse();
+  boolean isHostInUse() {
+    return connection != null && connection.isHostInUse();
   }
 
   /** Any thread may call this. */

@@ -22,8 +22,8 @@ final class Silence {
   private int silentTicks;
   private int unansweredTicks = -1;
   private int unusedTicks;
+  private int hostInUseTicksLeft;
   private boolean sentSinceHeard;
-  private boolean wasEverUsed;
 
   Silence(int ticksWhenUnused) {
     this.ticksWhenUnused = ticksWhenUnused;
@@ -39,7 +39,10 @@ final class Silence {
   /** A message for a mailbox has gone one way or the other. */
   void used() {
     unusedTicks = 0;
-    wasEverUsed = true;
+  }
+
+  void heardFromHost() {
+    hostInUseTicksLeft = ticksWhenUnused;
   }
 
   void sent() {
@@ -55,6 +58,7 @@ final class Silence {
   void tick() {
     silentTicks++;
     unusedTicks++;
+    hostInUseTicksLeft = Math.max(hostInUseTicksLeft - 1, 0);
     if (unansweredTicks >= 0) {
       unansweredTicks++;
     }
@@ -73,9 +77,8 @@ final class Silence {
     return unansweredTicks >= TICKS_FOR_ANSWER;
   }
 
-  /** A connection that is new is neither this nor long unused. */
-  boolean isInUse() {
-    return wasEverUsed && !isLongUnused();
+  boolean isHostInUse() {
+    return hostInUseTicksLeft > 0;
   }
 
   boolean isLongUnused() {

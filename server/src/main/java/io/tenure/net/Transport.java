@@ -125,10 +125,13 @@ public final class Transport {
     nearestNanos = nearestNanos == 0 ? roundTripNanos : Math.min(nearestNanos, roundTripNanos);
   }
 
-  /** Which peers have lately been sent a message, or have sent one. For the loop's thread only. */
-  public boolean isInUse(String peer) {
+  /**
+   * Whether the peer has lately spoken as a host, and not just as a relay or an echo. For the
+   * loop's thread only.
+   */
+  public boolean isHostInUse(String peer) {
     Link link = links.get(peer);
-    return link != null && link.isInUse();
+    return link != null && link.isHostInUse();
   }
 
   /** Connects to these, and spares their links until the next call. For the loop's thread only. */
@@ -235,10 +238,10 @@ public final class Transport {
     return !theirs.isEmpty() && !cluster.isEmpty() && !theirs.equals(cluster);
   }
 
-  void deliver(String peer, Frame frame) {
+  void deliver(Address from, Frame frame) {
     Receiver receiver = receivers.get(frame.to());
     if (receiver != null) {
-      receiver.receive(new Address(peer, frame.from()), frame.message());
+      receiver.receive(from, frame.message());
     }
   }
 

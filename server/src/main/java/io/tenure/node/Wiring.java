@@ -40,7 +40,7 @@ final class Wiring {
 
   /** Only the links' thread may call this. */
   void warmStandbyLinks() {
-    transport.keepWarm(Standbys.of(self, layout, transport::isInUse));
+    transport.keepWarm(Standbys.of(self, layout, transport::isHostInUse));
   }
 
   /** Builds logic on its loop, and has it receive all that is sent to the address. */

@@ -36,4 +36,8 @@ public record Address(String node, int mailbox) {
   public static Address replica(String node, int group) {
     return new Address(node, FIRST_GROUP + group);
   }
+
+  public boolean isHost() {
+    return mailbox == HOST;
+  }
 }

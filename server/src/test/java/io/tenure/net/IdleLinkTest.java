@@ -112,13 +112,32 @@ class IdleLinkTest {
     passSeconds(2 * Silence.TICKS_WHEN_UNUSED);
 
     assertThat(caller.channel.isOpen()).isTrue();
-    assertThat(caller.transport.isInUse("callee")).isFalse();
+    assertThat(caller.transport.isHostInUse("callee")).isFalse();
   }
 
   /** Otherwise each link that is kept warm would call for more. */
   @Test
   void aLinkIsNewAndHasCarriedNothing_itIsNotInUse() {
-    assertThat(caller.transport.isInUse("callee")).isFalse();
+    assertThat(caller.transport.isHostInUse("callee")).isFalse();
+  }
+
+  /** Otherwise an idle edge would warm the standbys of its relay, and of whoever measured it. */
+  @Test
+  void aPeerSpeaksOnlyAsAMember_itsHostIsNotInUse() {
+    callee.transport.outbox(Address.member("callee")).send(caller.address, MESSAGE);
+    callee.home.runPendingTasks();
+    carryAll();
+
+    assertThat(caller.inbox.messages).containsExactly(MESSAGE);
+    assertThat(caller.transport.isHostInUse("callee")).isFalse();
+  }
+
+  @Test
+  void aHostHasLongSaidNothing_itIsNoLongerInUse() {
+    callee.send(caller);
+    passSeconds(2 * Silence.TICKS_WHEN_UNUSED);
+
+    assertThat(caller.transport.isHostInUse("callee")).isFalse();
   }
 
   @Test
@@ -131,7 +150,7 @@ class IdleLinkTest {
     }
 
     assertThat(caller.channel.isOpen()).isTrue();
-    assertThat(caller.transport.isInUse("callee")).isTrue();
+    assertThat(caller.transport.isHostInUse("callee")).isTrue();
   }
 
   @Test

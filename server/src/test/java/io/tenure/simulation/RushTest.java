@@ -1,12 +1,18 @@
 package io.tenure.simulation;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Group;
 import io.tenure.wire.Role;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,5 +48,32 @@ class RushTest {
     assertThat(shards).hasSize(cluster.policy.initialStores()).allMatch(Group::getFounded);
     assertThat(shards.stream().map(it -> it.getHome() + layout.regionOf(it.getMembers(1))))
         .containsOnly("ab", "ba", "cd", "dc", "ed");
+  }
+
+  /** These limits hold for 703 nodes too: 60 edges, 48 hosts and 32 stores in each region. */
+  @Test
+  void aMinuteLaterWithNoLoad_everyNodeHasFewLinks() {
+    List<List<Role>> inEachRegion = new ArrayList<>(nCopies(24, List.of(Role.EDGE)));
+    inEachRegion.addAll(nCopies(20, List.of(Role.HOST)));
+    inEachRegion.addAll(nCopies(12, List.of(Role.STORE)));
+    var cluster = new ScaleCluster(1, inEachRegion);
+
+    cluster.startAllAtOnce();
+    cluster.world.runFor(60_000);
+
+    assertThat(cluster.newest().groups(Group.Kind.SHARD)).isNotEmpty().allMatch(Group::getFounded);
+    assertLinks(cluster, Role.EDGE, 20, 70);
+    assertLinks(cluster, Role.HOST, 45, 100);
+    assertLinks(cluster, Role.STORE, 65, 120);
+  }
+
+  private static void assertLinks(ScaleCluster cluster, Role role, int onAverage, int atMost) {
+    Map<String, Set<String>> links = cluster.network.links(cluster.newest());
+    IntSummaryStatistics counts =
+        cluster.alive(role).stream()
+            .mapToInt(process -> links.get(process.node.id()).size())
+            .summaryStatistics();
+    assertThat(counts.getAverage()).as("an average %s", role).isLessThan(onAverage);
+    assertThat(counts.getMax()).as("the worst %s", role).isLessThan(atMost);
   }
 }

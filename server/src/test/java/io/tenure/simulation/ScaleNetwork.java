@@ -3,12 +3,16 @@ package io.tenure.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Message;
+import io.tenure.cluster.Layout;
+import io.tenure.cluster.Standbys;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 
 /**
@@ -34,6 +38,7 @@ final class ScaleNetwork {
     long arrivesNanos;
     boolean isConnected;
     boolean isFailing;
+    boolean hasHostSpoken;
   }
 
   final Map<String, SimNode> nodes = new LinkedHashMap<>();
@@ -69,6 +74,25 @@ final class ScaleNetwork {
     meters.replaceAll((_, _) -> new Meter(world));
   }
 
+  /** Each node's peers, if no link has closed: all that it has dealt with, and those kept warm. */
+  Map<String, Set<String>> links(Layout layout) {
+    Map<String, Set<String>> links = new HashMap<>();
+    nodes.keySet().forEach(id -> links.put(id, new HashSet<>()));
+    nodes.forEach(
+        (id, node) -> {
+          Set<String> dialled = new HashSet<>(wires.get(id).keySet());
+          dialled.addAll(Standbys.of(node.info, layout, host -> hasHostSpoken(host, id)));
+          links.get(id).addAll(dialled);
+          dialled.forEach(peer -> links.get(peer).add(id));
+        });
+    return links;
+  }
+
+  private boolean hasHostSpoken(String host, String to) {
+    Wire wire = wires.get(host).get(to);
+    return wire != null && wire.hasHostSpoken;
+  }
+
   Outbox outbox(Address from) {
     return (to, message) -> {
       if (to.node().equals(from.node())) {
@@ -90,6 +114,7 @@ final class ScaleNetwork {
       }
       return;
     }
+    wire.hasHostSpoken |= from.isHost();
     long holdupNanos = holdup.nanos(receiver, !wire.isConnected);
     if (!wire.isConnected) {
       wire.isConnected = true;
