@@ -39,3 +39,30 @@ The end of a subscription was sent at once, while the reply that started it wait
 object was handed back in that window, the edge heard of the end first, ignored it, and then believed in a
 subscription that nobody had. Sockets that only listened would never have heard another event. Three thousand
 simulated seeds had not hit that window; reading the code did.
+
+## A socket that was silent for good
+
+On a thousand machines we cut a region off and healed the cut. The network left one edge unable to reach that region, though it reached all
+the others. The rooms' objects went home. Other edges called them there, so they kept their leases. That edge's sockets stayed open and never
+got another event: "40 events after 427 never came". We had written that such an edge *waits*. A call that waits fails after ten seconds, and
+its client can go elsewhere. A socket that waits looks like a quiet room.
+
+| | Price |
+|---|---|
+| Close after so long without an owner | a long failover or a shard's outage would send every client to other edges, which can do no better |
+| Take the lease from the owner | one edge's bad network would move objects that hundreds reach, back and forth |
+| Pass events on through a standby host | a second way for events, for a rare case |
+| **Close only on evidence that the owner lives** | none arises if the edge reaches no host that reaches the shard |
+
+The evidence was already there. An edge that has not heard from an owner for 4 s asks a standby, which claims, loses and redirects it to that
+owner. This needs no link from the edge to the shard's leader. One redirect proves little, since each new leader lets a dead host's tenancy run
+afresh. So `Stranding` adds up the time between redirects that name the same tenancy, counts no gap as more than 2 s, and at 15 s the room's
+sockets are closed with 1013. A shard whose leader changed or stalled every two seconds for that long, and yet took claims, could fool it. The
+clients would then resume for nothing, and lose nothing.
+
+**There was a second way to go silent.** If nobody else calls the object, it does move to the standby, and the room subscribes there. No evidence
+arises, and rightly. But the events that it had missed were read only from the shard's leader, which is in the region that it cannot reach, and later events
+wait behind those. Now any replica that has them hands them out, and the edge asks a follower when the leader is silent.
+
+`StrandedTest` has both, and the waits that must close nothing: a failover of a minute, a shard's outage, and the edge's own region cut off.
+The first way showed on real machines, and the second came from reading. We have checked the cures only in the simulation.

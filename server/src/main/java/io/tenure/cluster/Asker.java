@@ -123,14 +123,25 @@ public final class Asker {
   }
 
   private void send(Open asked) {
-    Optional<String> target =
-        asked.question.hasFindHome() ? nearestReplica(asked.group) : leaders.guess(asked.group);
+    Optional<String> target = targetOf(asked);
     asked.sends++;
     asked.sentTo = target.orElse("");
     asked.sentNanos = context.nanoTime();
     asked.resendNanos = asked.sentNanos + (target.isEmpty() ? SOON_NANOS : FIRST_RESEND_NANOS);
     target.ifPresent(
         node -> context.outbox().send(Address.replica(node, asked.group), asked.question));
+  }
+
+  /** Followers have the events too, but later, so they are asked only if the leader is silent. */
+  private Optional<String> targetOf(Open asked) {
+    if (asked.question.hasFindHome()) {
+      return nearestReplica(asked.group);
+    }
+    Optional<String> leader = leaders.guess(asked.group);
+    return asked.question.hasReadEvents()
+            && leader.filter(silentSinceNanos::containsKey).isPresent()
+        ? nearestReplica(asked.group)
+        : leader;
   }
 
   private Optional<String> nearestReplica(int group) {

@@ -8,6 +8,7 @@ import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** One call's way to its object: by hint, guess or directory, by redirect, and again if need be. */
 final class Journey extends Pending implements Hosts.Listener {
@@ -26,6 +27,7 @@ final class Journey extends Pending implements Hosts.Listener {
   private final Router router;
   private final Subscribe subscribe;
   private final Arrival arrival;
+  private Consumer<Hint> onHolderCutOff = _ -> {};
   private int shard;
   private int retries;
   private boolean contests;
@@ -36,6 +38,12 @@ final class Journey extends Pending implements Hosts.Listener {
     this.router = router;
     this.subscribe = subscribe;
     this.arrival = arrival;
+  }
+
+  /** The listener hears of each redirect to a host that this edge cannot reach. */
+  void start(Consumer<Hint> onHolderCutOff) {
+    this.onHolderCutOff = onHolderCutOff;
+    start();
   }
 
   void start() {
@@ -213,6 +221,8 @@ final class Journey extends Pending implements Hosts.Listener {
       router.hints.learn(object(), holder);
       if (holder.host().equals(route.host())) {
         router.rosters.markOrphaned(holder);
+      } else if (router.hosts.isCutOff(holder.host())) {
+        onHolderCutOff.accept(holder);
       }
     } else if (reply.getStatus() == Status.SHARD_UNREACHABLE) {
       router.candidates.shun(shard, route.host());

@@ -13,7 +13,8 @@ import java.util.Set;
 
 /**
  * A lane's sockets on one object, behind a single subscription to its owner. On any trouble it
- * subscribes afresh, and the sockets notice nothing but the wait.
+ * subscribes afresh, and the sockets notice nothing but the wait, unless they are {@link Stranding
+ * stranded}.
  */
 final class Room implements Hosts.Listener {
   private static final long RESUBSCRIBE_NANOS = Duration.ofMillis(250).toNanos();
@@ -25,6 +26,7 @@ final class Room implements Hosts.Listener {
 
   private final Router router;
   private final RoomPace pace;
+  private final Stranding stranding = new Stranding();
   private final Runnable onClose;
   private final Set<Seat> joining = new LinkedHashSet<>();
   private Hosts.Sent subscription;
@@ -99,10 +101,17 @@ final class Room implements Hosts.Listener {
                 pause();
               }
             })
-        .start();
+        .start(this::holderIsCutOff);
+  }
+
+  private void holderIsCutOff(Hint holder) {
+    if (stranding.isProvenBy(holder, router.context.nanoTime())) {
+      feed.seats().forEach(seat -> seat.subscriber.stranded());
+    }
   }
 
   private void ownerAnswered(List<Seat> joiners, Reply reply, Hint route) {
+    stranding.ownerReached();
     if (reply.getSubscribed()) {
       subscription = router.hosts.subscribed(reply.getId(), route, this);
       lastSubscriptionId = reply.getId();

@@ -12,6 +12,9 @@ public interface Subscriber {
   /** Events up to this number are no longer kept. */
   void reset(long number);
 
+  /** The object is served where this edge cannot reach it. This is repeated until it leaves. */
+  void stranded();
+
   /** Whether it could take old events now. New ones come regardless. */
   boolean isReady();
 

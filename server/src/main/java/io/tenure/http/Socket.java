@@ -55,6 +55,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
   private static final int MAX_UNANSWERED = 1024;
 
+  private static final WebSocketCloseStatus STOPPING =
+      new WebSocketCloseStatus(
+          WebSocketCloseStatus.SERVICE_RESTART.code(), "this edge stops; resume with ?after=");
+  private static final WebSocketCloseStatus STRANDED =
+      new WebSocketCloseStatus(
+          WebSocketCloseStatus.TRY_AGAIN_LATER.code(),
+          "this edge cannot reach the object; resume at another with ?after=");
+
   private final Channel channel;
   private final Holding holding;
   private final Flusher flusher;
@@ -68,8 +76,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private long restNanos;
   private boolean isResting;
 
-  /** The edge is stopping. Calls are ignored, so all that go unanswered are safe to send again. */
-  private boolean isDismissed;
+  /**
+   * Null until the client has to go to another edge. From then on calls are ignored, so all that go
+   * unanswered are safe to send again.
+   */
+  private WebSocketCloseStatus dismissal;
 
   Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher, boolean wantsViews)
       throws Refusal {
@@ -150,6 +161,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   @Override
+  public void stranded() {
+    if (writer != null) {
+      dismiss(STRANDED);
+    }
+  }
+
+  @Override
   public boolean isReady() {
     return writer != null && writer.isReady();
   }
@@ -165,7 +183,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     switch (frame) {
       case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
       case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
-      case WebSocketFrame _ when writer.isClosing() || isDismissed -> {}
+      case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
       case TextWebSocketFrame _ when restNanos > 0 && refuseUnread(frame.content()) -> {}
       case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()));
       case PingWebSocketFrame _ -> {
@@ -228,9 +246,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     closeIfDismissed();
   }
 
+  private void dismiss(WebSocketCloseStatus why) {
+    dismissal = why;
+    closeIfDismissed();
+  }
+
   private void closeIfDismissed() {
-    if (isDismissed && unanswered == 0) {
-      writer.close(WebSocketCloseStatus.SERVICE_RESTART, "this edge stops; resume with ?after=");
+    if (dismissal != null && unanswered == 0) {
+      writer.close(dismissal, dismissal.reasonText());
     }
   }
 
@@ -271,8 +294,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       writer.closeNow(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));
       context.close();
     } else if (event instanceof Curfew.Bell) {
-      isDismissed = true;
-      closeIfDismissed();
+      dismiss(STOPPING);
     }
   }
 

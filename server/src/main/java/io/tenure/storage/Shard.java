@@ -91,7 +91,8 @@ public final class Shard implements Machine {
     if (question.hasRoster()) {
       rosterWatchers.add(asker);
     }
-    if (!leadership.leads()) {
+    // Events never change, so any replica that has them may hand them out.
+    if (!leadership.leads() && !question.hasReadEvents()) {
       leadership.decline(asker, question);
     } else if (question.hasOpenTenancy()) {
       intake.add(

@@ -190,6 +190,9 @@ class LaneTest {
     public void reset(long number) {}
 
     @Override
+    public void stranded() {}
+
+    @Override
     public boolean isReady() {
       return true;
     }

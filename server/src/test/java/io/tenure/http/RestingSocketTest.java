@@ -56,6 +56,20 @@ class RestingSocketTest {
     assertThat(send(frame(SECOND))).contains("'result','id':2,'value':20}");
   }
 
+  @Test
+  void itIsStrandedWithACallOut_thatIsAnsweredAndThenItClosesWith1013() {
+    send(frame(FIRST));
+    wire.channel.advanceTimeBy(100, MILLISECONDS);
+    wire.settle();
+    wire.send(frame(SECOND).getBytes(ISO_8859_1));
+    wire.settle();
+
+    wire.channel.pipeline().get(Socket.class).stranded();
+
+    String code = "" + (char) (1013 >> 8) + (char) (1013 & 0xff);
+    assertThat(send("")).containsSubsequence("'result','id':2,", code + "this edge cannot reach");
+  }
+
   /** Returns all that has come back. */
   private String send(String bytes) {
     wire.send(bytes.getBytes(ISO_8859_1));

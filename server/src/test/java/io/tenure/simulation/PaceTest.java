@@ -123,6 +123,9 @@ class PaceTest {
     }
 
     @Override
+    public void stranded() {}
+
+    @Override
     public boolean isReady() {
       return true;
     }

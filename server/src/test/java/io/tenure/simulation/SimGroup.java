@@ -96,6 +96,10 @@ final class SimGroup {
     node.mailboxes.put(address.mailbox(), replica.machine);
   }
 
+  SimNode leader() {
+    return leader;
+  }
+
   /** How many reads saw a later commit than the one at which they were asked for. */
   int overtakenReads() {
     return overtakenReads;

@@ -22,6 +22,7 @@ final class SimSocket implements Subscriber {
   Seat seat;
   long hello = -1;
   boolean left;
+  boolean wasStranded;
   boolean ready = true;
 
   SimSocket(String object, SimNode edge, OptionalLong after, long startStep) {
@@ -56,6 +57,12 @@ final class SimSocket implements Subscriber {
   @Override
   public void reset(long number) {
     throw new AssertionError("events: a reset, though every event of " + object + " is kept");
+  }
+
+  /** It stays all the same, and so is still owed every event once the network is mended. */
+  @Override
+  public void stranded() {
+    wasStranded = true;
   }
 
   @Override

@@ -75,6 +75,9 @@ final class Visitor implements Subscriber {
   }
 
   @Override
+  public void stranded() {}
+
+  @Override
   public boolean isReady() {
     return ready;
   }

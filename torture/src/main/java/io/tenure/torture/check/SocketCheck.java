@@ -12,19 +12,25 @@ import io.tenure.torture.history.Name;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
-/** Each socket by itself: a hello, then every event in order, for as long as its edge lives. */
+/**
+ * Each socket by itself: a hello, then every event in order, for as long as its edge lives and can
+ * reach the object.
+ */
 final class SocketCheck {
   private static final long EVENTS_KEPT = 1000;
   private static final long EDGE_DEATH_MICROS = 3_000_000;
+  private static final long STRANDED_MICROS = 10_000_000;
 
   private final Verdict verdict;
   private final Map<Name, Long> lastEvents = new HashMap<>();
+  private final List<Call> calls;
   private final List<Call> disconnections;
 
   private SocketCheck(History history, Verdict verdict) {
     this.verdict = verdict;
-    List<Call> calls = history.all(Call.class);
+    calls = history.all(Call.class);
     disconnections =
         calls.stream()
             .filter(call -> call.socket() == 0 && Answer.DISCONNECTED.equals(call.answer().code()))
@@ -73,7 +79,7 @@ final class SocketCheck {
         case BROKEN ->
             verdict.require(
                 SOCKETS,
-                !greeted || edgeDied(frame),
+                !greeted || edgeDied(frame) || wasStranded(last, frame),
                 "a socket was closed though its edge lived",
                 frame);
         case LEFT -> {
@@ -88,6 +94,26 @@ final class SocketCheck {
       }
       last = frame;
     }
+  }
+
+  /**
+   * It was closed with 1013, though the object had been serving another edge for longer than a
+   * failover takes, and in all that time nothing of the object had come through this one.
+   */
+  private boolean wasStranded(Frame last, Frame broken) {
+    if (!broken.data().asString("").startsWith("1013 ")) {
+      return false;
+    }
+    long sinceMicros = broken.atMicros() - STRANDED_MICROS;
+    List<Call> served =
+        calls.stream()
+            .filter(call -> call.request().object().equals(broken.object()))
+            .filter(call -> call.answer().succeeded() && call.atMicros() > last.atMicros())
+            .filter(call -> call.answeredMicros() < broken.atMicros())
+            .toList();
+    Predicate<Call> isHere = call -> call.edge().equals(broken.edge());
+    return served.stream().anyMatch(isHere.negate().and(it -> it.answeredMicros() < sinceMicros))
+        && served.stream().noneMatch(isHere.and(it -> it.atMicros() > sinceMicros));
   }
 
   /** Probes call every edge all the time, so its death shows as their connections failing. */

@@ -165,6 +165,31 @@ class ChatHistoryTest {
     assertThat(story.broken()).isEmpty();
   }
 
+  @Test
+  void socketSentAwayLongAfterOnlyOtherEdgesReachedTheObject_passes() {
+    subscribe();
+    post(2, 3, "a").via("b").returns("{'seq':1}");
+    story.frame(22, Kind.BROKEN, 0, "'1013 out of reach'");
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void socketSentAwayAtTheEndOfALongFailover_breaksSockets() {
+    subscribe();
+    post(19, 20, "a").via("b").returns("{'seq':1}");
+    story.frame(22, Kind.BROKEN, 0, "'1013 out of reach'");
+    assertThat(story.broken()).containsOnly(SOCKETS);
+  }
+
+  @Test
+  void socketSentAwayByAnEdgeThatReachesTheObject_breaksSockets() {
+    subscribe();
+    post(2, 3, "a").via("b").returns("{'seq':1}");
+    post(19, 20, "b").returns("{'seq':2}");
+    story.frame(22, Kind.BROKEN, 0, "'1013 out of reach'");
+    assertThat(story.broken()).containsOnly(SOCKETS);
+  }
+
   private void subscribe() {
     story.frame(0, Kind.OPEN, 0, "null");
     story.frame(1, Kind.HELLO, 0, "null");

@@ -33,6 +33,7 @@ final class Story {
     private final long until;
     private Request request;
     private Purpose purpose = Purpose.LOAD;
+    private String edge = "a";
     private int socket;
     private String owner;
     private long epoch;
@@ -55,6 +56,11 @@ final class Story {
 
     Attempt as(Purpose newPurpose) {
       purpose = newPurpose;
+      return this;
+    }
+
+    Attempt via(String newEdge) {
+      edge = newEdge;
       return this;
     }
 
@@ -83,7 +89,7 @@ final class Story {
 
     void gets(Answer answer) {
       Answer signed = answer.from(owner, epoch);
-      add(new Entry.Call(from * SECOND, until * SECOND, "a", socket, purpose, request, signed));
+      add(new Entry.Call(from * SECOND, until * SECOND, edge, socket, purpose, request, signed));
     }
   }
 

@@ -1,0 +1,189 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.edge.Client;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A socket at the edge in region c listens to an object of region a, whose own edge writes. */
+@ParameterizedClass
+@MethodSource("seeds")
+class StrandedTest {
+  private static final String OBJECT = "tape/room";
+  private static final Weather CALM =
+      new Weather(true, Duration.ofMinutes(1), Duration.ofHours(1), 1, 0, 0, false);
+  private static final ByteString ARGUMENTS =
+      ByteString.copyFromUtf8("{\"mark\":1,\"padBytes\":0,\"refuse\":false}");
+
+  private final World world;
+  private final SimCluster cluster;
+  private final SimNode edge;
+  private final SimSocket socket;
+  private int written;
+  private String owner;
+
+  StrandedTest(long seed) {
+    world = new World(seed);
+    cluster = new SimCluster(world, CALM);
+    edge = cluster.edges.getLast();
+    socket = new SimSocket(OBJECT, edge, OptionalLong.of(0), 0);
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 5);
+  }
+
+  @BeforeEach
+  void listen() {
+    world.runFor(5000);
+    leadFromHome();
+    writeFor(2);
+    socket.seat = cluster.laneOf(edge).join(OBJECT, "", socket.after, socket);
+    writeFor(3);
+    assertThat(owner).startsWith("a-");
+  }
+
+  @Test
+  void theEdgeAloneLosesTheOwnersRegion_theSocketIsSentAway() {
+    between(List.of(edge), region("a"), cluster.network::cut);
+
+    writeFor(15);
+    assertThat(socket.wasStranded).isFalse();
+    writeFor(10);
+    assertThat(socket.wasStranded).isTrue();
+  }
+
+  @Test
+  void theObjectGoesHomeToARegionThatTheEdgeStillCannotReach_theSocketIsSentAway() {
+    List<SimNode> home = List.of(cluster.stores.getFirst(), node("a-host-1"), node("a-host-2"));
+    between(home, allBut(home), cluster.network::cut);
+    writeFor(20);
+    assertThat(owner).doesNotStartWith("a-");
+
+    List<SimNode> lucky = allBut(home).stream().filter(node -> !node.equals(edge)).toList();
+    between(home, lucky, cluster.network::mend);
+    leadFromHome();
+    writeFor(60);
+
+    assertThat(owner).startsWith("a-");
+    assertThat(socket.wasStranded).isTrue();
+  }
+
+  @Test
+  void theObjectFallsIdleOutOfReach_itMovesAndAFollowerSuppliesWhatWasMissed() {
+    between(List.of(edge), region("a"), cluster.network::cut);
+    writeFor(5);
+    world.runFor(40_000);
+
+    assertStayedAndHasEveryEvent();
+  }
+
+  @Test
+  void theEdgeLosesTheOwnersRegionBrieflyAgainAndAgain_theSocketStays() {
+    for (int round = 0; round < 4; round++) {
+      between(List.of(edge), region("a"), cluster.network::cut);
+      writeFor(13);
+      between(List.of(edge), region("a"), cluster.network::mend);
+      writeFor(3);
+    }
+
+    assertStayedAndHasEveryEvent();
+  }
+
+  @Test
+  void noHostIsLeftToTakeOverForAMinute_theSocketStays() {
+    cluster.hosts.forEach(SimNode::kill);
+    writeFor(60);
+    node("b-host").start();
+
+    assertStayedAndHasEveryEvent();
+  }
+
+  /** Each new leader lets the dead owner's tenancy run afresh, and redirects to it meanwhile. */
+  @Test
+  void theOwnerDiesAndItsShardIsDownForAMinute_theSocketStays() {
+    node(owner).kill();
+    List<SimNode> lost = cluster.stores.subList(0, 2);
+    for (int round = 0; round < 2; round++) {
+      lost.forEach(SimNode::kill);
+      writeFor(60);
+      lost.forEach(SimNode::start);
+      writeFor(2);
+    }
+
+    assertStayedAndHasEveryEvent();
+  }
+
+  @Test
+  void theEdgesWholeRegionIsCutOff_theSocketStays() {
+    between(region("c"), allBut(region("c")), cluster.network::cut);
+    writeFor(60);
+    between(region("c"), allBut(region("c")), cluster.network::mend);
+
+    assertStayedAndHasEveryEvent();
+  }
+
+  private void assertStayedAndHasEveryEvent() {
+    world.runFor(15_000);
+    assertThat(socket.wasStranded).isFalse();
+    assertThat(socket.marks).hasSizeGreaterThanOrEqualTo(written);
+  }
+
+  private void writeFor(int seconds) {
+    var write = new Invocation(OBJECT, "append", ARGUMENTS, false, "", "a", false);
+    for (int i = 0; i < 2 * seconds; i++) {
+      cluster
+          .laneOf(cluster.edges.getFirst())
+          .call(
+              new Client(),
+              write,
+              result -> {
+                if (result.code() == Code.OK) {
+                  written++;
+                  owner = result.owner();
+                }
+              });
+      world.runFor(500);
+    }
+  }
+
+  private void leadFromHome() {
+    SimGroup shard = cluster.groups.get(1);
+    while (!cluster.stores.getFirst().equals(shard.leader())) {
+      shard.elect();
+    }
+  }
+
+  private SimNode node(String id) {
+    return cluster.network.nodes.get(id);
+  }
+
+  private List<SimNode> region(String region) {
+    return allBut(List.of()).stream().filter(it -> it.info.getRegion().equals(region)).toList();
+  }
+
+  private List<SimNode> allBut(List<SimNode> these) {
+    return cluster.network.nodes.values().stream().filter(it -> !these.contains(it)).toList();
+  }
+
+  private static void between(
+      List<SimNode> these, List<SimNode> those, BiConsumer<SimNode, SimNode> change) {
+    for (SimNode one : these) {
+      for (SimNode other : those) {
+        change.accept(one, other);
+        change.accept(other, one);
+      }
+    }
+  }
+}
