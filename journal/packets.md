@@ -125,3 +125,6 @@ Eight cores, before and after, in turn. "After" has other changes of the same ho
 
 The simulation's seed 78 began to fail: after its faults, an object with 15 calls waiting refused 7. It had served one call after a wait of 2.4 s, and two more after waits for its shard, and so took its pace to be under 4 a second.
 A quick object that has stood still for a second now gets the allowance of a new one (`Backlog`).
+
+Seed 895 later showed a hole in that, when a change to sockets had shifted the draws. The object stood still 10 ms after its queue had formed, so it had no pace yet by which to count as quick. Now the calls
+that it served before the wait give it one. That is not the end of it: of seeds 1 to 24,000, two had such refusals before these changes, and 6762 still has. We have not looked into that one.

@@ -66,9 +66,10 @@ final class Backlog {
   }
 
   private boolean wasOutage(long windowNanos, double latestPerSecond) {
-    return windowNanos >= OUTAGE_NANOS
-        && Double.isFinite(previousPerSecond)
-        && latestPerSecond * OUTAGE_SLOWDOWN < previousPerSecond;
+    // Before the first window has ended, all but the last of its calls show how quick it is.
+    double earlierPerSecond =
+        Double.isFinite(previousPerSecond) ? previousPerSecond : (served - 1) * 1e9 / WINDOW_NANOS;
+    return windowNanos >= OUTAGE_NANOS && latestPerSecond * OUTAGE_SLOWDOWN < earlierPerSecond;
   }
 
   private double allowance(long nowNanos) {

@@ -46,6 +46,15 @@ class BacklogTest {
   }
 
   @Test
+  void anOutageComesJustAfterTheQueueHasFormed_theCallsThatWaitedAreNoFlood() {
+    for (int millis : new int[] {2, 4, 6, 8, 10, 1600, 2000, 2200, 2450}) {
+      backlog.served(80, millis * 1_000_000L);
+    }
+
+    assertThat(backlog.percent()).isZero();
+  }
+
+  @Test
   void everyTurnTakesSeconds_aQueueOfThemIsAFlood() {
     for (int millis = 2000; millis <= 8000; millis += 2000) {
       backlog.served(15, millis * 1_000_000L);
