@@ -174,3 +174,33 @@ So here, unlike [in a small failover](cold-jvms.md#the-compiler-in-a-failover), 
 of counters 102 against 89. The flags stay off.
 
 We could not try TCP's slow start on a standby's idle link, since one machine's delays are made above the socket.
+
+## Why a region takes 10 s on one machine
+
+Real machines get 400,000 objects back in 8.5 s. One machine needs over 10 s for 167,000, even at 50,000 requests/s, though the first replies come after 3. We guessed that this was
+the generator's floor. It is only in part: **there are two limits, close together.** We ran `peak-region-loss` at `f3509a7` with the servers on 20 cores, and read each second every node's counters,
+and how long each thread ran. In the two quiet runs we also read how long it waited for a core.
+
+`kill.connections` is shared equally by the three regions' clients, but the lost region's make all the probes. So of the usual 36,000, only 12,000 carry them.
+
+| `kill.connections` | Edges in a region | Half back, s | Last back, s | Most claims in a second, after the fifth | The heir's loops, seconds 5 to 10: running; with the wait for a core |
+|--:|--:|---|---|---|---|
+| 18,000 | 4 | 9.7 | 15.0 | 18,000 | 63 to 71%; 79 to 86% |
+| 36,000 | 4 | 7.6\* | 10.6\* | 32,000 | |
+| 54,000 | 4 | 7.2, 7.3\*, 9.0\* | 10.02, 9.95\*, 12.7\* | 35,000, 35,000, 27,000 | **82 to 95%; 95 to 99%** |
+| 100,000 | 6 | 8.1\* | 11.8\* | 36,000 | |
+
+\* Other work shared the cores, at a lower priority.
+
+- **With few connections the figure is the generator's.** 6,000 of them, at two commits and a little more for each object, allow about 17,000 objects a second, and that is what we saw.
+- **With more, the one host that inherits everything is full.** It has two loops on 20 cores. Beside the claims they make 40,000 to 55,000 commits a second, for two regions' usual calls and their backlog. With 100,000
+  connections calls only queued there, for 1 to 1.8 s. So half as many again as the usual gain about half a second, and more gain nothing.
+- **The first seconds are slow either way.** Up to second 6, claims come at about half the later rate. Some 9,000 subscriptions arrive and load their rooms then, and the compilers of the heir's region take up to 2.5 cores.
+- **It is not the shard,** whose busiest thread ran for half of the time, **nor `Leeway`:** no edge shed a call in these runs. Collecting took up to 1.5 cores of the host, on threads of its own.
+
+More loops need more cores than this machine has to spare: the servers already took 17 to 19 of the 20, and an edge's threads waited for a core about as long as they ran. Real clusters spread a region's shards over many hosts. We changed nothing.
+
+**A trap.** The runs above had a network namespace with the ports from 13,000 up. With Linux's usual range and 54,000 connections, the generator ran 2.8 and 3.6 s late, against 0.5 to 0.7, and the last object took 21.9 and 12.0 s.
+We suspect the search for a free port, which turns slow once half of the range, 14,116 ports, is in use towards one address. The usual setting has 13,700 to 14,000 connections to each of the heir's edges. We did not prove it, and both runs shared the machine.
+
+The other runs with the usual range: 11.1 and 11.9 s with 36,000 connections, 12.8 s with 100,000 and eight edges, and 24.3 s with 18,000. That one and the 21.9 s had only about ten cores, since other work took the rest.
