@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.ClusterMapOrBuilder;
 import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
 import io.tenure.wire.GroupOrBuilder;
@@ -131,6 +132,10 @@ public final class Layout {
 
   /** Whether the first groups have been placed, by the distances as they were known then. */
   public boolean isLaidOut() {
+    return isLaidOut(map);
+  }
+
+  public static boolean isLaidOut(ClusterMapOrBuilder map) {
     return map.getGroupsList().stream().anyMatch(group -> group.getKind() == Group.Kind.PARTITION);
   }
 

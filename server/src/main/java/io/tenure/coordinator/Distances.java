@@ -3,7 +3,6 @@ package io.tenure.coordinator;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Distance;
-import io.tenure.wire.Group;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
 import java.time.Duration;
@@ -32,8 +31,7 @@ final class Distances {
   }
 
   void note(ClusterMap.Builder map, Census census) {
-    boolean isLaidOut =
-        map.getGroupsList().stream().anyMatch(group -> group.getKind() == Group.Kind.PARTITION);
+    boolean isLaidOut = Layout.isLaidOut(map);
     // The nodes that could measure better may be yet to come.
     boolean isInDoubt = !hasLooked || storesIn(map) < policy.initialStores();
     Map<Set<String>, Distance.Builder> known = new HashMap<>();

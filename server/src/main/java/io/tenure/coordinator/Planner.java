@@ -107,8 +107,7 @@ public final class Planner {
         boolean agrees =
             led.getRevision() >= group.getRevision()
                 && Set.copyOf(led.getVotersList()).equals(Set.copyOf(group.getMembersList()));
-        // One that wakes from a long pause may be out of date too, but its successor contradicts
-        // it.
+        // A leader that wakes from a pause may be out of date, but its successor contradicts it.
         isAsMapped.merge(led.getGroup(), agrees, Boolean::logicalAnd);
       }
     }
