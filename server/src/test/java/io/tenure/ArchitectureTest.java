@@ -19,31 +19,34 @@ class ArchitectureTest {
       Map.ofEntries(
           Map.entry("wire", ""),
           Map.entry("loop", ""),
-          Map.entry("kv", ""),
+          Map.entry("store.kv", ""),
           Map.entry("dev", ""),
           Map.entry("net", "wire loop"),
-          Map.entry("group", "wire loop kv"),
+          Map.entry("raft.api", "wire loop store.kv"),
           Map.entry("cluster", "wire loop"),
-          Map.entry("load", "wire cluster"),
-          Map.entry("app", "api loop"),
-          Map.entry("replication", "wire loop kv group"),
-          Map.entry("directory", "wire loop kv group"),
-          Map.entry("storage", "wire loop kv group"),
-          Map.entry("coordinator", "wire loop kv group cluster"),
-          Map.entry("host", "wire loop cluster load app"),
-          Map.entry("edge", "wire loop cluster load"),
+          Map.entry("flow", "wire cluster"),
+          Map.entry("runtime", "api loop"),
+          Map.entry("raft", "wire loop store.kv raft.api"),
+          Map.entry("store.directory", "wire loop store.kv raft.api"),
+          Map.entry("store.shard", "wire loop store.kv raft.api"),
+          Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
+          Map.entry("host", "wire loop cluster flow runtime"),
+          Map.entry("edge", "wire loop cluster flow"),
           Map.entry("admin", "wire loop cluster"),
-          Map.entry("http", "edge net loop admin"));
+          Map.entry("edge.http", "edge net loop admin"));
 
   private static final String[] PROTOCOL_LOGIC = {
-    "io.tenure.group",
+    "io.tenure.raft.api",
     "io.tenure.cluster",
-    "io.tenure.load",
-    "io.tenure.directory",
-    "io.tenure.storage",
-    "io.tenure.coordinator",
-    "io.tenure.host",
-    "io.tenure.edge"
+    "io.tenure.flow",
+    "io.tenure.store.directory",
+    "io.tenure.store.shard",
+    "io.tenure.coordinator..",
+    "io.tenure.host..",
+    "io.tenure.edge",
+    "io.tenure.edge.admission",
+    "io.tenure.edge.rooms",
+    "io.tenure.edge.routing"
   };
 
   @Test
@@ -63,9 +66,9 @@ class ArchitectureTest {
 
   @Test
   void eachLibrary_staysBehindItsPackage() {
-    confine("com.alipay..", "io.tenure.replication");
-    confine("org.rocksdb..", "io.tenure.kv", "io.tenure.replication");
-    confine("io.netty..", "io.tenure.net", "io.tenure.http", "io.tenure.node");
+    confine("com.alipay..", "io.tenure.raft..");
+    confine("org.rocksdb..", "io.tenure.store.kv", "io.tenure.raft..");
+    confine("io.netty..", "io.tenure.net", "io.tenure.edge.http", "io.tenure.node");
   }
 
   @Test
@@ -91,7 +94,9 @@ class ArchitectureTest {
         .check(SERVER);
   }
 
+  /** A subpackage counts as part of its parent, unless it is listed by itself. */
   private static String partOf(JavaClass type) {
-    return type.getPackageName().split("\\.", -1)[2];
+    String name = type.getPackageName().substring("io.tenure.".length());
+    return MAY_USE.containsKey(name) ? name : name.split("\\.", -1)[0];
   }
 }

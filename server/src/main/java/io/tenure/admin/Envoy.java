@@ -1,8 +1,8 @@
 package io.tenure.admin;
 
 import com.google.protobuf.Message;
-import io.tenure.cluster.Asker;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -23,11 +23,11 @@ public final class Envoy implements ClusterControls, Receiver {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Context context;
-  private final Asker asker;
+  private final GroupClient groupClient;
 
   public Envoy(Context context) {
     this.context = context;
-    this.asker = new Asker(context);
+    this.groupClient = new GroupClient(context);
   }
 
   @Override
@@ -71,7 +71,7 @@ public final class Envoy implements ClusterControls, Receiver {
         .loop()
         .execute(
             () -> {
-              asker.ask(
+              groupClient.ask(
                   Layout.MAP_GROUP,
                   question,
                   () -> !done.isDone(),
@@ -82,7 +82,7 @@ public final class Envoy implements ClusterControls, Receiver {
   }
 
   private void tickUntil(CompletableFuture<?> done) {
-    asker.tick();
+    groupClient.tick();
     if (!done.isDone()) {
       context.loop().after(TICK_NANOS, () -> tickUntil(done));
     }
@@ -91,14 +91,14 @@ public final class Envoy implements ClusterControls, Receiver {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Answer answer -> asker.answered(answer);
-      case Leader leader -> asker.heardOf(leader);
+      case Answer answer -> groupClient.answered(answer);
+      case Leader leader -> groupClient.heardOf(leader);
       default -> {}
     }
   }
 
   @Override
   public void linkLost(String node) {
-    asker.linkLost(node);
+    groupClient.linkLost(node);
   }
 }

@@ -16,15 +16,15 @@ public final class Homes {
   private record Waiter(BooleanSupplier wanted, IntConsumer then) {}
 
   private final Context context;
-  private final Asker asker;
+  private final GroupClient groupClient;
   private final Counter found;
   private final Counter missed;
   private final Map<Lookup, List<Waiter>> inFlight = new HashMap<>();
 
   /** The role names the meters. */
-  public Homes(Context context, Asker asker, String role) {
+  public Homes(Context context, GroupClient groupClient, String role) {
     this.context = context;
-    this.asker = asker;
+    this.groupClient = groupClient;
     this.found = context.meters().counter("tenure." + role + ".homes.found");
     this.missed = context.meters().counter("tenure." + role + ".homes.missed");
   }
@@ -80,7 +80,7 @@ public final class Homes {
   private void ask(
       String object, Question.Builder question, BooleanSupplier wanted, IntConsumer then) {
     int partition = context.layout().partitionOf(object);
-    asker.ask(
+    groupClient.ask(
         partition, question.setObject(object), wanted, answer -> then.accept(answer.getHome()));
   }
 }

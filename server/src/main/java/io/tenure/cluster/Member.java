@@ -55,7 +55,7 @@ public final class Member implements Receiver {
 
   private final Context context;
   private final Owner owner;
-  private final Asker asker;
+  private final GroupClient groupClient;
   private final Surveyor surveyor;
   private final Joining joining;
   private final MapCopy copy;
@@ -69,11 +69,11 @@ public final class Member implements Receiver {
   public Member(Context context, Owner owner) {
     this.context = context;
     this.owner = owner;
-    this.asker = new Asker(context);
+    this.groupClient = new GroupClient(context);
     this.surveyor = new Surveyor(context);
     this.joining = new Joining(context, owner);
     this.copy = new MapCopy(context, owner::adopt);
-    this.uplink = new Uplink(context, asker, new UplinkListener());
+    this.uplink = new Uplink(context, groupClient, new UplinkListener());
     this.dependents = new Dependents(context, copy);
     this.mapChangedNanos = context.nanoTime();
     this.reportedNanos = context.nanoTime() - REPORT_NANOS;
@@ -89,20 +89,20 @@ public final class Member implements Receiver {
       case MapWanted wanted -> offerMap(from, wanted.getVersion());
       case ReportWanted _ -> reportDirectly(from);
       case Echo echo -> surveyor.receive(from, echo);
-      case Answer answer -> asker.answered(answer);
-      case Leader leader -> asker.heardOf(leader);
+      case Answer answer -> groupClient.answered(answer);
+      case Leader leader -> groupClient.heardOf(leader);
       default -> {}
     }
   }
 
   @Override
   public void linkLost(String node) {
-    asker.linkLost(node);
+    groupClient.linkLost(node);
     uplink.linkLost(node);
   }
 
   private void tick() {
-    asker.tick();
+    groupClient.tick();
     if (copy.version() == 0) {
       joining.tick();
       return;
@@ -204,7 +204,7 @@ public final class Member implements Receiver {
   private final class UplinkListener implements Uplink.Listener {
     @Override
     public void answered(MapOffered answer) {
-      String leader = asker.leaders().guess(Layout.MAP_GROUP).orElseThrow();
+      String leader = groupClient.leaders().guess(Layout.MAP_GROUP).orElseThrow();
       consider(Address.replica(leader, Layout.MAP_GROUP), answer);
     }
 

@@ -28,7 +28,7 @@ final class Uplink {
   }
 
   private final Context context;
-  private final Asker asker;
+  private final GroupClient groupClient;
   private final Listener listener;
   private final Set<String> passedOver = new HashSet<>();
   private List<String> above;
@@ -37,9 +37,9 @@ final class Uplink {
   private long reroutedNanos;
   private long retriedNanos;
 
-  Uplink(Context context, Asker asker, Listener listener) {
+  Uplink(Context context, GroupClient groupClient, Listener listener) {
     this.context = context;
-    this.asker = asker;
+    this.groupClient = groupClient;
     this.listener = listener;
     this.above = Relays.above(context.self(), context.layout());
     this.reroutedNanos = context.nanoTime();
@@ -63,7 +63,7 @@ final class Uplink {
       context.outbox().send(Address.member(current()), reports);
       return;
     }
-    asker.ask(
+    groupClient.ask(
         Layout.MAP_GROUP,
         Question.newBuilder().setReports(reports),
         () -> context.nanoTime() - sentNanos < ANSWER_NANOS,

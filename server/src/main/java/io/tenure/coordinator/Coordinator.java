@@ -5,9 +5,12 @@ import com.google.protobuf.Message;
 import io.tenure.cluster.Cadence;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.MapChanges;
-import io.tenure.group.Leadership;
-import io.tenure.group.Machine;
-import io.tenure.group.Records;
+import io.tenure.coordinator.membership.Census;
+import io.tenure.coordinator.membership.Inquiry;
+import io.tenure.coordinator.membership.OperatorRequests;
+import io.tenure.raft.api.Leadership;
+import io.tenure.raft.api.Machine;
+import io.tenure.raft.api.Records;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
@@ -33,7 +36,7 @@ public final class Coordinator implements Machine {
   private final ClusterMap firstMap;
   private final Leadership leadership;
   private final Inquiry inquiry;
-  private final Desk desk;
+  private final OperatorRequests operatorRequests;
   private ByteString bytes;
   private Layout layout;
   private Census census;
@@ -48,7 +51,7 @@ public final class Coordinator implements Machine {
     this.leadership = new Leadership(parts);
     this.census = new Census(parts.loop().nanoTime());
     this.inquiry = new Inquiry(parts.outbox());
-    this.desk = new Desk(parts.table());
+    this.operatorRequests = new OperatorRequests(parts.table());
     this.plannedNanos = parts.loop().nanoTime();
     byte[] stored = parts.table().get(MAP_ROW);
     this.bytes = stored == null ? ByteString.EMPTY : ByteString.copyFrom(stored);
@@ -64,7 +67,8 @@ public final class Coordinator implements Machine {
               from, question.getId(), Answer.newBuilder().setReported(hear(question.getReports())));
       case Reports reports when leadership.leads() -> parts.outbox().send(from, hear(reports));
       case Question question when isOperators(question) && leadership.leads() ->
-          desk.answer(question, layout, census)
+          operatorRequests
+              .answer(question, layout, census)
               .ifPresentOrElse(
                   answer -> leadership.answer(from, question.getId(), answer),
                   () -> leadership.decline(from, question));
@@ -92,7 +96,8 @@ public final class Coordinator implements Machine {
   private ReportAnswer.Builder hear(Report report) {
     ReportAnswer.Builder answer = ReportAnswer.newBuilder();
     Optional<String> objection =
-        desk.objectionToReturnOf(report.getNode().getId(), layout)
+        operatorRequests
+            .objectionToReturnOf(report.getNode().getId(), layout)
             .or(() -> census.objectionTo(report.getNode(), layout));
     if (objection.isPresent()) {
       return answer.setRefusal(objection.get());
@@ -117,7 +122,8 @@ public final class Coordinator implements Machine {
       return;
     }
     plannedNanos = nowNanos;
-    ClusterMap next = version() == 0 ? firstMap : planner.plan(desk.amend(layout, census), census);
+    ClusterMap next =
+        version() == 0 ? firstMap : planner.plan(operatorRequests.amend(layout, census), census);
     if (next.equals(layout.map())) {
       proposedVersion = 0;
     } else {
@@ -137,7 +143,7 @@ public final class Coordinator implements Machine {
               .orElseThrow(() -> new IllegalStateException("this replica's map is not its peers'"));
       parts.table().put(MAP_ROW, bytes.toByteArray());
       publish(MapOffered.newBuilder().addChanges(change));
-      desk.noteRemovals(layout.map(), census);
+      operatorRequests.noteRemovals(layout.map(), census);
     }
     parts.table().commit(index);
   }

@@ -1,6 +1,19 @@
 package io.tenure.coordinator;
 
 import io.tenure.cluster.Layout;
+import io.tenure.coordinator.membership.Arrivals;
+import io.tenure.coordinator.membership.Census;
+import io.tenure.coordinator.membership.Distances;
+import io.tenure.coordinator.membership.Workforce;
+import io.tenure.coordinator.placement.Evacuation;
+import io.tenure.coordinator.placement.Learners;
+import io.tenure.coordinator.placement.Leveller;
+import io.tenure.coordinator.placement.Moves;
+import io.tenure.coordinator.placement.Placer;
+import io.tenure.coordinator.placement.Refuges;
+import io.tenure.coordinator.placement.ShardTraffic;
+import io.tenure.coordinator.placement.Staffing;
+import io.tenure.coordinator.placement.StalledMoves;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -19,8 +32,8 @@ public final class Planner {
   private final Distances distances;
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
-  private final Traffic traffic = new Traffic();
-  private final Stalls stalls = new Stalls();
+  private final ShardTraffic traffic = new ShardTraffic();
+  private final StalledMoves stalls = new StalledMoves();
 
   Planner(Policy policy) {
     this.policy = policy;
@@ -57,7 +70,7 @@ public final class Planner {
       new Placer(map, workforce, policy).addGroups(arrivals.areOver());
     }
     var moves = new Moves(map, workforce);
-    new Relief(workforce, moves, sound).relieve(map);
+    new Evacuation(workforce, moves, sound).relieve(map);
     stalls.callOff(map, workforce, moves, census.nowNanos());
     if (arrivals.areLongOver(census.nowNanos()) && workforce.isSurveyed()) {
       new Leveller(workforce, moves, sound).level(map);

@@ -15,22 +15,22 @@ public final class Client {
   private boolean hasRested;
   private long restEndNanos;
 
-  void refused(long nowNanos) {
+  public void refused(long nowNanos) {
     score = Math.min(HIGHEST_SCORE, scoreAt(nowNanos) + 1);
     scoredNanos = nowNanos;
   }
 
   /** It has been refused several times lately, and keeps coming. */
-  boolean isPushy(long nowNanos) {
+  public boolean isPushy(long nowNanos) {
     return scoreAt(nowNanos) > PUSHY_SCORE;
   }
 
-  void restUntil(long endNanos) {
+  public void restUntil(long endNanos) {
     hasRested = true;
     restEndNanos = endNanos;
   }
 
-  long restLeftNanos(long nowNanos) {
+  public long restLeftNanos(long nowNanos) {
     return hasRested ? Math.max(0, restEndNanos - nowNanos) : 0;
   }
 

@@ -32,7 +32,7 @@ public enum Code {
   }
 
   /** Returns null for a status that is meant for the edge, and not for the client. */
-  static Code of(Status status) {
+  public static Code of(Status status) {
     return switch (status) {
       case OK -> OK;
       case BAD_REQUEST -> BAD_REQUEST;

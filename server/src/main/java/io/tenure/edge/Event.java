@@ -10,7 +10,7 @@ public final class Event {
   public final ByteString json;
   private ByteBuffer encoded;
 
-  Event(long number, ByteString json) {
+  public Event(long number, ByteString json) {
     this.number = number;
     this.json = json;
   }

@@ -1,7 +1,7 @@
 package io.tenure.edge;
 
-import io.tenure.cluster.Asker;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Homes;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClaimResult;
@@ -51,13 +51,13 @@ public final class Inspector {
       CompletableFuture<List<ShardInfo>> done) {}
 
   private final Context context;
-  private final Asker asker;
+  private final GroupClient groupClient;
   private final Homes homes;
   private final List<Poll> polls = new ArrayList<>();
 
-  Inspector(Context context, Asker asker, Homes homes) {
+  Inspector(Context context, GroupClient groupClient, Homes homes) {
     this.context = context;
-    this.asker = asker;
+    this.groupClient = groupClient;
     this.homes = homes;
   }
 
@@ -87,7 +87,7 @@ public final class Inspector {
       done.complete(new ObjectInfo(null, 0, null, null, null));
       return;
     }
-    asker.ask(
+    groupClient.ask(
         shard,
         Question.newBuilder().setObject(object).setDescribe(Question.Plain.getDefaultInstance()),
         () -> !done.isDone(),

@@ -21,11 +21,11 @@ public record Invocation(
     boolean quorum) {
 
   /** Runs no code: it creates the object if need be, and learns the number of its last event. */
-  static Invocation join(String object, String home) {
+  public static Invocation join(String object, String home) {
     return new Invocation(object, "", ByteString.EMPTY, false, "", home, false);
   }
 
-  boolean mayWrite() {
+  public boolean mayWrite() {
     return !fromQuery && !method.isEmpty();
   }
 }

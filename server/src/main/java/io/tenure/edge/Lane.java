@@ -1,9 +1,19 @@
 package io.tenure.edge;
 
 import com.google.protobuf.Message;
-import io.tenure.cluster.Asker;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Homes;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.rooms.Room;
+import io.tenure.edge.rooms.RoomMember;
+import io.tenure.edge.routing.Hints;
+import io.tenure.edge.routing.Hosts;
+import io.tenure.edge.routing.OpenCalls;
+import io.tenure.edge.routing.Rosters;
+import io.tenure.edge.routing.RoutedCall;
+import io.tenure.edge.routing.Router;
+import io.tenure.edge.routing.SharedReads;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Echo;
@@ -27,10 +37,10 @@ public final class Lane implements Receiver {
   private static final Duration TICK = Duration.ofMillis(50);
 
   private final Context context;
-  private final Asker asker;
+  private final GroupClient groupClient;
   private final Rosters rosters;
   private final Hosts hosts;
-  private final Calls calls;
+  private final OpenCalls calls;
   private final Router router;
   private final Inspector inspector;
   private final SharedReads<Consumer<Result>> gets;
@@ -38,13 +48,13 @@ public final class Lane implements Receiver {
 
   public Lane(Context context, Hints hints, Budgets budgets) {
     this.context = context;
-    asker = new Asker(context);
-    rosters = new Rosters(context, asker, this::rosterChanged);
+    groupClient = new GroupClient(context);
+    rosters = new Rosters(context, groupClient, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new Calls(context, hints, budgets.arguments());
-    var homes = new Homes(context, asker, "edge");
+    calls = new OpenCalls(context, hints, budgets.arguments());
+    var homes = new Homes(context, groupClient, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets.events());
-    inspector = new Inspector(context, asker, homes);
+    inspector = new Inspector(context, groupClient, homes);
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
     context.loop().every(TICK, this::tick);
@@ -70,13 +80,13 @@ public final class Lane implements Receiver {
     if (leftNanos > 0) {
       context.loop().after(leftNanos, () -> refuse(client, then));
     } else {
-      calls.door.beginRest(client);
+      calls.admission.beginRest(client);
       then.accept(Result.SHED);
     }
   }
 
   private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {
-    calls.door.refund(read.object(), readers.size() - 1);
+    calls.admission.refund(read.object(), readers.size() - 1);
     send(
         read,
         result -> {
@@ -86,7 +96,7 @@ public final class Lane implements Receiver {
   }
 
   private void send(Invocation invocation, Consumer<Result> then) {
-    new Journey(router, invocation, null, (result, _, _) -> then.accept(result)).start();
+    new RoutedCall(router, invocation, null, (result, _, _) -> then.accept(result)).start();
   }
 
   /**
@@ -94,9 +104,10 @@ public final class Lane implements Receiver {
    *
    * @param after the last event that the subscriber has; if empty, it wants only new ones
    */
-  public Seat join(String object, String home, OptionalLong after, Subscriber subscriber) {
+  public RoomMember join(String object, String home, OptionalLong after, Subscriber subscriber) {
     return rooms
-        .computeIfAbsent(object, _ -> new Room(object, router, asker, () -> rooms.remove(object)))
+        .computeIfAbsent(
+            object, _ -> new Room(object, router, groupClient, () -> rooms.remove(object)))
         .join(subscriber, home, after);
   }
 
@@ -117,12 +128,12 @@ public final class Lane implements Receiver {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Answer answer -> asker.answered(answer);
+      case Answer answer -> groupClient.answered(answer);
       case Leader leader -> {
-        asker.heardOf(leader);
+        groupClient.heardOf(leader);
         inspector.heard(from.node(), leader);
       }
-      case Echo echo -> calls.door.lag.returned(echo);
+      case Echo echo -> calls.admission.lag.returned(echo);
       case Roster roster -> rosters.update(roster.getShard(), roster);
       case Suspended suspended -> rosters.check(suspended.getShard());
       default -> hosts.receive(from.node(), message);
@@ -131,13 +142,13 @@ public final class Lane implements Receiver {
 
   @Override
   public void linkLost(String node) {
-    asker.linkLost(node);
+    groupClient.linkLost(node);
     hosts.linkLost(node);
   }
 
   private void rosterChanged() {
     if (hosts.awaitsEndedTenancy() || router.awaitsEndedTenancy()) {
-      calls.door.beginCatchUp();
+      calls.admission.beginCatchUp();
     }
     hosts.rosterChanged();
     router.unpark();
@@ -145,9 +156,9 @@ public final class Lane implements Receiver {
 
   private void tick() {
     calls.tick();
-    calls.door.tick(TICK);
-    calls.door.leeway.setAwaitsFailover(hosts.awaitsSilentHost() || router.hasParked());
-    asker.tick();
+    calls.admission.tick(TICK);
+    calls.admission.tolerance.setAwaitsFailover(hosts.awaitsSilentHost() || router.hasParked());
+    groupClient.tick();
     hosts.tick();
     router.unpark();
   }

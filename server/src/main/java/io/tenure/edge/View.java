@@ -16,12 +16,12 @@ public final class View {
 
   private ByteBuffer encoded;
 
-  View(PresenceView view) {
+  public View(PresenceView view) {
     count = view.getViewers();
     view.getSampleList().forEach(viewer -> peers.put(viewer.getId(), viewer.getData()));
   }
 
-  boolean looksLike(View other) {
+  public boolean looksLike(View other) {
     return other != null && count == other.count && peers.equals(other.peers);
   }
 

@@ -3,6 +3,6 @@
  * nothing of HTTP, object code or disks.
  *
  * <p>An edge runs one {@link io.tenure.edge.Lane} per thread. Lanes share only their {@link
- * io.tenure.edge.Hints}; everything else belongs to one lane's loop.
+ * io.tenure.edge.routing.Hints}; everything else belongs to one lane's loop.
  */
 package io.tenure.edge;

@@ -3,6 +3,8 @@ package io.tenure.host;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
+import io.tenure.host.lease.ShardClient;
+import io.tenure.host.object.Trials;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -21,12 +23,12 @@ final class GuessCheck {
   private final Context context;
   private final Homes homes;
   private final Trials trials;
-  private final IntFunction<Residence> residences;
+  private final IntFunction<ShardClient> residences;
   private final SequencedMap<Request, Long> askedNanos = new LinkedHashMap<>();
   private final Counter known;
   private final Counter givenUp;
 
-  GuessCheck(Shared shared, Trials trials, IntFunction<Residence> residences) {
+  GuessCheck(HostContext shared, Trials trials, IntFunction<ShardClient> residences) {
     this.context = shared.context();
     this.homes = new Homes(context, shared.asker(), "host");
     this.trials = trials;

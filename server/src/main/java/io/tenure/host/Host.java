@@ -2,10 +2,16 @@ package io.tenure.host;
 
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
-import io.tenure.app.ObjectType;
-import io.tenure.app.Turns;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.lease.ShardClient;
+import io.tenure.host.lease.Tenancy;
+import io.tenure.host.object.Trials;
+import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.state.MemoryBudget;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
@@ -43,11 +49,11 @@ public final class Host implements Receiver {
 
   private final Context context;
   private final Function<String, Optional<ObjectType>> types;
-  private final Shared shared;
-  private final Admission admission;
+  private final HostContext shared;
+  private final HostAdmission admission;
   private final Trials trials;
   private final GuessCheck guesses;
-  private final Map<Integer, Residence> residences = new TreeMap<>();
+  private final Map<Integer, ShardClient> residences = new TreeMap<>();
   private long mapVersion;
 
   /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
@@ -66,8 +72,8 @@ public final class Host implements Receiver {
       MemoryBudget memory) {
     this.context = context;
     this.types = types;
-    this.shared = new Shared(context, turns, idleRelease, memory);
-    this.admission = new Admission(shared);
+    this.shared = new HostContext(context, turns, idleRelease, memory);
+    this.admission = new HostAdmission(shared);
     this.trials = new Trials(turns);
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
@@ -84,7 +90,7 @@ public final class Host implements Receiver {
   /** Has edges choose other hosts, and gives up every lease and tenancy. There is no way back. */
   public void leave() {
     admission.announceStop();
-    residences.values().forEach(Residence::leave);
+    residences.values().forEach(ShardClient::leave);
   }
 
   /** Whether the process could now end without keeping anybody waiting. Any thread may ask. */
@@ -99,7 +105,7 @@ public final class Host implements Receiver {
 
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
   public void dropInstances() {
-    residences.values().forEach(Residence::dropInstances);
+    residences.values().forEach(ShardClient::dropInstances);
   }
 
   @Override
@@ -189,19 +195,20 @@ public final class Host implements Receiver {
     shared.asker().linkLost(node);
     shared.subscriptions().endAllOf(node);
     residences.forEach(
-        (shard, residence) -> {
+        (shard, shardClient) -> {
           if (shared.asker().leaders().guess(shard).orElse("").equals(node)) {
-            residence.suspectLoss();
+            shardClient.suspectLoss();
           }
         });
   }
 
-  private Residence residenceOf(int shard) {
-    Residence residence = residences.computeIfAbsent(shard, _ -> new Residence(shared, shard));
+  private ShardClient residenceOf(int shard) {
+    ShardClient shardClient =
+        residences.computeIfAbsent(shard, _ -> new ShardClient(shared, shard));
     if (admission.isStopping()) {
-      residence.leave();
+      shardClient.leave();
     }
-    return residence;
+    return shardClient;
   }
 
   private void measureTraffic() {
@@ -221,12 +228,12 @@ public final class Host implements Receiver {
     }
     shared.asker().tick();
     guesses.tick();
-    residences.values().forEach(Residence::tick);
-    shared.memory().tick(residences.values().stream().mapToLong(Residence::recentKeyBytes).sum());
+    residences.values().forEach(ShardClient::tick);
+    shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(
-        residences.values().stream().mapToLong(Residence::commitDelayNanos).max().orElse(0));
-    activationCount = residences.values().stream().mapToInt(Residence::activationCount).sum();
-    hasLeft = admission.isStopping() && residences.values().stream().allMatch(Residence::hasLeft);
+        residences.values().stream().mapToLong(ShardClient::commitDelayNanos).max().orElse(0));
+    activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
+    hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {
       obstacle =
           residences.entrySet().stream()

@@ -1,17 +1,17 @@
 package io.tenure.host;
 
 import com.google.protobuf.ByteString;
-import io.tenure.app.Outcome;
+import io.tenure.runtime.Outcome;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
-final class Replies {
-  static final Reply NO_MEMORY =
+public final class Replies {
+  public static final Reply NO_MEMORY =
       error(Status.OVERLOADED, "the object's host has no memory to spare").build();
 
   private Replies() {}
 
-  static Reply.Builder of(Outcome outcome) {
+  public static Reply.Builder of(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Returned(var json) -> Reply.newBuilder().setStatus(Status.OK).setValue(json);
       case Outcome.BadArguments(var detail) -> error(Status.BAD_REQUEST, detail);
@@ -21,7 +21,7 @@ final class Replies {
     };
   }
 
-  static Reply.Builder error(Status status, String detail) {
+  public static Reply.Builder error(Status status, String detail) {
     return Reply.newBuilder().setStatus(status).setValue(ByteString.copyFromUtf8(detail));
   }
 }

@@ -1,7 +1,7 @@
 package io.tenure.host;
 
-import io.tenure.app.Arguments;
-import io.tenure.app.ObjectType;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.FoundKey;
@@ -10,36 +10,36 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
 /** A call that the host has taken on, and owes exactly one reply. */
-final class Request {
-  interface Replier {
+public final class Request {
+  public interface Replier {
     void finish(Address edge, Call call, Reply.Builder reply);
   }
 
   /** Null for a call that the host makes itself. */
-  final Address edge;
+  public final Address edge;
 
-  final Call call;
-  final String typeName;
-  final ObjectType type;
-  final boolean readOnly;
+  public final Call call;
+  public final String typeName;
+  public final ObjectType type;
+  public final boolean readOnly;
 
   /** The time that the key carries, or {@link Keys#NO_TIME}. */
-  final long keyMillis;
+  public final long keyMillis;
 
   /** What storage said about the key; null until it has been asked and has answered. */
-  FoundKey found;
+  public FoundKey found;
 
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
-  long lookedUpAtBatch = -1;
+  public long lookedUpAtBatch = -1;
 
-  long queuedNanos;
+  public long queuedNanos;
 
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
 
   private final Replier replier;
 
-  Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
+  public Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
     this.edge = edge;
     this.call = call;
     this.typeName = typeName;
@@ -50,28 +50,28 @@ final class Request {
   }
 
   /** Whether the outcome is recorded under the key. A client's own key counts even for a read. */
-  boolean isKeyed() {
+  public boolean isKeyed() {
     return !call.getKey().isEmpty() && !(readOnly && call.getEdgeKey());
   }
 
   /** It runs no code, and a room that could not make it would miss its events. */
-  boolean isJoin() {
+  public boolean isJoin() {
     return call.getMethod().isEmpty();
   }
 
-  String kind() {
+  public String kind() {
     return typeName + "." + call.getMethod();
   }
 
-  Arguments arguments() {
+  public Arguments arguments() {
     return new Arguments(call.getArguments(), call.getFromQuery());
   }
 
-  void reply(Reply.Builder reply) {
+  public void reply(Reply.Builder reply) {
     replier.finish(edge, call, reply.setHome(home));
   }
 
-  void reply(Status status) {
+  public void reply(Status status) {
     reply(Reply.newBuilder().setStatus(status));
   }
 }

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One TCP connection: the exchange of hellos, then frames and a watch for silence, then farewells.
  */
-final class Connection extends SimpleChannelInboundHandler<Frame> implements Incumbency.Claim {
+final class Connection extends SimpleChannelInboundHandler<Frame>
+    implements IncarnationGuard.Claim {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
 
   private static final long TICK_NANOS = 1_000_000_000;

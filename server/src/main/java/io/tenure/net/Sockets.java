@@ -49,7 +49,8 @@ public final class Sockets {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
-        loop -> new Napper(polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop)));
+        loop ->
+            new PollCoalescer(polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop)));
   }
 
   private static IoHandlerFactory polling() {

@@ -54,7 +54,7 @@ public final class Transport {
   private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
-  private final Map<String, Incumbency> incumbencies = new HashMap<>();
+  private final Map<String, IncarnationGuard> incumbencies = new HashMap<>();
   private final long process = new SecureRandom().nextLong();
   private final CompletableFuture<String> dismissal = new CompletableFuture<>();
   private volatile String cluster = "";
@@ -211,8 +211,8 @@ public final class Transport {
     return !peer.getId().equals(self.getId());
   }
 
-  Incumbency incumbencyOf(String peer) {
-    return incumbencies.computeIfAbsent(peer, _ -> new Incumbency());
+  IncarnationGuard incumbencyOf(String peer) {
+    return incumbencies.computeIfAbsent(peer, _ -> new IncarnationGuard());
   }
 
   /** Returns the link that a new connection belongs to. */

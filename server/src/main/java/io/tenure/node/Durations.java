@@ -1,6 +1,6 @@
 package io.tenure.node;
 
-import io.tenure.host.IdleRelease;
+import io.tenure.host.lease.IdleRelease;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

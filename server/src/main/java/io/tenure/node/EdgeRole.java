@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.EventLoopGroup;
-import io.tenure.edge.Budgets;
-import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
-import io.tenure.http.Curfew;
-import io.tenure.http.HttpServer;
-import io.tenure.http.NodeControls;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.http.ConnectionDrainer;
+import io.tenure.edge.http.HttpServer;
+import io.tenure.edge.http.NodeControls;
+import io.tenure.edge.routing.Hints;
 import io.tenure.net.NettyLoop;
 import io.tenure.wire.Address;
 import java.net.InetSocketAddress;
@@ -26,7 +26,7 @@ final class EdgeRole {
   private static final long HINTS = Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 2500);
 
   private final Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
-  private final Curfew curfew;
+  private final ConnectionDrainer drainer;
   private final Counter refusals;
 
   EdgeRole(SocketLoops sockets, Wiring wiring, InetSocketAddress http, NodeControls node) {
@@ -41,15 +41,15 @@ final class EdgeRole {
       lanes.put(loop.events(), lane);
       sockets.allowPauses(loop.events(), lane::patienceNanos);
     }
-    curfew = HttpServer.start(http, loops, lanes, budgets, node, wiring.meters);
+    drainer = HttpServer.start(http, loops, lanes, budgets, node, wiring.meters);
   }
 
   /**
    * Serves on for its notice, then sends its clients away. The result says whether all have gone.
    */
   BooleanSupplier leave(Duration notice) {
-    CompletableFuture.delayedExecutor(notice.toMillis(), MILLISECONDS).execute(curfew::begin);
-    return curfew::isOver;
+    CompletableFuture.delayedExecutor(notice.toMillis(), MILLISECONDS).execute(drainer::begin);
+    return drainer::isOver;
   }
 
   long refusedCalls() {

@@ -3,7 +3,7 @@ package io.tenure.node;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import com.sun.management.VMOption;
-import io.tenure.app.Heap;
+import io.tenure.runtime.sandbox.HeapMonitor;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Set;
@@ -25,16 +25,16 @@ final class HeapSizer {
   private final HotSpotDiagnosticMXBean jvm =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-  private final Heap heap;
+  private final HeapMonitor heap;
   private final LongSupplier refusedCalls;
 
-  private HeapSizer(Heap heap, LongSupplier refusedCalls) {
+  private HeapSizer(HeapMonitor heap, LongSupplier refusedCalls) {
     this.heap = heap;
     this.refusedCalls = refusedCalls;
   }
 
   /** Does nothing if the operator has set the soft limit. */
-  static void start(Heap heap, LongSupplier refusedCalls) {
+  static void start(HeapMonitor heap, LongSupplier refusedCalls) {
     var sizer = new HeapSizer(heap, refusedCalls);
     if (NOT_CHOSEN.contains(sizer.jvm.getVMOption(SOFT_LIMIT).getOrigin())) {
       Thread.ofPlatform().name("heap-sizer").daemon().start(sizer::keepSizing);
@@ -44,7 +44,8 @@ final class HeapSizer {
   private void keepSizing() {
     long reserveBytes = HeapReserve.bytes();
     HeapReserve.touch(reserveBytes);
-    var goal = new HeapGoal(Math.max(reserveBytes, bytesOf("InitialHeapSize")), Heap.CROWDED_BYTES);
+    var goal =
+        new HeapGoal(Math.max(reserveBytes, bytesOf("InitialHeapSize")), HeapMonitor.CROWDED_BYTES);
     while (true) {
       long allocatedBefore = threads.getTotalThreadAllocatedBytes();
       long refusedBefore = refusedCalls.getAsLong();

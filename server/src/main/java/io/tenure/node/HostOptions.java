@@ -2,7 +2,7 @@ package io.tenure.node;
 
 import static io.tenure.node.NodeOptions.require;
 
-import io.tenure.host.IdleRelease;
+import io.tenure.host.lease.IdleRelease;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Option;

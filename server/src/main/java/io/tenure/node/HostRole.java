@@ -2,14 +2,14 @@ package io.tenure.node;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.tenure.app.Application;
-import io.tenure.app.Heap;
-import io.tenure.app.HostLoop;
 import io.tenure.host.Host;
-import io.tenure.host.MemoryBudget;
-import io.tenure.host.Switchboard;
+import io.tenure.host.HostDispatcher;
+import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.sandbox.HeapMonitor;
+import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class HostRole {
   private final Application types;
   private final List<Running> running = new ArrayList<>();
 
-  HostRole(NodeOptions options, Wiring wiring, Application types, Heap heap) {
+  HostRole(NodeOptions options, Wiring wiring, Application types, HeapMonitor heap) {
     this.types = types;
     HostOptions own = options.host;
     int threads = own.threads(options.cores);
@@ -57,7 +57,7 @@ final class HostRole {
     }
     heap.asLastResort(this::reloadCode);
     wiring.transport.register(
-        address, new Switchboard(running.stream().map(Running::newMailbox).toList()));
+        address, new HostDispatcher(running.stream().map(Running::newMailbox).toList()));
   }
 
   Optional<String> obstacle() {

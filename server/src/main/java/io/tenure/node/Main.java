@@ -5,7 +5,7 @@ import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
 import io.tenure.dev.DevCommand;
-import io.tenure.host.IdleRelease;
+import io.tenure.host.lease.IdleRelease;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

@@ -6,14 +6,14 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
-import io.tenure.app.Application;
-import io.tenure.app.Heap;
-import io.tenure.edge.Budgets;
-import io.tenure.http.HttpServer;
-import io.tenure.http.NodeControls;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.http.HttpServer;
+import io.tenure.edge.http.NodeControls;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.net.InetSocketAddress;
@@ -34,7 +34,7 @@ final class Node implements NodeControls {
   private final NodeOptions options;
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final Heap heap = Heap.watch();
+  private final HeapMonitor heap = HeapMonitor.watch();
   private final Optional<Application> application;
   private final DataFolder folder;
   private final SocketLoops sockets;

@@ -1,7 +1,7 @@
 package io.tenure.node;
 
-import io.tenure.app.ApplicationException;
-import io.tenure.app.OwnThreads;
+import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.sandbox.OwnThreads;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

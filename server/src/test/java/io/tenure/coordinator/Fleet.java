@@ -1,6 +1,7 @@
 package io.tenure.coordinator;
 
 import io.tenure.cluster.Layout;
+import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
@@ -22,27 +23,27 @@ import java.util.stream.Stream;
  * A planner, and nodes that report to it each second and carry out its moves. A node's id begins
  * with its region and names its roles. Every new map is held to the {@link Invariants}.
  */
-final class Fleet {
+public final class Fleet {
   private static final Map<String, Integer> ROUND_TRIPS =
       Map.of(
           "ab", 30, "ac", 80, "ad", 100, "ae", 150, "bc", 110, "bd", 125, "be", 130, "cd", 40, "ce",
           140, "de", 120);
 
-  final Map<String, NodeInfo> running = new TreeMap<>();
-  final Map<String, Integer> roundTripsMillis = new TreeMap<>(ROUND_TRIPS);
+  public final Map<String, NodeInfo> running = new TreeMap<>();
+  public final Map<String, Integer> roundTripsMillis = new TreeMap<>(ROUND_TRIPS);
   final Set<Integer> catchingUp = new HashSet<>();
-  final Set<String> fullDisks = new HashSet<>();
+  public final Set<String> fullDisks = new HashSet<>();
 
   /** What these nodes say of themselves instead of the truth, as one does that has just woken. */
   final Map<String, Report> staleReports = new HashMap<>();
 
-  ToIntFunction<Group> traffic = _ -> 0;
-  int cpuPercent = 60;
+  public ToIntFunction<Group> traffic = _ -> 0;
+  public int cpuPercent = 60;
   boolean movesFinish = true;
-  boolean leadersLag;
-  int secondsPerMove = 3;
+  public boolean leadersLag;
+  public int secondsPerMove = 3;
   int movesStarted;
-  int quietSeconds;
+  public int quietSeconds;
 
   private final Policy policy;
   private final Map<Integer, List<String>> voters = new HashMap<>();
@@ -52,37 +53,37 @@ final class Fleet {
   private Census census = new Census(0);
   private Layout layout;
 
-  Fleet(Policy policy) {
+  public Fleet(Policy policy) {
     this.policy = policy;
     this.planner = new Planner(policy);
     join("a-map", "b-map", "c-map");
     layout = new Layout(Planner.firstMap("test", List.copyOf(running.values())));
   }
 
-  Layout layout() {
+  public Layout layout() {
     return layout;
   }
 
-  List<Group> groups() {
+  public List<Group> groups() {
     return layout.map().getGroupsList();
   }
 
-  List<Group> shards() {
+  public List<Group> shards() {
     return layout.groups(Group.Kind.SHARD);
   }
 
-  void join(String... ids) {
+  public void join(String... ids) {
     Stream.of(ids).forEach(id -> joinWithCores(id, 1));
   }
 
-  void joinWithCores(String id, int cores) {
+  public void joinWithCores(String id, int cores) {
     var node = NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1)).setCores(cores);
     new TreeMap<>(Map.of("host", Role.HOST, "store", Role.STORE, "map", Role.COORDINATOR))
         .forEach((word, role) -> node.addAllRoles(id.contains(word) ? List.of(role) : List.of()));
     running.put(id, node.build());
   }
 
-  void mark(String id, NodeInfo.State state) {
+  public void mark(String id, NodeInfo.State state) {
     ClusterMap.Builder map = layout.map().toBuilder();
     map.getNodesBuilderList().stream()
         .filter(node -> node.getId().equals(id))
@@ -95,7 +96,7 @@ final class Fleet {
   }
 
   /** The new one plans once before it has heard from more than some of the nodes. */
-  void changeCoordinator() {
+  public void changeCoordinator() {
     planner = new Planner(policy);
     census = new Census(census.nowNanos());
     List<Report> reports = reports();
@@ -103,7 +104,7 @@ final class Fleet {
     plan();
   }
 
-  void run(int seconds) {
+  public void run(int seconds) {
     for (int i = 0; i < seconds; i++) {
       census.advanceTo(census.nowNanos() + Duration.ofSeconds(1).toNanos());
       groups().forEach(this::carryOutMove);
@@ -113,7 +114,7 @@ final class Fleet {
   }
 
   /** Runs until the map has stood still for longer than any of the planner's waits. */
-  void settle() {
+  public void settle() {
     quietSeconds = 0;
     for (int seconds = 0; quietSeconds < 100; seconds++) {
       if (seconds > 1000) {

@@ -3,6 +3,7 @@ package io.tenure.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
+import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** How evenly a fleet's map spreads the work. */
-record Spread(Fleet fleet) {
+public record Spread(Fleet fleet) {
   /** A refuge that has so many at work for each shard may leave its other hosts out. */
   private static final int ENOUGH_STANDBYS = 16;
 
@@ -30,7 +30,7 @@ record Spread(Fleet fleet) {
   }
 
   /** The busiest core over the mean, when the hosts of a region serve the shards of a home. */
-  double peakOverMean(String home, String region) {
+  public double peakOverMean(String home, String region) {
     Map<String, Double> loads = new HashMap<>();
     int served = 0;
     for (Group shard : fleet.shards()) {
@@ -98,7 +98,7 @@ record Spread(Fleet fleet) {
     return node -> node.getRegion().equals(region);
   }
 
-  static Map<String, Integer> weights(Group shard, String region) {
+  public static Map<String, Integer> weights(Group shard, String region) {
     Map<String, Integer> weights = new HashMap<>();
     for (int i = 0; i < shard.getHostsCount(); i++) {
       if (shard.getHosts(i).startsWith(region) && shard.getWeights(i) > 0) {

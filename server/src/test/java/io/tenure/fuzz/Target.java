@@ -2,12 +2,12 @@ package io.tenure.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tenure.app.ArgumentsFuzzer;
-import io.tenure.host.FingerprintsFuzzer;
-import io.tenure.http.CallFrameFuzzer;
-import io.tenure.http.HttpFuzzer;
-import io.tenure.http.SocketFuzzer;
+import io.tenure.edge.http.CallFrameFuzzer;
+import io.tenure.edge.http.HttpFuzzer;
+import io.tenure.edge.http.SocketFuzzer;
+import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
+import io.tenure.runtime.ArgumentsFuzzer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

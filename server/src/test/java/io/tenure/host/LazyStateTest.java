@@ -3,8 +3,10 @@ package io.tenure.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tenure.app.TurnState;
-import io.tenure.storage.StoredObject;
+import io.tenure.host.object.LiveObject;
+import io.tenure.host.object.Turn;
+import io.tenure.runtime.TurnState;
+import io.tenure.store.shard.StoredObject;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;

@@ -3,7 +3,8 @@ package io.tenure.host;
 import static java.util.stream.Collectors.toMap;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tenure.app.HostLoop;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.lang.management.ManagementFactory;

@@ -3,14 +3,16 @@ package io.tenure.host;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tenure.app.Application;
-import io.tenure.app.Turns;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
 import io.tenure.quillroom.Board;
 import io.tenure.quillroom.Chat;
 import io.tenure.quillroom.Counter;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
@@ -36,8 +38,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** A real host, whose shard takes every batch after 30 ms and stores nothing. */
-final class StubbedHost {
-  static final int SHARD = 2;
+public final class StubbedHost {
+  public static final int SHARD = 2;
 
   private static final String ID = "a-1";
   private static final long TENANCY = 1;
@@ -59,27 +61,27 @@ final class StubbedHost {
               .build());
   private static final Application TYPES = Application.of(Counter.class, Chat.class, Board.class);
 
-  final MeterRegistry meters = new SimpleMeterRegistry();
+  public final MeterRegistry meters = new SimpleMeterRegistry();
 
   /** What the next claims get. */
-  final Lease.Builder lease = Lease.newBuilder().setTenancy(TENANCY).setEpoch(1);
+  public final Lease.Builder lease = Lease.newBuilder().setTenancy(TENANCY).setEpoch(1);
 
-  final List<Load> loads = new ArrayList<>();
+  public final List<Load> loads = new ArrayList<>();
 
-  final List<String> invited = new ArrayList<>();
-  final List<String> steadyHosts = new ArrayList<>();
+  public final List<String> invited = new ArrayList<>();
+  public final List<String> steadyHosts = new ArrayList<>();
 
-  Layout layout = LAYOUT;
-  boolean isHeapNearlyFull;
-  boolean cutsSmallPagesShort;
-  Duration mailboxLag = Duration.ZERO;
-  boolean saidItIsFull;
+  public Layout layout = LAYOUT;
+  public boolean isHeapNearlyFull;
+  public boolean cutsSmallPagesShort;
+  public Duration mailboxLag = Duration.ZERO;
+  public boolean saidItIsFull;
 
   private final Loop loop;
   private final Consumer<Reply> replies;
   private final Host host;
 
-  StubbedHost(
+  public StubbedHost(
       Loop loop, Turns turns, IdleRelease idleRelease, long budgetBytes, Consumer<Reply> replies) {
     this.loop = loop;
     this.replies = replies;
@@ -90,12 +92,12 @@ final class StubbedHost {
     this.host = new Host(context, TYPES::type, turns, idleRelease, memory);
   }
 
-  void take(Call call) {
+  public void take(Call call) {
     host.receive(EDGE, call);
   }
 
   /** Gives a neighbour half of the shard. */
-  void shareWith(String other) {
+  public void shareWith(String other) {
     ClusterMap.Builder map = LAYOUT.map().toBuilder().setVersion(2);
     map.addNodes(SELF.toBuilder().setId(other));
     map.getGroupsBuilder(0).addHosts(other).addAllWeights(List.of(1, 1));

@@ -1,10 +1,10 @@
 package io.tenure.simulation;
 
 import com.google.protobuf.ByteString;
-import io.tenure.group.Machine;
-import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.storage.Shard;
+import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.Message;
-import io.tenure.app.ObjectType;
 import io.tenure.edge.Code;
 import io.tenure.edge.View;
+import io.tenure.runtime.ObjectType;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.PresenceView;
 import java.util.ArrayList;

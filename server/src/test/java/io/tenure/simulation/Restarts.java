@@ -1,7 +1,7 @@
 package io.tenure.simulation;
 
 import io.tenure.host.Host;
-import io.tenure.host.Switchboard;
+import io.tenure.host.HostDispatcher;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import java.util.List;
@@ -32,7 +32,7 @@ final class Restarts {
       return;
     }
     world.note("stop " + node.id());
-    var switchboard = (Switchboard) node.mailboxes.get(Address.host(node.id()).mailbox());
+    var switchboard = (HostDispatcher) node.mailboxes.get(Address.host(node.id()).mailbox());
     List<Host> loops = switchboard.hosts().stream().map(Host.class::cast).toList();
     loops.forEach(host -> node.loop().execute(host::leave));
     awaitEnd(node, node.loop(), loops, 0);

@@ -3,21 +3,21 @@ package io.tenure.simulation;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tenure.app.Application;
-import io.tenure.app.ObjectType;
-import io.tenure.app.Turns;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
-import io.tenure.directory.Partition;
-import io.tenure.edge.Budgets;
-import io.tenure.edge.Hints;
 import io.tenure.edge.Lane;
-import io.tenure.group.Records;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
-import io.tenure.host.IdleRelease;
-import io.tenure.host.MemoryBudget;
-import io.tenure.host.Switchboard;
-import io.tenure.storage.Shard;
+import io.tenure.host.HostDispatcher;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.state.MemoryBudget;
+import io.tenure.raft.api.Records;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Turns;
+import io.tenure.store.directory.Partition;
+import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
@@ -155,7 +155,7 @@ final class SimCluster {
   private void bootHost(SimNode node) {
     Address address = Address.host(node.id());
     List<Host> loops = Stream.generate(() -> newHost(node, address)).limit(loopsPerHost).toList();
-    node.mailboxes.put(address.mailbox(), new Switchboard(loops));
+    node.mailboxes.put(address.mailbox(), new HostDispatcher(loops));
     if (node.id().equals(LEARNER)) {
       groups.getFirst().boot(node);
     }

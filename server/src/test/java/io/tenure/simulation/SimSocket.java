@@ -2,8 +2,8 @@ package io.tenure.simulation;
 
 import io.tenure.edge.Event;
 import io.tenure.edge.Result;
-import io.tenure.edge.Seat;
 import io.tenure.edge.Subscriber;
+import io.tenure.edge.rooms.RoomMember;
 import io.tenure.loop.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ final class SimSocket implements Subscriber {
   final List<Long> marks = new ArrayList<>();
   final List<Attempt> calls = new ArrayList<>();
 
-  Seat seat;
+  RoomMember seat;
   long hello = -1;
   boolean left;
   boolean wasStranded;

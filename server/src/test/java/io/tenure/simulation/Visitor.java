@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.tenure.edge.Event;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
-import io.tenure.edge.Seat;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
+import io.tenure.edge.rooms.RoomMember;
 import io.tenure.loop.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ final class Visitor implements Subscriber {
   private final SimNode edge;
   private final Loop process;
   private final boolean wantsViews;
-  private Seat seat;
+  private RoomMember seat;
   private boolean seated;
   private boolean ready = true;
 

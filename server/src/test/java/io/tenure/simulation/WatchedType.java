@@ -1,8 +1,8 @@
 package io.tenure.simulation;
 
-import io.tenure.app.Arguments;
-import io.tenure.app.ObjectType;
-import io.tenure.app.Outcome;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;

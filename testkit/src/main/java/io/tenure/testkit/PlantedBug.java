@@ -19,12 +19,12 @@ import javax.tools.ToolProvider;
 public enum PlantedBug {
   /** Storage writes what the owner of an ended tenancy sends. */
   NO_EPOCH_CHECK(
-      "storage/Ledger.java",
+      "store/shard/Ledger.java",
       "Optional<Verdict> settled(Batch batch) {",
       """
       Optional<Verdict> settled(Batch batch) {
         if (tenancies.find(batch.getTenancy()) == null) return Optional.empty();""",
-      "storage/Ledger.java",
+      "store/shard/Ledger.java",
       "if (tenancy == null) {\n      return Verdict.TENANCY_ENDED;",
       """
       if (tenancy == null) {
@@ -32,16 +32,16 @@ public enum PlantedBug {
           if (late.hasCommit()) write(late.getObject(), late.getCommit(), leases.of(late.getObject()));
         }
         return Verdict.TENANCY_ENDED;""",
-      "storage/Intake.java",
+      "store/shard/ProposalBatcher.java",
       "if (batch.getNumber() == expected) {",
       "if (batch.getNumber() == expected || lastApplied == 0) {"),
 
-  REPLY_BEFORE_COMMIT("host/OutputGate.java", "if (isClear && ", "if ("),
+  REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 
   READ_AFTER_LEASE(
-      "host/TenancyClock.java", "return nowNanos - validUntilNanos < 0;", "return true;"),
+      "host/lease/TenancyClock.java", "return nowNanos - validUntilNanos < 0;", "return true;"),
 
-  KEYS_NOT_SAVED("storage/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
+  KEYS_NOT_SAVED("store/shard/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
 
   /** A GET takes the answer of an identical one that was already out. */
   READ_JOINS_EARLIER_CALL(
@@ -58,14 +58,14 @@ public enum PlantedBug {
       private final Map<Invocation, List<Consumer<Result>>> out = new HashMap<>();"""),
 
   /** A socket's read that waits to share a call is passed by that socket's next call. */
-  CALL_OVERTAKES_READ("edge/SharedReads.java", "follow(read, flights.get(read));", ""),
+  CALL_OVERTAKES_READ("edge/routing/SharedReads.java", "follow(read, flights.get(read));", ""),
 
   /** A guess runs under any lease, even one that was claimed ahead of the directory's word. */
-  GUESS_TRUSTS_ANY_LEASE("host/Residence.java", " && activation.hasBeenCalled()", ""),
+  GUESS_TRUSTS_ANY_LEASE("host/lease/ShardClient.java", " && activation.hasBeenCalled()", ""),
 
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
-      "replication/RestartGate.java",
+      "raft/election/RestartGate.java",
       "private boolean isSilent(String peer) {",
       "private boolean isSilent(String peer) { if (true) return false;");
 

@@ -16,7 +16,7 @@ public final class NoLeaseCheck implements ClassFileTransformer {
   @Override
   public byte[] transform(
       ClassLoader loader, String name, Class<?> earlier, ProtectionDomain domain, byte[] bytes) {
-    if (!"io/tenure/host/TenancyClock".equals(name)) {
+    if (!"io/tenure/host/lease/TenancyClock".equals(name)) {
       return null;
     }
     ClassTransform alwaysValid =

@@ -1,0 +1,157 @@
+package io.tenure.cluster;
+
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Leader;
+import io.tenure.wire.Question;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Puts questions to groups, and keeps asking through elections and lost links for as long as the
+ * answer is wanted. Its owner passes on the answers and news that arrive, and the ticks of a timer.
+ */
+public final class GroupClient {
+  private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long FIRST_RESEND_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SOON_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long SHUN_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final class Open {
+    int group;
+    Question question;
+    BooleanSupplier wanted;
+    Consumer<Answer> then;
+    String sentTo = "";
+    long sentNanos;
+    long resendNanos;
+    int sends;
+  }
+
+  private final Context context;
+  private final Leaders leaders;
+  private final Map<Long, Open> open = new LinkedHashMap<>();
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private long nextId;
+
+  public GroupClient(Context context) {
+    this.context = context;
+    this.leaders = new Leaders(context);
+    this.nextId = context.firstId();
+  }
+
+  public Leaders leaders() {
+    return leaders;
+  }
+
+  /** Calls {@code then} at most once, and only while the answer is still wanted. */
+  public void ask(
+      int group, Question.Builder question, BooleanSupplier wanted, Consumer<Answer> then) {
+    Open asked = new Open();
+    asked.group = group;
+    asked.question = question.setId(nextId++).build();
+    asked.wanted = wanted;
+    asked.then = then;
+    open.put(asked.question.getId(), asked);
+    send(asked);
+  }
+
+  public void answered(Answer answer) {
+    Open asked = open.get(answer.getId());
+    if (asked == null) {
+      return;
+    }
+    if (answer.hasDeclined()) {
+      resendSoon(asked);
+      return;
+    }
+    open.remove(answer.getId());
+    if (asked.wanted.getAsBoolean()) {
+      asked.then.accept(answer);
+    }
+  }
+
+  /** Returns whether the leader is a new one. */
+  public boolean heardOf(Leader leader) {
+    if (!leaders.learn(leader)) {
+      return false;
+    }
+    for (Open asked : open.values()) {
+      if (asked.group == leader.getGroup()) {
+        send(asked);
+      }
+    }
+    return true;
+  }
+
+  public void linkLost(String node) {
+    silentSinceNanos.put(node, context.nanoTime());
+    for (Open asked : open.values()) {
+      if (asked.sentTo.equals(node)) {
+        resendSoon(asked);
+      }
+    }
+  }
+
+  public void tick() {
+    long nowNanos = context.nanoTime();
+    silentSinceNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos > SHUN_NANOS);
+    open.values().removeIf(asked -> !asked.wanted.getAsBoolean());
+    for (Open asked : open.values()) {
+      if (nowNanos - asked.resendNanos >= 0) {
+        silentSinceNanos.put(asked.sentTo, nowNanos);
+        send(asked);
+      } else if (nowNanos - asked.sentNanos > DOUBT_NANOS) {
+        leaders.watch(asked.group);
+      }
+    }
+  }
+
+  private void resendSoon(Open asked) {
+    leaders.watch(asked.group);
+    long soonNanos = context.nanoTime() + SOON_NANOS * Math.min(asked.sends, 5);
+    if (soonNanos - asked.resendNanos < 0) {
+      asked.resendNanos = soonNanos;
+    }
+  }
+
+  private void send(Open asked) {
+    Optional<String> target = targetOf(asked);
+    asked.sends++;
+    asked.sentTo = target.orElse("");
+    asked.sentNanos = context.nanoTime();
+    asked.resendNanos = asked.sentNanos + (target.isEmpty() ? SOON_NANOS : FIRST_RESEND_NANOS);
+    target.ifPresent(
+        node -> context.outbox().send(Address.replica(node, asked.group), asked.question));
+  }
+
+  /** Followers have the events too, but later, so they are asked only if the leader is silent. */
+  private Optional<String> targetOf(Open asked) {
+    if (asked.question.hasFindHome()) {
+      return nearestReplica(asked.group);
+    }
+    Optional<String> leader = leaders.guess(asked.group);
+    return asked.question.hasReadEvents()
+            && leader.filter(silentSinceNanos::containsKey).isPresent()
+        ? nearestReplica(asked.group)
+        : leader;
+  }
+
+  private Optional<String> nearestReplica(int group) {
+    Layout layout = context.layout();
+    // Learners win a tie, since one stands beside a member only if that is silent or still empty.
+    List<String> replicas = new ArrayList<>(layout.group(group).getLearnersList());
+    replicas.addAll(layout.group(group).getMembersList());
+    return layout.nearestFirst(context.self().getRegion(), replicas).stream()
+        .filter(replica -> !silentSinceNanos.containsKey(replica))
+        .findFirst()
+        .or(() -> leaders.guess(group));
+  }
+}

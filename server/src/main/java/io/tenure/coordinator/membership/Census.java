@@ -1,0 +1,92 @@
+package io.tenure.coordinator.membership;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Report;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What the leading coordinator has heard from each node since it began to lead. */
+public final class Census {
+  private static final long ALIVE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final Map<String, Report> reports = new TreeMap<>();
+  private final Map<String, Long> heardNanos = new TreeMap<>();
+  private final Map<String, Long> excusedNanos = new TreeMap<>();
+  private final long startedNanos;
+  private long nowNanos;
+
+  public Census(long nowNanos) {
+    this.startedNanos = nowNanos;
+    this.nowNanos = nowNanos;
+  }
+
+  public void advanceTo(long nowNanos) {
+    this.nowNanos = nowNanos;
+  }
+
+  public long nowNanos() {
+    return nowNanos;
+  }
+
+  public void note(Report report) {
+    String node = report.getNode().getId();
+    // Reports take more than one way here, so an old one can come after a newer.
+    if (isAlive(node) && report.getMapVersion() < reports.get(node).getMapVersion()) {
+      return;
+    }
+    reports.put(node, report);
+    heardNanos.put(node, nowNanos);
+    excusedNanos.remove(node);
+  }
+
+  /** The node's silence until then may have been another's fault, and is not held against it. */
+  void excuse(String node, long untilNanos) {
+    excusedNanos.put(node, untilNanos);
+  }
+
+  /** When its last report came, or else when the census began. */
+  long heardNanos(String node) {
+    return heardNanos.getOrDefault(node, startedNanos);
+  }
+
+  /** Why a node may not join under its id, if there is a reason. */
+  public Optional<String> objectionTo(NodeInfo node, Layout layout) {
+    String region = layout.regionOf(node.getId());
+    if (!region.isEmpty() && !region.equals(node.getRegion())) {
+      return Optional.of(
+          "the id %s belongs to a node in region %s".formatted(node.getId(), region));
+    }
+    return Optional.empty();
+  }
+
+  public Collection<Report> reports() {
+    return reports.values();
+  }
+
+  public Optional<Report> freshReportOf(String node) {
+    return isAlive(node) ? Optional.of(reports.get(node)) : Optional.empty();
+  }
+
+  /** Otherwise its last report would bring a removed node back into the map. */
+  void forget(String node) {
+    reports.remove(node);
+    heardNanos.remove(node);
+    excusedNanos.remove(node);
+  }
+
+  public boolean isAlive(String node) {
+    return heardNanos.containsKey(node) && silenceNanos(node) < ALIVE_NANOS;
+  }
+
+  public boolean isSilentFor(String node, Duration silence) {
+    return silenceNanos(node) > silence.toNanos();
+  }
+
+  private long silenceNanos(String node) {
+    return nowNanos - excusedNanos.getOrDefault(node, heardNanos(node));
+  }
+}

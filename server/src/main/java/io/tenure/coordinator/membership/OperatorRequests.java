@@ -1,0 +1,137 @@
+package io.tenure.coordinator.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tenure.cluster.Duties;
+import io.tenure.cluster.Layout;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Answer;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.NodeInfo.State;
+import io.tenure.wire.Overview;
+import io.tenure.wire.Question;
+import io.tenure.wire.Wish;
+import io.tenure.wire.WishAnswer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The coordinator's dealings with operators. The ids of removed nodes are kept in rows of their
+ * own, so that they are refused for ever and yet do not travel with the map.
+ */
+public final class OperatorRequests {
+  private final Table table;
+  private final Map<String, Wish> wishes = new HashMap<>();
+
+  public OperatorRequests(Table table) {
+    this.table = table;
+  }
+
+  /** Empty if the question should be asked again shortly. */
+  public Optional<Answer.Builder> answer(Question question, Layout layout, Census census) {
+    return question.hasOverview()
+        ? Optional.of(Answer.newBuilder().setOverview(overview(layout.map(), census)))
+        : consider(question.getWish(), layout, census).map(Answer.newBuilder()::setWish);
+  }
+
+  private Optional<WishAnswer> consider(Wish wish, Layout layout, Census census) {
+    Optional<NodeInfo> node = layout.node(wish.getNode());
+    boolean wasRemoved = wasRemoved(wish.getNode());
+    if (node.isEmpty() && !wasRemoved) {
+      return Optional.of(WishAnswer.newBuilder().setNoSuchNode(true).build());
+    }
+    if (wish.getState() == (wasRemoved ? State.REMOVED : node.get().getState())) {
+      return Optional.of(WishAnswer.getDefaultInstance());
+    }
+    Optional<String> objection = objectionTo(wish, layout, census);
+    if (objection.isEmpty()) {
+      wishes.put(wish.getNode(), wish);
+    }
+    return objection.map(why -> WishAnswer.newBuilder().setRefusal(why).build());
+  }
+
+  private Optional<String> objectionTo(Wish wish, Layout layout, Census census) {
+    if (wasRemoved(wish.getNode())) {
+      return Optional.of(wish.getNode() + " has been removed");
+    }
+    return layout
+        .node(wish.getNode())
+        .filter(_ -> wish.getState() == State.REMOVED)
+        .flatMap(node -> new Removal(layout, census, node).objection());
+  }
+
+  /** The map with the wishes that still stand, and without removed nodes that no group names. */
+  public ClusterMap amend(Layout layout, Census census) {
+    ClusterMap map = layout.map();
+    if (wishes.isEmpty() && removedIn(map).isEmpty()) {
+      return map;
+    }
+    var duties = new Duties(map);
+    ClusterMap.Builder amended = map.toBuilder().clearNodes();
+    for (NodeInfo node : map.getNodesList()) {
+      Wish wish = wishes.get(node.getId());
+      if (wish != null && objectionTo(wish, layout, census).isEmpty()) {
+        amended.addNodes(node.toBuilder().setState(wish.getState()));
+      } else if (node.getState() != State.REMOVED || !duties.hasNone(node.getId())) {
+        amended.addNodes(node);
+      }
+    }
+    wishes.clear();
+    return amended.build();
+  }
+
+  /** To be called by every replica, as it applies a map. */
+  public void noteRemovals(ClusterMap map, Census census) {
+    for (String node : removedIn(map)) {
+      table.put(rowOf(node), new byte[] {1});
+      census.forget(node);
+    }
+  }
+
+  public Optional<String> objectionToReturnOf(String node, Layout layout) {
+    return !layout.isServing(node) && wasRemoved(node)
+        ? Optional.of(
+            "%s was removed from this cluster. To use the machine again, give it an empty data folder and a new --id"
+                .formatted(node))
+        : Optional.empty();
+  }
+
+  private boolean wasRemoved(String node) {
+    return table.get(rowOf(node)) != null;
+  }
+
+  private static byte[] rowOf(String removed) {
+    return ("r" + removed).getBytes(UTF_8);
+  }
+
+  private static List<String> removedIn(ClusterMap map) {
+    return map.getNodesList().stream()
+        .filter(node -> node.getState() == State.REMOVED)
+        .map(NodeInfo::getId)
+        .toList();
+  }
+
+  private static Overview overview(ClusterMap map, Census census) {
+    Overview.Builder overview = Overview.newBuilder().setMap(map);
+    for (NodeInfo node : map.getNodesList()) {
+      long silentNanos = census.nowNanos() - census.heardNanos(node.getId());
+      Overview.Sighting.Builder sighting =
+          overview
+              .addSightingsBuilder()
+              .setNode(node.getId())
+              .setSilentMillis(NANOSECONDS.toMillis(silentNanos));
+      census
+          .freshReportOf(node.getId())
+          .ifPresent(
+              report -> {
+                sighting.setAlive(true).setVitals(report.getVitals());
+                report.getLedList().forEach(led -> sighting.addLeads(led.getGroup()));
+              });
+    }
+    return overview.build();
+  }
+}

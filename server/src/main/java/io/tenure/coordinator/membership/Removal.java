@@ -1,0 +1,88 @@
+package io.tenure.coordinator.membership;
+
+import io.tenure.cluster.Duties;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * Whether a node may be removed. It can never come back, so no group may still need its disk, or be
+ * left with two replicas for good.
+ */
+record Removal(Layout layout, Census census, NodeInfo node) {
+  /** Longer than a leader lasts without a quorum, so one that still leads does not rely on it. */
+  private static final Duration DEAD_AFTER = Duration.ofSeconds(5);
+
+  private static final int COPIES_NEEDED = 2;
+
+  Optional<String> objection() {
+    var duties = new Duties(layout.map());
+    String id = node.getId();
+    if (census.isSilentFor(id, DEAD_AFTER)) {
+      return duties.votesIn(id).stream().flatMap(group -> objectionOf(group).stream()).findFirst();
+    }
+    Optional<Report> report = census.freshReportOf(id);
+    if (report.isEmpty()) {
+      return Optional.of(id + " has been silent for only a moment; try again in a few seconds");
+    } else if (node.getState() != NodeInfo.State.DRAINING) {
+      return Optional.of(id + " is running; drain it first");
+    } else if (!duties.hasNone(id) || report.get().getVitals().getObjects() > 0) {
+      return Optional.of(id + " has not finished draining");
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> objectionOf(Group group) {
+    List<String> others =
+        Duties.votersOf(group).stream().filter(voter -> !voter.equals(node.getId())).toList();
+    Optional<String> silent = others.stream().filter(other -> !census.isAlive(other)).findFirst();
+    List<String> behind = others.stream().filter(other -> isCatchingUp(other, group)).toList();
+    Role role = group.getKind() == Group.Kind.MAP ? Role.COORDINATOR : Role.STORE;
+    if (silent.isPresent()) {
+      return needed(group, "its replica on %s is silent too".formatted(silent.get()));
+    } else if (others.stream().noneMatch(other -> leads(other, group))) {
+      return needed(group, "it has no leader");
+    } else if (others.size() - behind.size() < COPIES_NEEDED) {
+      return needed(group, "its replica on %s is still catching up".formatted(behind.getFirst()));
+    } else if (group.getMembersList().contains(node.getId()) && !hasSuccessor(group, role)) {
+      return needed(
+          group,
+          "nothing can take its place. Start a %s in region %s, or in a fourth"
+              .formatted(role.name().toLowerCase(Locale.ROOT), node.getRegion()));
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> needed(Group group, String why) {
+    return Optional.of(
+        "group %d may still need %s: %s".formatted(group.getId(), node.getId(), why));
+  }
+
+  private boolean leads(String voter, Group group) {
+    return census.freshReportOf(voter).stream()
+        .flatMap(report -> report.getLedList().stream())
+        .anyMatch(led -> led.getGroup() == group.getId());
+  }
+
+  private boolean isCatchingUp(String voter, Group group) {
+    return census.freshReportOf(voter).stream()
+        .anyMatch(report -> report.getCatchingUpList().contains(group.getId()));
+  }
+
+  private boolean hasSuccessor(Group group, Role role) {
+    List<String> taken =
+        group.getMembersList().stream()
+            .filter(member -> !member.equals(node.getId()))
+            .map(layout::regionOf)
+            .toList();
+    return layout.map().getNodesList().stream()
+        .filter(it -> it.getRolesList().contains(role) && !taken.contains(it.getRegion()))
+        .anyMatch(it -> layout.isServing(it.getId()) && census.isAlive(it.getId()));
+  }
+}

@@ -1,0 +1,97 @@
+package io.tenure.coordinator.placement;
+
+import static java.util.Comparator.comparing;
+
+import io.tenure.coordinator.membership.Workforce;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.Role;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** Takes replicas off the nodes that are gone or draining, or says in the map why it cannot. */
+public final class Evacuation {
+  private final Workforce workforce;
+  private final Moves moves;
+  private final Set<Integer> sound;
+
+  public Evacuation(Workforce workforce, Moves moves, Set<Integer> soundGroups) {
+    this.workforce = workforce;
+    this.moves = moves;
+    this.sound = soundGroups;
+  }
+
+  /** Repairs come first, since a group with a member gone cannot lose another. */
+  public void relieve(ClusterMap.Builder map) {
+    List<Group.Builder> groups = map.getGroupsBuilderList();
+    groups.forEach(Group.Builder::clearHindrance);
+    groups.stream().filter(Group.Builder::getFounded).forEach(this::repair);
+    groups.stream().filter(Group.Builder::getFounded).forEach(this::drain);
+  }
+
+  private void repair(Group.Builder group) {
+    group.getMembersList().stream()
+        .filter(workforce::isGone)
+        // A move can finish without one of those that stay, but not without the newcomer.
+        .filter(member -> !Moves.isMoving(group) || member.equals(group.getArriving()))
+        .findFirst()
+        .ifPresent(member -> replace(group, member));
+  }
+
+  private void drain(Group.Builder group) {
+    if (Moves.isMoving(group) || group.getMembersList().stream().anyMatch(workforce::isGone)) {
+      return;
+    }
+    Role role = moves.seatsOf(group).role;
+    group.getMembersList().stream()
+        .filter(member -> workforce.mustGiveUp(role, member))
+        .toList()
+        .forEach(member -> replace(group, member));
+    if (!Moves.isMoving(group)) {
+      chooseLeader(group, role);
+    }
+  }
+
+  private void replace(Group.Builder group, String member) {
+    if (Moves.isMoving(group) && !workforce.isGone(member)) {
+      return;
+    }
+    Seats seats = moves.seatsOf(group);
+    List<String> staying = Moves.without(group, member);
+    Optional<String> silent = staying.stream().filter(it -> !workforce.isAlive(it)).findFirst();
+    Optional<String> successor = seats.next(group.getHome(), staying);
+    if (silent.filter(workforce::isGone).isPresent() && workforce.isAlive(group.getLeaving())) {
+      // The new voters have lost their quorum, and the old ones have not: call the move off.
+      if (moves.hasRoomToRelieve(group.getLeaving())) {
+        moves.start(group, member, group.getLeaving());
+      }
+    } else if (silent.isPresent()) {
+      group.setHindrance(
+          "%s cannot be replaced while %s is silent".formatted(member, silent.get()));
+    } else if (successor.isEmpty()) {
+      group.setHindrance(
+          "%s cannot be replaced: there is no other %s in its region, or in a fourth"
+              .formatted(member, seats.role.name().toLowerCase(Locale.ROOT)));
+    } else if (mayLose(group, member) && moves.hasRoomToRelieve(successor.get())) {
+      moves.start(group, member, successor.get());
+    }
+  }
+
+  private boolean mayLose(Group.Builder group, String member) {
+    return sound.contains(group.getId()) || !workforce.isAlive(member);
+  }
+
+  /** A draining node that has to keep its replica can still give up the lead. */
+  private void chooseLeader(Group.Builder group, Role role) {
+    boolean isHindered = !group.getHindrance().isEmpty();
+    List<String> order =
+        Refuges.leadersInOrder(group, workforce).stream()
+            .sorted(comparing(member -> isHindered && workforce.mustGiveUp(role, member)))
+            .toList();
+    if (!order.equals(group.getMembersList()) && !workforce.mustGiveUp(role, order.getFirst())) {
+      moves.reseat(group, order);
+    }
+  }
+}

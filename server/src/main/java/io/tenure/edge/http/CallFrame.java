@@ -1,0 +1,163 @@
+package io.tenure.edge.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.tenure.edge.Code;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+
+/** What a client sent up a socket. The arguments are cut out as they are, for the host to read. */
+final class CallFrame {
+  private static final int MAX_PRESENCE_BYTES = 1 << 10;
+  private static final String USUAL_START = "{\"t\":\"call\",\"id\":";
+  private static final int MAX_ID_DIGITS = 19;
+
+  /** It takes all that the host does, so that a call fares the same here as over HTTP. */
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(1_000)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  /** As JSON, to be echoed. It is kept even if the rest is unsound, so the error can name it. */
+  String id = "null";
+
+  String method;
+  ByteString arguments = ByteString.EMPTY;
+  String key;
+
+  /** Null unless this is no call, but a presence frame. */
+  ByteString presence;
+
+  private ByteString data;
+  private String kind;
+  private String mistake;
+
+  /** The id of a call that begins in the usual way, with a whole number for it; otherwise null. */
+  static String leadingId(ByteBuf text) {
+    int length = Math.min(text.readableBytes(), USUAL_START.length() + MAX_ID_DIGITS + 1);
+    String head = text.toString(text.readerIndex(), length, US_ASCII);
+    int end = USUAL_START.length();
+    while (end < length && head.charAt(end) >= '0' && head.charAt(end) <= '9') {
+      end++;
+    }
+    boolean isUsual =
+        head.startsWith(USUAL_START)
+            && end > USUAL_START.length()
+            && head.charAt(USUAL_START.length()) != '0'
+            && head.startsWith(",", end);
+    return isUsual ? head.substring(USUAL_START.length(), end) : null;
+  }
+
+  void read(byte[] text) throws Refusal {
+    if (!UnsafeByteOperations.unsafeWrap(text).isValidUtf8()) {
+      throw Refusal.badRequest("a frame is UTF-8");
+    }
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), text)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw Refusal.badRequest("a frame is one JSON object");
+      }
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        parser.nextToken();
+        readMember(name, parser, text);
+        parser.skipChildren();
+      }
+      if (parser.nextToken() != null) {
+        throw Refusal.badRequest("a frame is one JSON object");
+      }
+    } catch (JacksonException malformed) {
+      throw Refusal.badRequest("malformed JSON: " + malformed.getOriginalMessage());
+    }
+    check();
+  }
+
+  private void readMember(String name, JsonParser parser, byte[] text) {
+    JsonToken token = parser.currentToken();
+    switch (name) {
+      case "t" -> kind = string(name, parser);
+      case "method" -> method = string(name, parser);
+      case "key" -> key = string(name, parser);
+      case "id" -> id = id(parser);
+      case "data" -> {
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        data =
+            UnsafeByteOperations.unsafeWrap(
+                text, start, (int) parser.currentLocation().getByteOffset() - start);
+      }
+      case "args" -> {
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        if (token == JsonToken.START_OBJECT) {
+          int end = (int) parser.skipChildren().currentTokenLocation().getByteOffset() + 1;
+          arguments = ByteString.copyFrom(text, start, end - start);
+        } else if (token == JsonToken.VALUE_NULL) {
+          arguments = ByteString.EMPTY;
+        } else {
+          mistake = "'args' must be an object";
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static String id(JsonParser parser) {
+    if (parser.currentToken() == JsonToken.VALUE_STRING) {
+      // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
+      return new String(Responses.JSON.writeValueAsBytes(parser.getString()), UTF_8);
+    }
+    return parser.currentToken().isNumeric() ? parser.getString() : "null";
+  }
+
+  private String string(String name, JsonParser parser) {
+    if (parser.currentToken() == JsonToken.VALUE_STRING) {
+      return parser.getString();
+    }
+    if (parser.currentToken() != JsonToken.VALUE_NULL) {
+      mistake = "'" + name + "' must be a string";
+    }
+    return null;
+  }
+
+  private void check() throws Refusal {
+    if (mistake != null) {
+      throw Refusal.badRequest(mistake);
+    }
+    if ("presence".equals(kind)) {
+      checkPresence();
+      return;
+    }
+    if (!"call".equals(kind) || id.equals("null") || method == null) {
+      throw Refusal.badRequest(
+          "a frame looks like {\"t\":\"call\",\"id\":1,\"method\":…,\"args\":{…}}");
+    }
+    if (arguments.size() > Inputs.MAX_BODY_BYTES) {
+      throw new Refusal(Code.TOO_LARGE, "a call's arguments are at most 1 MiB");
+    }
+    method = Inputs.method(method);
+    key = Inputs.key(key);
+  }
+
+  private void checkPresence() throws Refusal {
+    if (data == null) {
+      throw Refusal.badRequest("a presence frame looks like {\"t\":\"presence\",\"data\":…}");
+    }
+    if (data.size() > MAX_PRESENCE_BYTES) {
+      throw new Refusal(Code.TOO_LARGE, "presence data is at most 1 KiB");
+    }
+    // A copy, since it is kept, and the frame may be much larger.
+    presence = ByteString.copyFrom(data.asReadOnlyByteBuffer());
+  }
+}

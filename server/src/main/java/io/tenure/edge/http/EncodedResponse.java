@@ -1,0 +1,50 @@
+package io.tenure.edge.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/**
+ * An HTTP response, as the bytes that go out. Nearly all of a head is the same every time, so
+ * filling a map of headers for Netty to check and encode would be wasted work.
+ *
+ * @param head the status line and the headers, each with its line end
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
+record EncodedResponse(byte[] head, byte[] body) {
+  /** What a response says of its connection, and the empty line after that. */
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Ending {
+    PLAIN("\r\n"),
+    KEEP_ALIVE("connection: keep-alive\r\n\r\n"),
+    CLOSE("connection: close\r\n\r\n");
+
+    private final byte[] bytes;
+
+    Ending(String text) {
+      bytes = text.getBytes(ISO_8859_1);
+    }
+  }
+
+  /** The lines are not checked, so they must hold nothing that a client sent. */
+  static EncodedResponse of(String lines, byte[] body) {
+    return new EncodedResponse(
+        (lines + "content-length: " + body.length + "\r\n").getBytes(ISO_8859_1), body);
+  }
+
+  static String firstLines(int status, String contentType) {
+    return "HTTP/1.1 %s\r\ncontent-type: %s\r\n"
+        .formatted(HttpResponseStatus.valueOf(status), contentType);
+  }
+
+  ByteBuf encode(ByteBufAllocator buffers, Ending ending, boolean withBody) {
+    int bodyBytes = withBody ? body.length : 0;
+    return buffers
+        .ioBuffer(head.length + ending.bytes.length + bodyBytes)
+        .writeBytes(head)
+        .writeBytes(ending.bytes)
+        .writeBytes(body, 0, bodyBytes);
+  }
+}

@@ -1,0 +1,63 @@
+package io.tenure.edge.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.tenure.edge.admission.Budget;
+import java.util.ArrayDeque;
+
+/**
+ * Flushes the sockets of one event loop, after the work that is already waiting.
+ *
+ * <p>Each flush is a system call, so a big room takes tens of milliseconds. It is flushed in
+ * slices, and between them the loop reads, and flushes what others have written meanwhile. A socket
+ * that is still waiting when the next event comes sends both in one write, so a busier loop does
+ * less work for each.
+ */
+final class Flusher {
+  private static final int SOCKETS_PER_SLICE = 64;
+
+  /** What the loop's sockets have copied and not yet sent. */
+  final Budget.Share copies;
+
+  private final EventExecutor loop;
+  private final ArrayDeque<SocketWriter> fresh = new ArrayDeque<>();
+  private final ArrayDeque<SocketWriter> backlog = new ArrayDeque<>();
+  private boolean scheduled;
+  private long scheduledNanos;
+
+  Flusher(EventExecutor loop, Budget copies) {
+    this.copies = copies.newShare();
+    this.loop = loop;
+  }
+
+  void add(SocketWriter writer) {
+    (fresh.size() < SOCKETS_PER_SLICE ? fresh : backlog).add(writer);
+    if (!scheduled) {
+      scheduled = true;
+      scheduledNanos = loop.ticker().nanoTime();
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    // As much time as the loop has just spent on all else, or busy readers would starve the rest.
+    long untilNanos = 2 * loop.ticker().nanoTime() - scheduledNanos;
+    flushSliceOf(fresh);
+    do {
+      flushSliceOf(backlog);
+      scheduledNanos = loop.ticker().nanoTime();
+    } while (!backlog.isEmpty() && untilNanos - scheduledNanos > 0);
+    scheduled = !fresh.isEmpty() || !backlog.isEmpty();
+    if (scheduled) {
+      // Netty runs all plain tasks before it polls again, but polls before a scheduled one.
+      loop.schedule(this::flush, 0, NANOSECONDS);
+    }
+  }
+
+  private static void flushSliceOf(ArrayDeque<SocketWriter> writers) {
+    for (int i = 0; i < SOCKETS_PER_SLICE && !writers.isEmpty(); i++) {
+      writers.remove().flush();
+    }
+  }
+}

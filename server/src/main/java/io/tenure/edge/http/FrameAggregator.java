@@ -1,0 +1,30 @@
+package io.tenure.edge.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+
+/** Gathers a message's fragments, and tells the connection's {@link Holding} when it has none. */
+final class FrameAggregator extends WebSocketFrameAggregator {
+  private final Holding holding;
+  private boolean inMessage;
+
+  FrameAggregator(int maxBytes, Holding holding) {
+    super(maxBytes);
+    this.holding = holding;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    if (message instanceof WebSocketFrame frame) {
+      // A ping may come between two fragments, and ends nothing.
+      inMessage =
+          !frame.isFinalFragment() || (inMessage && !(frame instanceof ContinuationWebSocketFrame));
+      if (!inMessage) {
+        holding.taken();
+      }
+    }
+    super.channelRead(context, message);
+  }
+}

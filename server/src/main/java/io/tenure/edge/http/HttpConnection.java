@@ -1,0 +1,241 @@
+package io.tenure.edge.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.PrematureChannelClosureException;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tenure.edge.Client;
+import io.tenure.edge.http.EncodedResponse.Ending;
+import io.tenure.loop.Fatal;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client's connection. Its requests are served one at a time, in the order sent. */
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
+
+  private static final int LINGER_SECONDS = 5;
+
+  /** Moving costs about as much as a request, so it is for connections that will stay. */
+  private static final int SERVED_BEFORE_MOVING = 4;
+
+  /**
+   * Closing an idle connection races with the client's next request, and saying so in a response
+   * does not. So one that is in use gets half a second to send another.
+   */
+  private static final int BELLS_BEFORE_CLOSING = 500 / ConnectionDrainer.BELL_MILLIS;
+
+  final Client share = new Client();
+  final Holding holding;
+
+  private final Supplier<Routes> wanted;
+  private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);
+  private ChannelHandlerContext context;
+  private Routes routes;
+  private long served;
+  private boolean busy;
+  private boolean serving;
+  private boolean closing;
+  private boolean inputEnded;
+  private Ending ending;
+  private boolean wantsBody;
+  private int bells;
+
+  HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
+    super(false);
+    this.holding = holding;
+    this.routes = routes;
+    this.wanted = wanted;
+  }
+
+  ChannelHandlerContext context() {
+    return context;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    this.context = context;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    if (closing) {
+      request.release();
+    } else {
+      waiting.add(request);
+      serveWaiting();
+    }
+  }
+
+  private void serveWaiting() {
+    if (serving) {
+      return;
+    }
+    serving = true;
+    while (!busy && !waiting.isEmpty() && context.channel().isWritable()) {
+      serve(waiting.remove());
+    }
+    serving = false;
+    // A client that sends ahead, or does not read, is slowed down rather than buffered.
+    context.channel().config().setAutoRead(waiting.isEmpty());
+    closeIfDone();
+  }
+
+  private void serve(FullHttpRequest request) {
+    busy = true;
+    holding.taken();
+    ending = endingFor(request);
+    wantsBody = !request.method().equals(HttpMethod.HEAD);
+    try {
+      if (request.decoderResult().cause() instanceof Refusal refusal) {
+        throw refusal;
+      }
+      if (request.decoderResult().isFailure()) {
+        ending = Ending.CLOSE;
+        throw Refusal.badRequest("malformed HTTP: " + request.decoderResult().cause().getMessage());
+      }
+      routes.serve(request, this);
+    } catch (Refusal refusal) {
+      respond(Responses.of(refusal.result()));
+    } finally {
+      request.release();
+    }
+  }
+
+  private static Ending endingFor(FullHttpRequest request) {
+    if (!HttpUtil.isKeepAlive(request)) {
+      return Ending.CLOSE;
+    }
+    return request.protocolVersion().isKeepAliveDefault() ? Ending.PLAIN : Ending.KEEP_ALIVE;
+  }
+
+  void respond(EncodedResponse response) {
+    ending = bells > 0 ? Ending.CLOSE : ending;
+    ByteBuf encoded = response.encode(context.alloc(), ending, wantsBody);
+    int bytes = encoded.readableBytes();
+    if (ending != Ending.CLOSE) {
+      context.writeAndFlush(encoded, context.voidPromise());
+      holding.wrote(bytes);
+      served++;
+      carryOn();
+    } else {
+      closing = true;
+      dropWaiting();
+      context.writeAndFlush(encoded).addListener(_ -> closeGently());
+      holding.wrote(bytes);
+    }
+  }
+
+  /** Between two requests no lane knows of the connection, so it can change to another loop. */
+  private void carryOn() {
+    Routes next = served < SERVED_BEFORE_MOVING ? routes : wanted.get();
+    if (next == routes || inputEnded || !waiting.isEmpty() || hasUnsentBytes()) {
+      busy = false;
+      serveWaiting();
+    } else {
+      context.deregister().addListener(_ -> moveTo(next));
+    }
+  }
+
+  private boolean hasUnsentBytes() {
+    Channel channel = context.channel();
+    return channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+  }
+
+  private void moveTo(Routes next) {
+    if (context.channel().isOpen()) {
+      holding.moveTo(next.holdings);
+      routes = next;
+      next.loop.register(context.channel()).addListener(_ -> arrived());
+    }
+  }
+
+  private void arrived() {
+    holding.report();
+    carryOn();
+  }
+
+  /**
+   * Closing while the client is still sending would reset the connection, and lose the response.
+   */
+  private void closeGently() {
+    if (inputEnded || !(context.channel() instanceof DuplexChannel channel)) {
+      context.close();
+      return;
+    }
+    channel.shutdownOutput();
+    channel.config().setAutoRead(true);
+    var timeout = context.executor().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
+    channel.closeFuture().addListener(_ -> timeout.cancel(false));
+  }
+
+  /**
+   * A client may close its side as soon as it has sent its requests, and still want the answers.
+   */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      closeIfDone();
+    } else if (event instanceof ConnectionDrainer.Bell
+        && ++bells > BELLS_BEFORE_CLOSING
+        && isIdle()) {
+      context.close();
+    }
+  }
+
+  private boolean isIdle() {
+    return !busy && waiting.isEmpty() && !holding.isReading() && !hasUnsentBytes();
+  }
+
+  private void closeIfDone() {
+    if (inputEnded && waiting.isEmpty() && (!busy || closing)) {
+      context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    serveWaiting();
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    dropWaiting();
+  }
+
+  private void dropWaiting() {
+    waiting.forEach(FullHttpRequest::release);
+    waiting.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(context, cause);
+  }
+
+  /** A client that goes away or talks nonsense is not news. */
+  static void close(ChannelHandlerContext context, Throwable cause) {
+    Fatal.ifOutOfHeap(cause);
+    if (!(cause instanceof IOException
+        || cause instanceof DecoderException
+        || cause instanceof PrematureChannelClosureException)) {
+      log.error("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    }
+    context.close();
+  }
+}

@@ -1,0 +1,117 @@
+package io.tenure.edge.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.tenure.edge.Lane;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.net.Sockets;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/** A node's HTTP port. */
+public final class HttpServer {
+  private static final int MAX_LINE_BYTES = 64 << 10;
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+
+  /** Left for links and storage, which must not fail because clients have taken every one. */
+  private static final int SPARE_DESCRIPTORS = 1000;
+
+  /** Connections bound rooms and seats too, so this bounds all three. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 12 << 10;
+
+  private HttpServer() {}
+
+  /** An edge has a lane for each of the loops, and any other node has none. */
+  public static ConnectionDrainer start(
+      InetSocketAddress address,
+      EventLoopGroup loops,
+      Map<Executor, Lane> lanes,
+      Budgets budgets,
+      NodeControls node,
+      MeterRegistry meters) {
+    List<EventLoop> all = new ArrayList<>();
+    loops.forEach(loop -> all.add((EventLoop) loop));
+    List<Routes> routes =
+        all.stream().map(loop -> new Routes(node, lanes.get(loop), loop, budgets)).toList();
+    measure(routes.stream().map(each -> each.holdings).toList(), meters);
+    var spreader = new ConnectionSpreader(all.size());
+    if (all.size() > 1) {
+      LoopUsage.watch(all, spreader::observe);
+    }
+    var drainer = new ConnectionDrainer();
+    var room = new Semaphore(maxConnections());
+    var initializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            if (room.tryAcquire()) {
+              channel.closeFuture().addListener(_ -> room.release());
+              drainer.watch(channel);
+              int home = all.indexOf(channel.eventLoop());
+              int lot = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+              install(channel, routes.get(home), () -> routes.get(spreader.loopFor(home, lot)));
+            } else {
+              channel.close();
+            }
+          }
+        };
+    drainer.watchListener(
+        Sockets.bind(
+            new ServerBootstrap()
+                .group(loops)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(initializer),
+            address));
+    return drainer;
+  }
+
+  private static void measure(List<Holdings> all, MeterRegistry meters) {
+    Gauge.builder("tenure.edge.buffered.bytes", () -> all.stream().mapToLong(Holdings::bytes).sum())
+        .register(meters);
+    Gauge.builder(
+            "tenure.edge.connections.shed", () -> all.stream().mapToLong(Holdings::shedCount).sum())
+        .register(meters);
+  }
+
+  private static int maxConnections() {
+    long limit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    long byDescriptors = limit - Math.min(SPARE_DESCRIPTORS, limit / 2);
+    long byHeap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+    return Math.clamp(Math.min(byDescriptors, byHeap), 1, Integer.MAX_VALUE);
+  }
+
+  /** {@code wanted} gives the routes of the loop on which the connection should now be. */
+  static void install(Channel channel, Routes routes, Supplier<Routes> wanted) {
+    var limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES);
+    var holding = new Holding(routes.holdings);
+    channel
+        .pipeline()
+        .addLast(
+            holding,
+            new HttpRequestDecoder(limits),
+            new BodyAggregator(),
+            new HttpConnection(routes, wanted, holding));
+  }
+}

@@ -1,0 +1,150 @@
+package io.tenure.edge.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.edge.Code;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** Reads and checks the parts of a request. */
+final class Inputs {
+  static final int MAX_BODY_BYTES = 1 << 20;
+
+  private static final int MAX_NAME_BYTES = 256;
+  private static final int MAX_KEY_LENGTH = 128;
+
+  private Inputs() {}
+
+  /** "type/name", from two segments of a path. */
+  static String object(String rawType, String rawName) throws Refusal {
+    String type = decode(rawType);
+    if (type.contains("/") || type.length() > MAX_NAME_BYTES) {
+      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
+    }
+    String name = decode(rawName);
+    if (name.isEmpty() || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+      throw Refusal.badRequest("a name is 1 to " + MAX_NAME_BYTES + " bytes of UTF-8");
+    }
+    return type + "/" + name;
+  }
+
+  static String method(String method) throws Refusal {
+    // JSON can spell a lone surrogate, which no link can carry.
+    if (method.isEmpty()
+        || method.length() > MAX_NAME_BYTES
+        || (!isPlain(method) && !UTF_8.newEncoder().canEncode(method))) {
+      throw new Refusal(Code.UNKNOWN_METHOD, "there is no such method");
+    }
+    return method;
+  }
+
+  /** ASCII with no escapes, as nearly everything is. */
+  private static boolean isPlain(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) == '%' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Empty if none was given. */
+  static String key(String key) throws Refusal {
+    if (key == null) {
+      return "";
+    }
+    boolean isSound = !key.isEmpty() && key.length() <= MAX_KEY_LENGTH;
+    for (int i = 0; isSound && i < key.length(); i++) {
+      isSound = key.charAt(i) > ' ' && key.charAt(i) <= '~';
+    }
+    if (!isSound) {
+      throw Refusal.badRequest(
+          "an idempotency key is 1 to " + MAX_KEY_LENGTH + " visible ASCII characters");
+    }
+    return key;
+  }
+
+  /** Empty if none was given. */
+  static String home(String region, Set<String> regions) throws Refusal {
+    if (region != null && !regions.isEmpty() && !regions.contains(region)) {
+      throw Refusal.badRequest("Tenure-Home must be one of " + regions);
+    }
+    return region == null ? "" : region;
+  }
+
+  static boolean isQuorumRead(String header) throws Refusal {
+    if (header != null && !header.equalsIgnoreCase("quorum") && !header.equalsIgnoreCase("lease")) {
+      throw Refusal.badRequest("Tenure-Read must be 'quorum' or 'lease'");
+    }
+    return "quorum".equalsIgnoreCase(header);
+  }
+
+  static OptionalLong after(String query) throws Refusal {
+    String after = parameters(query).get("after");
+    if (after != null && !after.matches("[0-9]{1,18}")) {
+      throw Refusal.badRequest("'after' must be the number of an event");
+    }
+    return after == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(after));
+  }
+
+  static boolean wantsPresence(String query) throws Refusal {
+    String presence = parameters(query).getOrDefault("presence", "false");
+    if (!Set.of("", "1", "true", "0", "false").contains(presence)) {
+      throw Refusal.badRequest("'presence' needs no value, or else true or false");
+    }
+    return !presence.equals("false") && !presence.equals("0");
+  }
+
+  /** A JSON object whose values are all strings. */
+  static ByteString argumentsIn(String query) throws Refusal {
+    return query.isEmpty()
+        ? ByteString.EMPTY
+        : UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(parameters(query)));
+  }
+
+  private static Map<String, String> parameters(String query) throws Refusal {
+    Map<String, String> parameters = new LinkedHashMap<>();
+    for (String pair : query.replace('+', ' ').split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      String name = decode(parts[0]);
+      if (!pair.isEmpty()
+          && parameters.put(name, parts.length > 1 ? decode(parts[1]) : "") != null) {
+        throw Refusal.badRequest("'" + name + "' is given twice");
+      }
+    }
+    return parameters;
+  }
+
+  /** Strict, since a lenient decoder would give different byte strings the same name. */
+  static String decode(String raw) throws Refusal {
+    if (isPlain(raw)) {
+      return raw;
+    }
+    byte[] bytes = new byte[raw.length()];
+    int length = 0;
+    int i = 0;
+    while (i < raw.length()) {
+      char next = raw.charAt(i++);
+      if (next == '%') {
+        if (i + 2 > raw.length()
+            || !HexFormat.isHexDigit(raw.charAt(i))
+            || !HexFormat.isHexDigit(raw.charAt(i + 1))) {
+          throw Refusal.badRequest("the URL has a malformed percent escape");
+        }
+        next = (char) HexFormat.fromHexDigits(raw, i, i + 2);
+        i += 2;
+      }
+      bytes[length++] = (byte) next;
+    }
+    ByteString decoded = UnsafeByteOperations.unsafeWrap(bytes, 0, length);
+    if (!decoded.isValidUtf8()) {
+      throw Refusal.badRequest("the URL is not UTF-8");
+    }
+    return decoded.toStringUtf8();
+  }
+}

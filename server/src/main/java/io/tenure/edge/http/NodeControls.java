@@ -1,0 +1,20 @@
+package io.tenure.edge.http;
+
+import io.tenure.admin.ClusterControls;
+import java.util.List;
+import java.util.Optional;
+
+/** What any node tells, and lets be done, over HTTP. Any thread may call it. */
+public interface NodeControls {
+  /** Why the node cannot serve; empty if it can. */
+  List<String> obstacles();
+
+  /** In Prometheus's text format. */
+  String metrics();
+
+  /** Takes the operator's word for this node's disk, and returns the groups that were waiting. */
+  List<Integer> vouch();
+
+  /** Empty until the node has started. */
+  Optional<ClusterControls> cluster();
+}

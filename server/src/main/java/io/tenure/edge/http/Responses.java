@@ -1,0 +1,86 @@
+package io.tenure.edge.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import java.util.EnumMap;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+
+final class Responses {
+  static final JsonMapper JSON = new JsonMapper();
+
+  private static final Map<Code, String> FIRST_LINES = new EnumMap<>(Code.class);
+
+  static {
+    for (Code code : Code.values()) {
+      String type = code == Code.OK ? "application/json" : "application/problem+json";
+      FIRST_LINES.put(
+          code,
+          EncodedResponse.firstLines(code.httpStatus, type)
+              + (code.isRetryable() ? "retry-after: 1\r\n" : "")
+              + (code == Code.NOT_READ_ONLY ? "allow: POST\r\n" : ""));
+    }
+  }
+
+  /** Encoded once, since under a flood it is most of what an edge says. */
+  private static final EncodedResponse SHED =
+      EncodedResponse.of(FIRST_LINES.get(Code.OVERLOADED), encode(Result.SHED));
+
+  /** RFC 9457, with three more members. */
+  record Problem(
+      String type,
+      String title,
+      int status,
+      String detail,
+      String code,
+      boolean retryable,
+      String applied) {}
+
+  private Responses() {}
+
+  static EncodedResponse of(Result result) {
+    if (isShed(result)) {
+      return SHED;
+    }
+    String lines = FIRST_LINES.get(result.code());
+    if (!result.owner().isEmpty()) {
+      lines += "Tenure-Owner: " + result.owner() + "\r\nTenure-Epoch: " + result.epoch() + "\r\n";
+    }
+    return EncodedResponse.of(
+        lines, result.code() == Code.OK ? result.value().toByteArray() : encode(result));
+  }
+
+  static byte[] problem(Result result) {
+    return isShed(result) ? SHED.body() : encode(result);
+  }
+
+  private static boolean isShed(Result result) {
+    return result.code() == Code.OVERLOADED && result.equals(Result.SHED);
+  }
+
+  private static byte[] encode(Result result) {
+    Code code = result.code();
+    return JSON.writeValueAsBytes(
+        new Problem(
+            "about:blank",
+            HttpResponseStatus.valueOf(code.httpStatus).reasonPhrase(),
+            code.httpStatus,
+            result.value().toStringUtf8(),
+            code.word,
+            code.isRetryable(),
+            result.mayHaveApplied() ? "unknown" : "no"));
+  }
+
+  static EncodedResponse json(Object value) {
+    return EncodedResponse.of(FIRST_LINES.get(Code.OK), JSON.writeValueAsBytes(value));
+  }
+
+  static EncodedResponse text(int status, String text) {
+    return EncodedResponse.of(
+        EncodedResponse.firstLines(status, "text/plain; version=0.0.4; charset=utf-8"),
+        text.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,152 @@
+package io.tenure.edge.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.AsciiString;
+import io.tenure.admin.ClusterControls;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Lane;
+import io.tenure.edge.Result;
+import io.tenure.edge.admission.Budgets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Says what each path means, for the connections of one event loop. */
+final class Routes {
+  private static final String OBJECTS = "/v1/objects/";
+  private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
+  private static final AsciiString KEY = AsciiString.cached("idempotency-key");
+  private static final AsciiString HOME = AsciiString.cached("tenure-home");
+  private static final AsciiString READ = AsciiString.cached("tenure-read");
+
+  final EventLoop loop;
+  final Holdings holdings;
+
+  private final NodeControls node;
+  private final Lane lane;
+  private final Flusher flusher;
+
+  /** The lane is null on a node that is not an edge. */
+  Routes(NodeControls node, Lane lane, EventLoop loop, Budgets budgets) {
+    this.node = node;
+    this.lane = lane;
+    this.loop = loop;
+    this.holdings = new Holdings(budgets.holdings(), System::nanoTime);
+    this.flusher = new Flusher(loop, budgets.copies());
+  }
+
+  void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
+    String uri = request.uri();
+    int mark = uri.indexOf('?');
+    String path = mark < 0 ? uri : uri.substring(0, mark);
+    String query = mark < 0 ? "" : uri.substring(mark + 1);
+    if (path.startsWith(OBJECTS)) {
+      serveObject(request, path.substring(OBJECTS.length()).split("/", -1), query, client);
+      return;
+    }
+    if (ClusterRoutes.has(path)) {
+      ClusterControls cluster =
+          node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
+      ClusterRoutes.serve(request, path, cluster).thenAcceptAsync(client::respond, loop);
+      return;
+    }
+    if (path.equals("/v1/admin/vouch")) {
+      allow(request, POST);
+      client.respond(Responses.json(Map.of("groups", node.vouch())));
+      return;
+    }
+    switch (path) {
+      case "/healthz" -> client.respond(Responses.text(200, "ok\n"));
+      case "/readyz" -> {
+        List<String> obstacles = node.obstacles();
+        String text = obstacles.isEmpty() ? "ready" : String.join("\n", obstacles);
+        client.respond(Responses.text(obstacles.isEmpty() ? 200 : 503, text + "\n"));
+      }
+      case "/metrics" -> client.respond(Responses.text(200, node.metrics()));
+      case "/v1/admin/shards" -> {
+        allow(request, GET, HEAD);
+        answer(client, edge().inspector().shards());
+      }
+      default -> {
+        String[] segments =
+            path.startsWith(ADMIN_OBJECTS)
+                ? path.substring(ADMIN_OBJECTS.length()).split("/", -1)
+                : new String[0];
+        if (segments.length != 2) {
+          throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
+        }
+        allow(request, GET, HEAD);
+        answer(client, edge().inspector().object(Inputs.object(segments[0], segments[1])));
+      }
+    }
+  }
+
+  private void serveObject(
+      FullHttpRequest request, String[] segments, String query, HttpConnection client)
+      throws Refusal {
+    if (segments.length != 2 && segments.length != 3) {
+      throw Refusal.badRequest(
+          "the path is /v1/objects/{type}/{name}/{method}; write a slash in a name as %2F");
+    }
+    HttpHeaders headers = request.headers();
+    String object = Inputs.object(segments[0], segments[1]);
+    String home = Inputs.home(headers.get(HOME), edge().regions());
+    if (segments.length == 2) {
+      var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
+      socket.seated(lane.join(object, home, Inputs.after(query), socket));
+      return;
+    }
+    allow(request, POST, GET, HEAD);
+    boolean isPost = request.method().equals(POST);
+    String key = Inputs.key(headers.get(KEY));
+    var invocation =
+        new Invocation(
+            object,
+            Inputs.method(Inputs.decode(segments[2])),
+            isPost ? bodyOf(request) : Inputs.argumentsIn(query),
+            !isPost,
+            isPost ? key : "",
+            home,
+            Inputs.isQuorumRead(headers.get(READ)));
+    lane.call(client.share, invocation, result -> client.respond(Responses.of(result)));
+  }
+
+  private static ByteString bodyOf(FullHttpRequest request) {
+    return UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(request.content()));
+  }
+
+  private static void answer(HttpConnection client, CompletableFuture<?> future) {
+    future.whenComplete(
+        (value, failure) ->
+            client.respond(
+                failure == null
+                    ? Responses.json(value)
+                    : Responses.of(
+                        Result.refusal(Code.UNAVAILABLE, "no replica answered in time"))));
+  }
+
+  static void allow(FullHttpRequest request, HttpMethod... methods) throws Refusal {
+    if (!Arrays.asList(methods).contains(request.method())) {
+      throw Refusal.badRequest("this path takes " + methods[0] + ", not " + request.method());
+    }
+  }
+
+  private Lane edge() throws Refusal {
+    if (lane == null) {
+      throw new Refusal(Code.NOT_FOUND, "this node is not an edge");
+    }
+    return lane;
+  }
+}

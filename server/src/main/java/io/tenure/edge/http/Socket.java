@@ -1,0 +1,311 @@
+package io.tenure.edge.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.tenure.edge.Code;
+import io.tenure.edge.Event;
+import io.tenure.edge.Result;
+import io.tenure.edge.Subscriber;
+import io.tenure.edge.View;
+import io.tenure.edge.rooms.RoomMember;
+import java.nio.ByteBuffer;
+
+/** One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. */
+final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber {
+  /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
+  private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
+
+  /** Netty's own close frame would overtake the answers that the writer has gathered. */
+  private static final WebSocketDecoderConfig DECODING =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(MAX_FRAME_BYTES)
+          .closeOnProtocolViolation(false)
+          .build();
+
+  /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
+  private static final int MAX_UNANSWERED = 1024;
+
+  private static final WebSocketCloseStatus STOPPING =
+      new WebSocketCloseStatus(
+          WebSocketCloseStatus.SERVICE_RESTART.code(), "this edge stops; resume with ?after=");
+  private static final WebSocketCloseStatus STRANDED =
+      new WebSocketCloseStatus(
+          WebSocketCloseStatus.TRY_AGAIN_LATER.code(),
+          "this edge cannot reach the object; resume at another with ?after=");
+
+  private final Channel channel;
+  private final Holding holding;
+  private final Flusher flusher;
+  private final boolean wantsViews;
+  private final ChannelFutureListener leaveOnClose = _ -> leave();
+  private FullHttpRequest upgrade;
+  private HttpConnection connection;
+  private SocketWriter writer;
+  private RoomMember seat;
+  private int unanswered;
+  private long restNanos;
+  private boolean isResting;
+
+  /**
+   * Null until the client has to go to another edge. From then on calls are ignored, so all that go
+   * unanswered are safe to send again.
+   */
+  private WebSocketCloseStatus dismissal;
+
+  Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher, boolean wantsViews)
+      throws Refusal {
+    HttpHeaders headers = request.headers();
+    if (!request.method().equals(HttpMethod.GET)
+        || !headers.containsValue(CONNECTION, HttpHeaderValues.UPGRADE, true)
+        || !headers.contains(UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+        || !headers.contains(SEC_WEBSOCKET_VERSION, "13", false)
+        || !headers.contains(SEC_WEBSOCKET_KEY)) {
+      throw Refusal.badRequest("this path takes a WebSocket; for a call, add /{method}");
+    }
+    this.upgrade = request.replace(Unpooled.EMPTY_BUFFER);
+    this.connection = connection;
+    this.holding = connection.holding;
+    this.channel = connection.context().channel();
+    this.flusher = flusher;
+    this.wantsViews = wantsViews;
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+  }
+
+  void seated(RoomMember seat) {
+    this.seat = seat;
+    channel.closeFuture().addListener(leaveOnClose);
+  }
+
+  /** Later, because a write that fails can close the channel while the room is going round. */
+  private void leave() {
+    channel.eventLoop().execute(seat::leave);
+  }
+
+  @Override
+  public void joined(long number) {
+    ChannelPipeline pipeline = channel.pipeline();
+    if (channel.isActive()) {
+      // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
+      // frames,
+      // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
+      pipeline.remove(HttpRequestDecoder.class);
+      pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
+      new WebSocketServerHandshaker13(upgrade.uri(), null, DECODING).handshake(channel, upgrade);
+    }
+    if (channel.isActive()) {
+      pipeline.remove(connection);
+      pipeline.addLast(new FrameAggregator(MAX_FRAME_BYTES, holding), this);
+      channel.config().setAutoRead(true);
+      writer =
+          new SocketWriter(pipeline.context(WebSocketFrameEncoder.class), flusher, seat::resume);
+      write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number));
+    }
+    upgrade = null;
+    connection = null;
+  }
+
+  @Override
+  public void refused(Result why) {
+    channel.closeFuture().removeListener(leaveOnClose);
+    channel.eventLoop().execute(() -> connection.respond(Responses.of(why)));
+  }
+
+  @Override
+  public void event(Event event) {
+    write(event.encodedBy(Frames::event));
+  }
+
+  @Override
+  public boolean wantsViews() {
+    return wantsViews;
+  }
+
+  @Override
+  public void view(View view) {
+    write(view.encodedBy(Frames::view));
+  }
+
+  @Override
+  public void reset(long number) {
+    write(Frames.reset(number));
+  }
+
+  @Override
+  public void stranded() {
+    if (writer != null) {
+      dismiss(STRANDED);
+    }
+  }
+
+  @Override
+  public boolean isReady() {
+    return writer != null && writer.isReady();
+  }
+
+  private void write(ByteBuffer frame) {
+    if (writer != null) {
+      writer.write(frame);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    switch (frame) {
+      case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
+      case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
+      case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
+      case TextWebSocketFrame _ when restNanos > 0 && refuseUnread(frame.content()) -> {}
+      case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()));
+      case PingWebSocketFrame _ -> {
+        if (channel.isWritable()) {
+          context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+        }
+      }
+      case PongWebSocketFrame _ -> {}
+      default ->
+          answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
+    }
+  }
+
+  /** Under a flood most frames end here, and parsing them would be most of what they cost. */
+  private boolean refuseUnread(ByteBuf text) {
+    String id = CallFrame.leadingId(text);
+    if (id != null) {
+      seat.countRefusal();
+      answer(id, Result.SHED);
+    }
+    return id != null;
+  }
+
+  private void receive(byte[] text) {
+    var frame = new CallFrame();
+    try {
+      frame.read(text);
+    } catch (Refusal refusal) {
+      answer(frame.id, refusal.result());
+      return;
+    }
+    if (frame.presence == null) {
+      call(frame);
+    } else if (wantsViews) {
+      seat.present(frame.presence);
+    } else {
+      answer(
+          frame.id,
+          Result.refusal(Code.BAD_REQUEST, "for presence, open the socket with ?presence"));
+    }
+  }
+
+  private void call(CallFrame frame) {
+    countUnanswered(1);
+    String id = frame.id;
+    seat.call(
+        frame.method,
+        frame.arguments,
+        frame.key,
+        result -> {
+          answer(id, result);
+          holding.wrote(result.value().size());
+          countUnanswered(-1);
+        });
+  }
+
+  private void countUnanswered(int change) {
+    unanswered += change;
+    readIfAllowed();
+    closeIfDismissed();
+  }
+
+  private void dismiss(WebSocketCloseStatus why) {
+    dismissal = why;
+    closeIfDismissed();
+  }
+
+  private void closeIfDismissed() {
+    if (dismissal != null && unanswered == 0) {
+      writer.close(dismissal, dismissal.reasonText());
+    }
+  }
+
+  /**
+   * What gathers meanwhile then costs one read and one write, and not one of each for each call.
+   */
+  @Override
+  public void rest(long nanos) {
+    restNanos = nanos;
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (restNanos > 0) {
+      channel.eventLoop().schedule(() -> setResting(false), restNanos, NANOSECONDS);
+      restNanos = 0;
+      setResting(true);
+      writer.flush();
+    }
+  }
+
+  private void setResting(boolean resting) {
+    isResting = resting;
+    readIfAllowed();
+  }
+
+  private void readIfAllowed() {
+    channel.config().setAutoRead(!isResting && unanswered < MAX_UNANSWERED);
+  }
+
+  private void answer(String id, Result result) {
+    write(Frames.answer(id, result));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Holding.Shed) {
+      writer.closeNow(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));
+      context.close();
+    } else if (event instanceof ConnectionDrainer.Bell) {
+      dismiss(STOPPING);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException) {
+      writer.close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a call's arguments are at most 1 MiB");
+    } else if (cause instanceof CorruptedWebSocketFrameException corrupt && !writer.isClosing()) {
+      writer.closeNow(new CloseWebSocketFrame(corrupt.closeStatus()));
+    } else {
+      HttpConnection.close(context, cause);
+    }
+  }
+}

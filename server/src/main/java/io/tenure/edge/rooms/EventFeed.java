@@ -1,0 +1,150 @@
+package io.tenure.edge.rooms;
+
+import io.tenure.cluster.GroupClient;
+import io.tenure.edge.Event;
+import io.tenure.edge.admission.Budget;
+import io.tenure.wire.Events;
+import io.tenure.wire.Question;
+import io.tenure.wire.ReadEvents;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Gives each seat of a room every event once, in order. New events come from the owner. Whatever a
+ * seat has missed, by joining late or through a failover, comes from storage.
+ */
+final class EventFeed {
+  private final String object;
+  private final GroupClient groupClient;
+  private final Set<RoomMember> seats = new LinkedHashSet<>();
+  private final Set<RoomMember> behind = new LinkedHashSet<>();
+
+  /** New events, kept only while somebody is behind, who would otherwise chase them for ever. */
+  private final RecentEvents recent;
+
+  private int shard;
+  private long latest;
+  private boolean fetching;
+
+  EventFeed(String object, GroupClient groupClient, Budget.Share keptByLane) {
+    this.recent = new RecentEvents(keptByLane);
+    this.object = object;
+    this.groupClient = groupClient;
+  }
+
+  int size() {
+    return seats.size();
+  }
+
+  boolean isEmpty() {
+    return seats.isEmpty();
+  }
+
+  Collection<RoomMember> seats() {
+    return seats;
+  }
+
+  /** The owner has said that the events up to this one are durable. */
+  void reached(int shard, long number) {
+    this.shard = shard;
+    if (number > latest) {
+      latest = number;
+      seats.stream().filter(seat -> seat.next <= latest).forEachOrdered(behind::add);
+    }
+  }
+
+  void add(RoomMember seat) {
+    seat.next = seat.after.orElse(latest) + 1;
+    seats.add(seat);
+    seat.subscriber.joined(seat.next - 1);
+    if (seat.next <= latest) {
+      behind.add(seat);
+    }
+  }
+
+  void remove(RoomMember seat) {
+    seats.remove(seat);
+    behind.remove(seat);
+    if (behind.isEmpty()) {
+      recent.clear();
+    }
+  }
+
+  void publish(Events events) {
+    for (Event event : unpack(events)) {
+      latest = Math.max(latest, event.number);
+      for (RoomMember seat : seats) {
+        if (!offer(seat, event) && seat.next < event.number) {
+          behind.add(seat);
+        }
+      }
+      if (!behind.isEmpty()) {
+        recent.keep(event);
+      }
+    }
+    catchUp();
+  }
+
+  void catchUp() {
+    long oldestWanted = Long.MAX_VALUE;
+    for (RoomMember seat : behind) {
+      while (seat.subscriber.isReady() && recent.get(seat.next) != null) {
+        offer(seat, recent.get(seat.next));
+      }
+      if (seat.subscriber.isReady() && seat.next <= latest) {
+        oldestWanted = Math.min(oldestWanted, seat.next);
+      }
+    }
+    behind.removeIf(seat -> seat.next > latest);
+    if (behind.isEmpty()) {
+      recent.clear();
+    } else if (oldestWanted != Long.MAX_VALUE && !fetching) {
+      fetchFrom(oldestWanted);
+    }
+  }
+
+  private void fetchFrom(long first) {
+    fetching = true;
+    ReadEvents.Builder read = ReadEvents.newBuilder().setAfter(first - 1).setUpTo(latest);
+    groupClient.ask(
+        shard,
+        Question.newBuilder().setObject(object).setReadEvents(read),
+        () -> fetching = !behind.isEmpty(),
+        answer -> fetched(first, answer.getEvents()));
+  }
+
+  private void fetched(long firstWanted, Events page) {
+    fetching = false;
+    List<Event> events = unpack(page);
+    for (RoomMember seat : behind) {
+      if (seat.subscriber.isReady()) {
+        if (page.getFirst() > firstWanted && seat.next < page.getFirst()) {
+          seat.next = page.getFirst();
+          seat.subscriber.reset(seat.next - 1);
+        }
+        events.forEach(event -> offer(seat, event));
+      }
+    }
+    catchUp();
+  }
+
+  private static boolean offer(RoomMember seat, Event event) {
+    if (seat.next != event.number) {
+      return false;
+    }
+    seat.next++;
+    seat.subscriber.event(event);
+    return true;
+  }
+
+  private static List<Event> unpack(Events events) {
+    List<Event> unpacked = new ArrayList<>(events.getDataCount());
+    for (int i = 0; i < events.getDataCount(); i++) {
+      unpacked.add(new Event(events.getFirst() + i, events.getData(i)));
+    }
+    return unpacked;
+  }
+}

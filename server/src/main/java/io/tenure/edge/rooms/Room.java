@@ -1,0 +1,188 @@
+package io.tenure.edge.rooms;
+
+import io.tenure.cluster.GroupClient;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Subscriber;
+import io.tenure.edge.routing.Hint;
+import io.tenure.edge.routing.Hosts;
+import io.tenure.edge.routing.RoutedCall;
+import io.tenure.edge.routing.Router;
+import io.tenure.wire.Events;
+import io.tenure.wire.PresenceView;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Subscribe;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * A lane's sockets on one object, behind a single subscription to its owner. On any trouble it
+ * subscribes afresh, and the sockets notice nothing but the wait, unless they are {@link
+ * UnreachableOwnerDetector stranded}.
+ */
+public final class Room implements Hosts.Listener {
+  private static final long RESUBSCRIBE_NANOS = Duration.ofMillis(250).toNanos();
+
+  final String object;
+  final EventFeed feed;
+  final EdgePresence edgePresence;
+  final SocketCalls calls;
+
+  private final Router router;
+  private final RoomPace pace;
+  private final UnreachableOwnerDetector stranding = new UnreachableOwnerDetector();
+  private final Runnable onClose;
+  private final Set<RoomMember> joining = new LinkedHashSet<>();
+  private Hosts.Sent subscription;
+  private long lastSubscriptionId;
+
+  /** A join is on its way to the owner, or the room is pausing after one that failed. */
+  private boolean asking;
+
+  private boolean closed;
+
+  public Room(String object, Router router, GroupClient groupClient, Runnable onClose) {
+    this.object = object;
+    this.router = router;
+    this.pace = new RoomPace(router.context.nanoTime());
+    this.onClose = onClose;
+    this.feed = new EventFeed(object, groupClient, router.recentEvents);
+    this.edgePresence = new EdgePresence(router.context);
+    this.calls = new SocketCalls(this, router);
+  }
+
+  public RoomMember join(Subscriber subscriber, String home, OptionalLong after) {
+    var seat = new RoomMember(this, router.context.random().nextLong(), subscriber, home, after);
+    joining.add(seat);
+    // Not within this call, so that the caller has its seat before it hears anything.
+    router.context.loop().execute(this::proceed);
+    return seat;
+  }
+
+  void leave(RoomMember seat) {
+    joining.remove(seat);
+    feed.remove(seat);
+    edgePresence.remove(seat);
+    proceed();
+  }
+
+  /** Takes the next step toward a room that is subscribed with everybody seated, or else gone. */
+  void proceed() {
+    if (asking || closed) {
+      return;
+    }
+    if (joining.isEmpty() && feed.isEmpty() && calls.isEmpty()) {
+      closed = true;
+      edgePresence.report();
+      unsubscribe();
+      onClose.run();
+    } else if (subscription == null || !joining.isEmpty()) {
+      askOwner();
+    }
+  }
+
+  /** Joiners share one round trip, begun after they came, so none is told an old event number. */
+  private void askOwner() {
+    asking = true;
+    List<RoomMember> joiners = List.copyOf(joining);
+    Subscribe subscribe =
+        subscription != null
+            ? null
+            : Subscribe.newBuilder().setReplaces(lastSubscriptionId).build();
+    new RoutedCall(
+            router,
+            Invocation.join(object, joiners.isEmpty() ? "" : joiners.getFirst().home),
+            subscribe,
+            (result, reply, shard) -> {
+              List<RoomMember> waiting = joiners.stream().filter(joining::remove).toList();
+              if (result.code() == Code.OK) {
+                ownerAnswered(
+                    waiting,
+                    reply,
+                    new Hint(shard, result.owner(), reply.getTenancy(), reply.getEpoch()));
+              } else {
+                waiting.forEach(seat -> seat.subscriber.refused(result));
+                pause();
+              }
+            })
+        .start(this::holderIsCutOff);
+  }
+
+  private void holderIsCutOff(Hint holder) {
+    if (stranding.isProvenBy(holder, router.context.nanoTime())) {
+      feed.seats().forEach(seat -> seat.subscriber.stranded());
+    }
+  }
+
+  private void ownerAnswered(List<RoomMember> joiners, Reply reply, Hint route) {
+    stranding.ownerReached();
+    if (reply.getSubscribed()) {
+      subscription = router.hosts.subscribed(reply.getId(), route, this);
+      lastSubscriptionId = reply.getId();
+      edgePresence.subscribed(subscription, reply.getWantsIds(), feed.seats());
+      calls.subscribed(subscription, reply.getReadOnlyMethodsList());
+    }
+    feed.reached(route.shard(), reply.getLastEvent());
+    joiners.forEach(feed::add);
+    joiners.forEach(edgePresence::add);
+    feed.catchUp();
+    asking = false;
+    if (reply.getSubscribed() && router.rosters.hasEnded(route)) {
+      lost(false);
+    } else {
+      proceed();
+    }
+  }
+
+  private void pause() {
+    long pauseNanos = router.context.random().nextLong(RESUBSCRIBE_NANOS);
+    router
+        .context
+        .loop()
+        .after(
+            pauseNanos,
+            () -> {
+              asking = false;
+              proceed();
+            });
+  }
+
+  @Override
+  public void events(Events events) {
+    feed.publish(events);
+    pace.delivered(
+            events.getDataCount(),
+            feed.size(),
+            router.calls.admission.pressure(),
+            router.context.nanoTime())
+        .ifPresent(rate -> router.hosts.pace(subscription, rate));
+  }
+
+  @Override
+  public void view(PresenceView view) {
+    edgePresence.show(view);
+  }
+
+  @Override
+  public void lost(boolean blameRoute) {
+    if (blameRoute && subscription != null) {
+      router.hints.evict(object, subscription.route());
+    }
+    unsubscribe();
+    calls.giveUpAttempts();
+    proceed();
+  }
+
+  void unsubscribe() {
+    if (subscription != null) {
+      subscription.forget();
+      router.hosts.unsubscribe(subscription.route().host(), subscription.id());
+      subscription = null;
+      edgePresence.unsubscribed();
+      calls.unsubscribed();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.tenure.edge.rooms;
+
+import com.google.protobuf.ByteString;
+import io.tenure.edge.Client;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Result;
+import io.tenure.edge.Subscriber;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** One subscriber's place in a room. */
+public final class RoomMember {
+  final Subscriber subscriber;
+  final Client client = new Client();
+  final String home;
+  final OptionalLong after;
+
+  /** The number of the event that it is owed next. */
+  long next;
+
+  /** Its latest call that may write, and has been sent, by the room's count of calls. */
+  long lastWriteSent;
+
+  /** Its read that is waiting to share a call, or null. */
+  Invocation gatheringRead;
+
+  private final Room room;
+  private final long id;
+
+  RoomMember(Room room, long id, Subscriber subscriber, String home, OptionalLong after) {
+    this.room = room;
+    this.id = id;
+    this.subscriber = subscriber;
+    this.home = home;
+    this.after = after;
+  }
+
+  /** How others in the room, and the object, know it. */
+  public String id() {
+    return HexFormat.of().toHexDigits(id);
+  }
+
+  /** Replaces the JSON that views show for it. */
+  public void present(ByteString data) {
+    room.edgePresence.update(this, data);
+  }
+
+  /** Of the calls made here, those that apply do so in the order made. */
+  public void call(String method, ByteString arguments, String key, Consumer<Result> then) {
+    room.calls.call(
+        this, new Invocation(room.object, method, arguments, false, key, "", false), then);
+  }
+
+  /** The subscriber, which is about to {@link Subscriber#rest rest}, refused a call by itself. */
+  public void countRefusal() {
+    room.calls.countRefusal();
+  }
+
+  /** The subscriber has become {@link Subscriber#isReady ready} again. */
+  public void resume() {
+    room.feed.catchUp();
+    room.edgePresence.catchUp(this);
+  }
+
+  public void leave() {
+    room.leave(this);
+  }
+}

@@ -1,0 +1,54 @@
+package io.tenure.edge.rooms;
+
+import io.tenure.flow.Pressure;
+import java.time.Duration;
+import java.util.OptionalInt;
+
+/**
+ * The rate of events that a lane can deliver to one room. Writers may be at other edges, so a lane
+ * that a big room is swamping has to ask the owner to slow down; the queue then forms there.
+ */
+final class RoomPace {
+  /** Fewer deliveries a second than this are not what is crowding the lane. */
+  private static final double HEAVY_DELIVERIES = 100_000;
+
+  private static final long WINDOW_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** A backlog of seconds would take five times as long to clear at four fifths of the rate. */
+  private static final int FAR_BEHIND = 10 * Pressure.FULL;
+
+  /**
+   * A quiet room is no sign that the rush is over: slow commits make it quiet too, and the calls
+   * behind them come all at once. A rising limit that has not crowded the lane for so long is one.
+   */
+  private static final long CALM_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private long windowStartNanos;
+  private int events;
+  private double limit;
+  private long crowdedNanos;
+
+  RoomPace(long nowNanos) {
+    windowStartNanos = nowNanos;
+  }
+
+  /** Returns the events a second to ask for, if it is time to ask. */
+  OptionalInt delivered(int count, int seats, int lanePressure, long nowNanos) {
+    events += count;
+    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+      return OptionalInt.empty();
+    }
+    double rate = events * 1e9 / (nowNanos - windowStartNanos);
+    windowStartNanos = nowNanos;
+    events = 0;
+    if (lanePressure > Pressure.FULL && rate * seats > HEAVY_DELIVERIES) {
+      limit = (lanePressure > FAR_BEHIND ? 0.5 : 0.8) * rate;
+      crowdedNanos = nowNanos;
+    } else if (nowNanos - crowdedNanos > CALM_NANOS) {
+      limit = 0;
+    } else if (limit <= 2 * rate) {
+      limit *= 1.05;
+    }
+    return limit == 0 ? OptionalInt.empty() : OptionalInt.of((int) Math.ceil(limit));
+  }
+}

@@ -1,0 +1,190 @@
+package io.tenure.edge.rooms;
+
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Result;
+import io.tenure.edge.routing.Hint;
+import io.tenure.edge.routing.Hosts;
+import io.tenure.edge.routing.PendingCall;
+import io.tenure.edge.routing.Router;
+import io.tenure.edge.routing.SharedReads;
+import io.tenure.wire.Order;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The calls of a room's sockets. They are numbered within the room's subscription. A new one voids
+ * whatever is still on its way, so the unanswered calls are resent, in order and under their keys.
+ */
+final class SocketCalls {
+  private final Room room;
+  private final Router router;
+  private final Set<SocketCall> unanswered = new LinkedHashSet<>();
+  private final SharedReads<SocketCall> reads;
+  private Hosts.Sent subscription;
+  private List<String> readOnlyMethods = List.of();
+  private long lastOrder;
+  private long callCount;
+
+  /** The host ended the latest subscription because it was overloaded. */
+  private boolean wasShed;
+
+  SocketCalls(Room room, Router router) {
+    this.room = room;
+    this.router = router;
+    this.reads =
+        new SharedReads<>(
+            router.context,
+            router.sharedSocketReads,
+            (_, readers, ended) -> readers.getFirst().sendFor(readers, ended));
+  }
+
+  boolean isEmpty() {
+    return unanswered.isEmpty();
+  }
+
+  void subscribed(Hosts.Sent subscription, List<String> readOnlyMethods) {
+    this.subscription = subscription;
+    this.readOnlyMethods = readOnlyMethods;
+    lastOrder = 0;
+    wasShed = false;
+    List.copyOf(unanswered).forEach(SocketCall::resend);
+  }
+
+  void unsubscribed() {
+    subscription = null;
+    reads.clear();
+  }
+
+  void giveUpAttempts() {
+    unanswered.forEach(PendingCall::giveUpAttempt);
+  }
+
+  void call(RoomMember seat, Invocation invocation, Consumer<Result> then) {
+    if (!router.calls.letsIn(seat.client, room.object)) {
+      then.accept(Result.SHED);
+      boolean isPushy = seat.client.isPushy(router.context.nanoTime());
+      long restNanos = isPushy ? router.calls.admission.beginRest(seat.client) : 0;
+      if (restNanos > 0) {
+        seat.subscriber.rest(restNanos);
+      }
+      return;
+    }
+    var call = new SocketCall(seat, invocation, then);
+    if (router.calls.admit(call)) {
+      unanswered.add(call);
+      if (subscription != null) {
+        call.sendOrShare();
+      }
+    }
+  }
+
+  void countRefusal() {
+    router.calls.admission.countRefusal();
+  }
+
+  private final class SocketCall extends PendingCall implements Hosts.Listener {
+    private final RoomMember seat;
+    private final Consumer<Result> then;
+    private final long serial = ++callCount;
+
+    /** The calls that the present attempt answers. */
+    private List<SocketCall> sharers = List.of(this);
+
+    private Runnable onAnswer = () -> {};
+
+    SocketCall(RoomMember seat, Invocation invocation, Consumer<Result> then) {
+      super(invocation, router.calls);
+      this.seat = seat;
+      this.then = then;
+    }
+
+    /** An unkeyed read leaves no record, so running it again might show it a later write. */
+    void resend() {
+      giveUpAttempt();
+      sharers = List.of(this);
+      if (isPlainRead() && seat.lastWriteSent > serial) {
+        fail(Code.UNAVAILABLE, "the owner changed, and a later call may already have been applied");
+      } else {
+        send();
+      }
+    }
+
+    void sendOrShare() {
+      if (seat.gatheringRead != null) {
+        // This call must not overtake it.
+        reads.hurry(seat.gatheringRead);
+      }
+      if (isPlainRead()) {
+        seat.gatheringRead = invocation;
+        reads.add(invocation, this);
+      } else {
+        send();
+      }
+    }
+
+    void sendFor(List<SocketCall> readers, Runnable ended) {
+      readers.forEach(reader -> reader.seat.gatheringRead = null);
+      sharers = readers;
+      onAnswer = ended;
+      send();
+    }
+
+    private void send() {
+      if (!isPlainRead()) {
+        seat.lastWriteSent = Math.max(seat.lastWriteSent, serial);
+      }
+      Order.Builder order =
+          Order.newBuilder().setSubscription(subscription.id()).setNumber(++lastOrder);
+      Hint route = subscription.route();
+      sent = router.hosts.send(route, toCall(route.shard()).setOrder(order), this);
+    }
+
+    private boolean isPlainRead() {
+      return invocation.key().isEmpty() && readOnlyMethods.contains(invocation.method());
+    }
+
+    @Override
+    public void replied(Reply reply) {
+      Code code = Code.of(reply.getStatus());
+      String host = sent.route().host();
+      if (code == Code.OVERLOADED && subscription != null) {
+        // The host has ended the subscription, so that no later call overtakes this one. The calls
+        // that are out will each still be answered.
+        wasShed = true;
+        room.unsubscribe();
+      } else if (reply.getStatus() == Status.NOT_HERE && wasShed) {
+        // It was on its way at the time. Sending it again would only add to the flood.
+        code = Code.OVERLOADED;
+        reply =
+            reply.toBuilder().setStatus(Status.OVERLOADED).setValue(Result.SHED.value()).build();
+      } else if (code == null) {
+        lost(false);
+        return;
+      }
+      sent = null;
+      for (SocketCall call : sharers) {
+        if (!call.isFinished()) {
+          call.finish(code, reply, host);
+        }
+      }
+    }
+
+    @Override
+    public void lost(boolean blameRoute) {
+      room.lost(blameRoute);
+    }
+
+    @Override
+    public void answered(Result result, Reply reply) {
+      unanswered.remove(this);
+      onAnswer.run();
+      then.accept(result);
+      room.proceed();
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.tenure.edge.routing;
+
+import io.micrometer.core.instrument.Counter;
+import io.tenure.cluster.Context;
+import io.tenure.edge.Invocation;
+import java.util.Optional;
+
+/**
+ * Where to send a call whose object has no hint, without asking the directory. Most objects were
+ * created in the region that calls them, and so live where a new name would be put.
+ *
+ * <p>A right guess saves a round trip and a wrong one costs one, so a lane guesses only while most
+ * would be right. It goes on keeping score while it asks, which tells it when to start again.
+ */
+final class Guesses {
+  /** The score is an average over about so many of the latest names. */
+  private static final int REMEMBERED = 64;
+
+  private final Context context;
+  private final Candidates candidates;
+  private final Counter made;
+  private final Counter wrong;
+  private double shareRight = 1;
+
+  Guesses(Context context, Candidates candidates) {
+    this.context = context;
+    this.candidates = candidates;
+    this.made = context.meters().counter("tenure.edge.guesses");
+    this.wrong = context.meters().counter("tenure.edge.guesses.wrong");
+  }
+
+  /** Empty if it is better to ask. A guess never leaves the region, where a wrong one is dear. */
+  Optional<Hint> make(Invocation invocation) {
+    String here = context.self().getRegion();
+    boolean isWantedElsewhere = !invocation.home().isEmpty() && !invocation.home().equals(here);
+    if (shareRight < 0.5 || isWantedElsewhere) {
+      return Optional.empty();
+    }
+    int shard = likelyHome(invocation.object());
+    Optional<String> host =
+        candidates
+            .choose(invocation.object(), shard)
+            .filter(chosen -> context.layout().regionOf(chosen).equals(here));
+    host.ifPresent(_ -> made.increment());
+    return host.map(chosen -> new Hint(shard, chosen, 0, 0));
+  }
+
+  /** A name that had no hint turns out to have this home. */
+  void score(String object, int home, boolean wasGuessed) {
+    boolean isRight = home == likelyHome(object);
+    shareRight += ((isRight ? 1 : 0) - shareRight) / REMEMBERED;
+    if (wasGuessed && !isRight) {
+      wrong.increment();
+    }
+  }
+
+  private int likelyHome(String object) {
+    return context.layout().shardForNew(object, context.self().getRegion());
+  }
+}

@@ -1,0 +1,37 @@
+package io.tenure.edge.routing;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+
+/** A bounded cache of hints, which any thread may use. */
+public final class Hints {
+  /** A hint takes about 250 bytes, and so do this many characters of a name, at worst. */
+  private static final int CHARACTERS_PER_HINT = 100;
+
+  private final Cache<String, Hint> cache;
+
+  /** A hint with a long name counts as several. */
+  public Hints(long capacity) {
+    cache =
+        Caffeine.newBuilder()
+            .maximumWeight(capacity)
+            .weigher((String object, Hint _) -> 1 + object.length() / CHARACTERS_PER_HINT)
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** Returns null if not even the object's shard is known. */
+  public Hint of(String object) {
+    return cache.getIfPresent(object);
+  }
+
+  /** A higher epoch beats a lower. */
+  public void learn(String object, Hint hint) {
+    cache.asMap().merge(object, hint, (old, fresh) -> fresh.epoch() >= old.epoch() ? fresh : old);
+  }
+
+  /** Keeps the shard, and keeps any hint that has arrived since. */
+  public void evict(String object, Hint stale) {
+    cache.asMap().replace(object, stale, Hint.homeOnly(stale.shard()));
+  }
+}

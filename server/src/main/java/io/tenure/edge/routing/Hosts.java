@@ -1,0 +1,293 @@
+package io.tenure.edge.routing;
+
+import com.google.protobuf.Message;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.Events;
+import io.tenure.wire.Group;
+import io.tenure.wire.Pace;
+import io.tenure.wire.Ping;
+import io.tenure.wire.PresenceView;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Unsubscribe;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What a lane has out with each host, attempts and subscriptions, and when to give up on them. */
+public final class Hosts {
+  private static final long SLOW_NANOS = Duration.ofMillis(700).toNanos();
+
+  /** A last resort, longer than a turn may take. Lost links and dead hosts are noticed sooner. */
+  private static final long TIMEOUT_NANOS = Duration.ofMillis(6500).toNanos();
+
+  /** A dead host's tenancy would have ended by now, so this one is alive but out of our reach. */
+  private static final long CUT_OFF_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** Resending to a host that is merely slow makes it slower, so only one call in ten may. */
+  private static final int CALLS_PER_RESEND = 10;
+
+  private static final int MAX_BUDGET = 1000 * CALLS_PER_RESEND;
+
+  /** A lost region may have had a hundred hosts, and each ping to one means dialling it. */
+  private static final int SUSPECTS_PER_TICK = 2;
+
+  public interface Listener {
+    default void replied(Reply reply) {}
+
+    default void events(Events events) {}
+
+    default void view(PresenceView view) {}
+
+    /** Nothing more will be heard. If the route is to blame, its hint should go. */
+    void lost(boolean blameRoute);
+  }
+
+  /** An attempt, or the subscription that one has started. */
+  public record Sent(
+      long id, Hint route, long sentNanos, Listener listener, Map<Long, Sent> among) {
+    public void forget() {
+      among.remove(id);
+    }
+
+    private void lose(boolean blameRoute) {
+      if (among.remove(id) != null) {
+        listener.lost(blameRoute);
+      }
+    }
+  }
+
+  private record Peer(
+      HostFailureDetector pulse, Map<Long, Sent> attempts, Map<Long, Sent> subscriptions) {
+    Stream<Sent> all() {
+      return Stream.concat(attempts.values().stream(), subscriptions.values().stream());
+    }
+  }
+
+  private final Context context;
+  private final Rosters rosters;
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final Set<Integer> troubled = new HashSet<>();
+  private final SequencedSet<String> suspects = new LinkedHashSet<>();
+  private long nextId;
+  private int budget = MAX_BUDGET;
+
+  public Hosts(Context context, Rosters rosters) {
+    this.context = context;
+    this.rosters = rosters;
+    this.nextId = context.firstId();
+  }
+
+  boolean isDown(String host) {
+    return peerOf(host).pulse().isDown();
+  }
+
+  boolean isGivenUp(String host) {
+    return peerOf(host).pulse().isGivenUp(context.nanoTime());
+  }
+
+  boolean isStopping(String host) {
+    return peerOf(host).pulse().isStopping();
+  }
+
+  boolean isCutOff(String host) {
+    return peerOf(host).pulse().downForNanos(context.nanoTime()) > CUT_OFF_NANOS;
+  }
+
+  /**
+   * One of the shard's hosts seems down. Its neighbours may be too, and finding that out for each
+   * in turn would take seconds, so all are pinged now. That also warms the links to the standbys.
+   */
+  void troubleAt(int shard) {
+    if (troubled.add(shard)) {
+      rosters.check(shard);
+      context.layout().group(shard).getHostsList().forEach(host -> peerOf(host).pulse().doubt());
+    }
+  }
+
+  public Sent send(Hint route, Call.Builder call, Listener listener) {
+    budget = Math.min(MAX_BUDGET, budget + 1);
+    var sent = track(nextId++, route, listener, peerOf(route.host()).attempts());
+    context.outbox().send(Address.host(route.host()), call.setId(sent.id()).build());
+    return sent;
+  }
+
+  public Sent subscribed(long id, Hint route, Listener listener) {
+    return track(id, route, listener, peerOf(route.host()).subscriptions());
+  }
+
+  private Sent track(long id, Hint route, Listener listener, Map<Long, Sent> among) {
+    var sent = new Sent(id, route, context.nanoTime(), listener, among);
+    among.put(id, sent);
+    return sent;
+  }
+
+  public void pace(Sent subscription, int eventsPerSecond) {
+    Pace pace =
+        Pace.newBuilder()
+            .setSubscription(subscription.id())
+            .setEventsPerSecond(eventsPerSecond)
+            .build();
+    context.outbox().send(Address.host(subscription.route().host()), pace);
+  }
+
+  public void unsubscribe(String host, long id) {
+    context.outbox().send(Address.host(host), Unsubscribe.newBuilder().setSubscription(id).build());
+  }
+
+  public void receive(String host, Message message) {
+    Peer peer = peerOf(host);
+    peer.pulse().heard(context.nanoTime());
+    if (message instanceof Reply reply) {
+      peer.pulse().saidStopping(reply.getHostIsStopping());
+      peer.pulse().saidCrowded(reply.getHostPressure() > 0);
+    }
+    switch (message) {
+      case Reply reply when peer.attempts().containsKey(reply.getId()) ->
+          peer.attempts().remove(reply.getId()).listener().replied(reply);
+      case Events events when peer.subscriptions().containsKey(events.getSubscription()) ->
+          peer.subscriptions().get(events.getSubscription()).listener().events(events);
+      case PresenceView view when peer.subscriptions().containsKey(view.getSubscription()) ->
+          peer.subscriptions().get(view.getSubscription()).listener().view(view);
+      case Unsubscribe end when peer.subscriptions().containsKey(end.getSubscription()) ->
+          peer.subscriptions().get(end.getSubscription()).lose(false);
+      // It has ended before the reply that starts it got through the output gate.
+      case Unsubscribe end when peer.attempts().containsKey(end.getSubscription()) ->
+          peer.attempts().get(end.getSubscription()).lose(false);
+      // A subscription that we had given up on has started after all.
+      case Reply reply when reply.getSubscribed() -> unsubscribe(host, reply.getId());
+      case Events events -> unsubscribe(host, events.getSubscription());
+      default -> {}
+    }
+  }
+
+  public void linkLost(String host) {
+    Peer peer = peers.get(host);
+    if (peer != null) {
+      peer.pulse().markDown(context.nanoTime());
+      lose(peer.all(), _ -> true);
+    }
+  }
+
+  public boolean awaitsSilentHost() {
+    return peers.values().stream().anyMatch(it -> it.pulse().isDown() && !it.attempts().isEmpty());
+  }
+
+  public boolean awaitsEndedTenancy() {
+    return peers.values().stream().flatMap(Peer::all).map(Sent::route).anyMatch(rosters::hasEnded);
+  }
+
+  /** Gives up on everything that was sent under a tenancy that has since ended. */
+  public void rosterChanged() {
+    lose(peers.values().stream().flatMap(Peer::all), sent -> rosters.hasEnded(sent.route()));
+  }
+
+  public void tick() {
+    long nowNanos = context.nanoTime();
+    budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
+    troubled.clear();
+    doubtSomeSuspects(nowNanos);
+    HostFailureDetector.Pauses pauses =
+        HostFailureDetector.Pauses.among(
+            count(peer -> !peer.subscriptions().isEmpty()), count(peer -> peer.pulse().isDown()));
+    for (var entry : List.copyOf(peers.entrySet())) {
+      Peer peer = entry.getValue();
+      boolean wasDown = peer.pulse().isDown();
+      if (peer.pulse()
+          .tick(nowNanos, !peer.attempts().isEmpty(), !peer.subscriptions().isEmpty(), pauses)) {
+        context.outbox().send(Address.host(entry.getKey()), Ping.getDefaultInstance());
+      }
+      if (peer.pulse().isDown() && !wasDown) {
+        suspectRegionOf(entry.getKey());
+      }
+      if (peer.pulse().isDown()) {
+        // What it holds a lease for can go nowhere else until its tenancy ends. The rest can.
+        peer.all().forEach(sent -> troubleAt(sent.route().shard()));
+        boolean isCutOff = isCutOff(entry.getKey());
+        lose(peer.all(), sent -> isCutOff || sent.route().tenancy() == 0);
+        if (isCutOff && context.layout().node(entry.getKey()).isEmpty()) {
+          // It has left the cluster.
+          peers.remove(entry.getKey());
+        }
+      } else {
+        chaseSlowAttempts(peer, nowNanos);
+      }
+    }
+  }
+
+  /**
+   * When two hosts of a region fall silent together, it may be lost. Its clients are then about to
+   * come here, for shards that this lane has not been calling.
+   */
+  private void suspectRegionOf(String silent) {
+    Layout layout = context.layout();
+    String region = layout.regionOf(silent);
+    Predicate<String> isThere = host -> layout.regionOf(host).equals(region);
+    List<String> known = peers.keySet().stream().filter(isThere).toList();
+    if (known.stream().filter(host -> isDown(host) && !isCutOff(host)).count() >= 2) {
+      layout.groups(Group.Kind.SHARD).stream()
+          .flatMap(shard -> shard.getHostsList().stream())
+          .filter(isThere)
+          .forEach(suspects::add);
+    }
+  }
+
+  private void doubtSomeSuspects(long nowNanos) {
+    for (int left = SUSPECTS_PER_TICK; left > 0 && !suspects.isEmpty(); ) {
+      HostFailureDetector detector = peerOf(suspects.removeFirst()).pulse();
+      if (!detector.isDown() && !detector.isOverdue(nowNanos)) {
+        detector.doubt();
+        left--;
+      }
+    }
+  }
+
+  private int count(Predicate<Peer> which) {
+    return (int) peers.values().stream().filter(which).count();
+  }
+
+  private void chaseSlowAttempts(Peer peer, long nowNanos) {
+    List<Sent> timedOut = new ArrayList<>();
+    for (Sent sent : peer.attempts().values()) {
+      long ageNanos = nowNanos - sent.sentNanos();
+      if (ageNanos < SLOW_NANOS) {
+        break;
+      }
+      rosters.check(sent.route().shard());
+      if (peer.pulse().isOverdue(nowNanos)) {
+        troubleAt(sent.route().shard());
+      }
+      if (ageNanos > TIMEOUT_NANOS
+          && !peer.pulse().isBehind(nowNanos)
+          && budget >= CALLS_PER_RESEND) {
+        budget -= CALLS_PER_RESEND;
+        timedOut.add(sent);
+      }
+    }
+    timedOut.forEach(sent -> sent.lose(true));
+  }
+
+  private static void lose(Stream<Sent> candidates, Predicate<Sent> which) {
+    candidates.filter(which).toList().forEach(sent -> sent.lose(false));
+  }
+
+  private Peer peerOf(String host) {
+    return peers.computeIfAbsent(
+        host,
+        _ ->
+            new Peer(
+                new HostFailureDetector(context.nanoTime()),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>()));
+  }
+}

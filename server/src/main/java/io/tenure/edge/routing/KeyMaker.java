@@ -1,0 +1,39 @@
+package io.tenure.edge.routing;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tenure.cluster.Context;
+import java.util.UUID;
+
+/** Makes UUIDv7 keys for calls that came without one, so that the edge may safely resend them. */
+final class KeyMaker {
+  private final Context context;
+  private final long startNanos;
+
+  /** Read once, so that a wall clock which jumps back later cannot make keys look old. */
+  private long startMillis;
+
+  KeyMaker(Context context) {
+    this.context = context;
+    this.startNanos = context.nanoTime();
+    this.startMillis = context.loop().wallMillis();
+  }
+
+  String next() {
+    // The wall clock may have been behind at the start. An early key costs lookups; an old one
+    // fails.
+    long millis = Math.max(nowMillis(), context.loop().wallMillis());
+    long high = millis << 16 | 0x7000 | context.random().nextInt(0x1000);
+    long low = Long.MIN_VALUE | context.random().nextLong() >>> 2;
+    return new UUID(high, low).toString();
+  }
+
+  /** A shard has refused one of our keys as too old, and has said what time it has. */
+  void catchUpWith(long shardMillis) {
+    startMillis += Math.max(0, shardMillis - nowMillis());
+  }
+
+  private long nowMillis() {
+    return startMillis + NANOSECONDS.toMillis(context.nanoTime() - startNanos);
+  }
+}

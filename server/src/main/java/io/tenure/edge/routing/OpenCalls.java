@@ -1,0 +1,94 @@
+package io.tenure.edge.routing;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import io.tenure.cluster.Context;
+import io.tenure.edge.Client;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.edge.admission.AdmissionController;
+import io.tenure.edge.admission.Budget;
+import io.tenure.edge.admission.ReadDelayLimit;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.stream.IntStream;
+
+/** All of a lane's unanswered calls. It bounds how many there are, and how long each may take. */
+public final class OpenCalls {
+  /** As long as a failover may take, so that a client usually waits one out instead of failing. */
+  private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final int MAX_CALLS = 100_000;
+
+  final KeyMaker keys;
+  public final AdmissionController admission;
+  public final ReadDelayLimit patience = new ReadDelayLimit();
+
+  private final Context context;
+  private final SequencedSet<PendingCall> open = new LinkedHashSet<>();
+  private final Map<Code, Counter> answers = new EnumMap<>(Code.class);
+  private final Counter taken;
+  private final Timer waits;
+  private final Budget.Share arguments;
+
+  public OpenCalls(Context context, Hints hints, Budget budget) {
+    this.arguments = budget.newShare();
+    this.admission = new AdmissionController(context, hints);
+    this.context = context;
+    this.keys = new KeyMaker(context);
+    this.taken = context.meters().counter("tenure.edge.calls");
+    this.waits =
+        Timer.builder("tenure.edge.wait")
+            .serviceLevelObjectives(
+                IntStream.range(0, 14)
+                    .mapToObj(i -> Duration.ofMillis(1L << i))
+                    .toArray(Duration[]::new))
+            .register(context.meters());
+    for (Code code : Code.values()) {
+      answers.put(code, context.meters().counter("tenure.edge.answers", "code", code.word));
+    }
+  }
+
+  long nanoTime() {
+    return context.nanoTime();
+  }
+
+  /** Whether to take on a client's new call at all. */
+  public boolean letsIn(Client client, String object) {
+    return admission.admits(client, object, open.size());
+  }
+
+  /** If there is no room, the call has been answered when this returns false. */
+  public boolean admit(PendingCall call) {
+    taken.increment();
+    if (open.size() >= MAX_CALLS || arguments.isExceeded()) {
+      call.fail(Code.OVERLOADED, "this edge has too many calls waiting");
+      return false;
+    }
+    open.add(call);
+    arguments.add(call.invocation.arguments().size());
+    return true;
+  }
+
+  void finished(PendingCall call, Result result) {
+    if (open.remove(call)) {
+      arguments.add(-call.invocation.arguments().size());
+    }
+    answers.get(result.code()).increment();
+    long waitNanos = nanoTime() - call.startedNanos;
+    waits.record(waitNanos, NANOSECONDS);
+    patience.answered(waitNanos, result.owner().equals(context.self().getId()));
+  }
+
+  public void tick() {
+    long nowNanos = nanoTime();
+    while (!open.isEmpty() && nowNanos - open.getFirst().startedNanos > DEADLINE_NANOS) {
+      open.getFirst().timeOut();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.tenure.edge.routing;
+
+import com.google.protobuf.ByteString;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Result;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+
+/**
+ * A client's call, from when the edge takes it until it is answered, over however many attempts.
+ */
+public abstract class PendingCall {
+  public final Invocation invocation;
+  final long startedNanos;
+
+  /** The attempt that is out now, or null. */
+  public Hosts.Sent sent;
+
+  private final OpenCalls calls;
+  private final boolean isEdgeKey;
+  private String key;
+  private boolean hasUnknownAttempt;
+  private boolean finished;
+
+  public PendingCall(Invocation invocation, OpenCalls calls) {
+    this.invocation = invocation;
+    this.calls = calls;
+    this.startedNanos = calls.nanoTime();
+    this.isEdgeKey = invocation.key().isEmpty() && invocation.mayWrite();
+    this.key = isEdgeKey ? calls.keys.next() : invocation.key();
+  }
+
+  /** Takes the one and only answer. The reply is null if no host gave one. */
+  public abstract void answered(Result result, Reply reply);
+
+  public boolean isFinished() {
+    return finished;
+  }
+
+  public Call.Builder toCall(int shard) {
+    return Call.newBuilder()
+        .setObject(invocation.object())
+        .setShard(shard)
+        .setMethod(invocation.method())
+        .setArguments(invocation.arguments())
+        .setFromQuery(invocation.fromQuery())
+        .setKey(key)
+        .setEdgeKey(isEdgeKey)
+        .setQuorum(invocation.quorum())
+        .setCatchingUp(calls.admission.isCatchingUp());
+  }
+
+  /** Stops waiting for the attempt that is out, which may have run or may yet. */
+  public void giveUpAttempt() {
+    if (sent != null) {
+      // An attempt for a name with no home is only a trial, and cannot apply.
+      hasUnknownAttempt |= invocation.mayWrite() && sent.route().shard() != 0;
+      sent.forget();
+      sent = null;
+    }
+  }
+
+  /** Replaces a key of our own that was refused as too old, if no attempt can have used it. */
+  boolean renewKey(Reply reply) {
+    if (reply.getStatus() != Status.KEY_EXPIRED || !isEdgeKey || hasUnknownAttempt) {
+      return false;
+    }
+    calls.keys.catchUpWith(reply.getKeyClockMillis());
+    key = calls.keys.next();
+    return true;
+  }
+
+  public void finish(Code code, Reply reply, String host) {
+    calls.admission.answered(invocation.object(), host, reply);
+    if (code == Code.KEY_EXPIRED && isEdgeKey) {
+      calls.keys.catchUpWith(reply.getKeyClockMillis());
+      fail(Code.UNAVAILABLE, "the key that the edge gave this call has expired");
+      return;
+    }
+    // These outcomes are recorded under the key, so every other attempt gets the same.
+    boolean isRecorded = code == Code.REJECTED || code == Code.OBJECT_FAILED;
+    String owner = reply.getEpoch() == 0 ? "" : host;
+    finish(
+        new Result(
+            code, reply.getValue(), owner, reply.getEpoch(), hasUnknownAttempt && !isRecorded),
+        reply);
+  }
+
+  public void fail(Code code, String detail) {
+    giveUpAttempt();
+    finish(new Result(code, ByteString.copyFromUtf8(detail), "", 0, hasUnknownAttempt), null);
+  }
+
+  void timeOut() {
+    giveUpAttempt();
+    if (hasUnknownAttempt) {
+      fail(Code.TIMEOUT, "the object's owner did not answer in time");
+    } else {
+      fail(Code.UNAVAILABLE, "the object cannot be reached just now");
+    }
+  }
+
+  private void finish(Result result, Reply reply) {
+    finished = true;
+    calls.finished(this, result);
+    answered(result, reply);
+  }
+}

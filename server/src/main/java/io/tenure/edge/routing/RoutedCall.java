@@ -1,0 +1,268 @@
+package io.tenure.edge.routing;
+
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Result;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.Subscribe;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One call's way to its object: by hint, guess or directory, by redirect, and again if need be. */
+public final class RoutedCall extends PendingCall implements Hosts.Listener {
+  /** One redirect and one resend are ordinary. After that something is wrong, so back off. */
+  private static final int PROMPT_RETRIES = 2;
+
+  private static final int MAX_RETRIES = 40;
+  private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
+
+  public interface Arrival {
+    /** The reply is null if no host gave one. */
+    void arrived(Result result, Reply reply, int shard);
+  }
+
+  private final Router router;
+  private final Subscribe subscribe;
+  private final Arrival arrival;
+  private Consumer<Hint> onHolderCutOff = _ -> {};
+  private int shard;
+  private int retries;
+  private boolean contests;
+
+  /** With {@code subscribe} not null, the call starts a subscription where it arrives. */
+  public RoutedCall(Router router, Invocation invocation, Subscribe subscribe, Arrival arrival) {
+    super(invocation, router.calls);
+    this.router = router;
+    this.subscribe = subscribe;
+    this.arrival = arrival;
+  }
+
+  /** The listener hears of each redirect to a host that this edge cannot reach. */
+  public void start(Consumer<Hint> onHolderCutOff) {
+    this.onHolderCutOff = onHolderCutOff;
+    start();
+  }
+
+  public void start() {
+    if (!router.calls.admit(this)) {
+      return;
+    }
+    if (!router.context.layout().canServe()) {
+      fail(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet");
+    } else {
+      route();
+    }
+  }
+
+  void route() {
+    if (isFinished()) {
+      return;
+    }
+    Hint hint = router.hints.of(object());
+    if (hint == null && shard == 0) {
+      guessOrAsk();
+      return;
+    }
+    shard = hint == null ? shard : hint.shard();
+    boolean isHeld = hint != null && hint.namesHost() && !router.rosters.hasEnded(hint);
+    contests = isHeld && router.hosts.isCutOff(hint.host());
+    if (!isHeld || contests) {
+      sendToCandidate(shard, shard);
+    } else if (router.isBlocked(hint)) {
+      router.park(this, hint);
+    } else {
+      send(hint);
+    }
+  }
+
+  private void guessOrAsk() {
+    Optional<Hint> guess = retries == 0 ? router.guesses.make(invocation) : Optional.empty();
+    if (guess.isPresent()) {
+      send(guess.get());
+    } else {
+      router.homes.find(object(), () -> !isFinished(), this::found);
+    }
+  }
+
+  private void found(int home) {
+    if (home != 0) {
+      router.guesses.score(object(), home, /* wasGuessed= */ false);
+      settle(home);
+    } else {
+      // Only a host can tell whether the call is sound, and whether it writes.
+      String here = router.context.self().getRegion();
+      sendToCandidate(router.context.layout().shardForNew(object(), here), 0);
+    }
+  }
+
+  private void settle(int home) {
+    shard = home;
+    router.hints.learn(object(), Hint.homeOnly(home));
+    route();
+  }
+
+  private void sendToCandidate(int servingShard, int callShard) {
+    Optional<String> host = router.candidates.choose(object(), servingShard);
+    if (host.isPresent()) {
+      send(new Hint(callShard, host.get(), 0, 0));
+    } else {
+      retries = Math.max(retries, PROMPT_RETRIES);
+      retry();
+    }
+  }
+
+  private void send(Hint route) {
+    Call.Builder call = toCall(route.shard()).setChosen(route.tenancy() == 0).setContests(contests);
+    call.setGuessed(isGuess(route));
+    if (subscribe != null) {
+      call.setSubscribe(subscribe);
+    }
+    sent = router.hosts.send(route, call, this);
+  }
+
+  private boolean isGuess(Hint route) {
+    return shard == 0 && route.shard() != 0;
+  }
+
+  @Override
+  public void replied(Reply reply) {
+    if (reply.getStatus() == Status.INTERRUPTED) {
+      lost(true);
+      return;
+    }
+    Hint route = sent.route();
+    sent = null;
+    Code code = Code.of(reply.getStatus());
+    if (isGuess(route)) {
+      guessAnswered(route, code, reply);
+    } else if (route.shard() == 0) {
+      tried(code, reply);
+    } else {
+      answeredAtHome(route, code, reply);
+    }
+  }
+
+  private void guessAnswered(Hint route, Code code, Reply reply) {
+    int home = reply.getHome();
+    if (home != 0) {
+      router.guesses.score(object(), home, /* wasGuessed= */ true);
+    }
+    if (home == route.shard()) {
+      shard = home;
+      answeredAtHome(route, code, reply);
+    } else if (home != 0) {
+      settle(home);
+    } else if (reply.getStatus() == Status.NOT_HERE || code == Code.OVERLOADED) {
+      // That host's trouble may be nothing to do with this object.
+      retry();
+    } else {
+      tried(code, reply);
+    }
+  }
+
+  private void answeredAtHome(Hint route, Code code, Reply reply) {
+    if (renewKey(reply)) {
+      retry();
+    } else if (code != null) {
+      if (reply.getEpoch() != 0 && reply.getEpoch() != route.epoch()) {
+        router.hints.learn(
+            object(), new Hint(shard, route.host(), reply.getTenancy(), reply.getEpoch()));
+      }
+      finish(code, reply, route.host());
+    } else {
+      turnedAway(route, reply);
+    }
+  }
+
+  /** A host has tried the call on empty state. */
+  private void tried(Code code, Reply reply) {
+    if (code == null) {
+      create();
+    } else if (code == Code.OK || code == Code.REJECTED || code == Code.OBJECT_FAILED) {
+      router.homes.confirm(
+          object(),
+          () -> !isFinished(),
+          home -> {
+            if (home == 0) {
+              finish(code, reply, "");
+            } else {
+              settle(home);
+            }
+          });
+    } else {
+      finish(code, reply, "");
+    }
+  }
+
+  /**
+   * The claim goes beside the home record. The call itself has to wait for the directory's word.
+   */
+  private void create() {
+    String region =
+        invocation.home().isEmpty() ? router.context.self().getRegion() : invocation.home();
+    int proposed = router.context.layout().shardForNew(object(), region);
+    router.homes.create(object(), proposed, () -> !isFinished(), this::settle);
+    ClaimAhead claim = ClaimAhead.newBuilder().setShard(proposed).setObject(object()).build();
+    router
+        .candidates
+        .choose(object(), proposed)
+        .ifPresent(host -> router.context.outbox().send(Address.host(host), claim));
+  }
+
+  private void turnedAway(Hint route, Reply reply) {
+    router.hints.evict(object(), route);
+    if (reply.getStatus() == Status.REDIRECT) {
+      router.redirects.increment();
+      var holder =
+          new Hint(shard, reply.getHolder().intern(), reply.getTenancy(), reply.getEpoch());
+      router.hints.learn(object(), holder);
+      if (holder.host().equals(route.host())) {
+        router.rosters.markOrphaned(holder);
+      } else if (router.hosts.isCutOff(holder.host())) {
+        onHolderCutOff.accept(holder);
+      }
+    } else if (reply.getStatus() == Status.SHARD_UNREACHABLE) {
+      router.candidates.shun(shard, route.host());
+    }
+    retry();
+  }
+
+  @Override
+  public void lost(boolean blameRoute) {
+    if (blameRoute) {
+      router.hints.evict(object(), sent.route());
+    }
+    giveUpAttempt();
+    retry();
+  }
+
+  private void retry() {
+    router.retries.increment();
+    retries++;
+    if (retries <= PROMPT_RETRIES) {
+      route();
+    } else if (retries <= MAX_RETRIES) {
+      long pauseNanos =
+          Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(retries - PROMPT_RETRIES, 5));
+      long jitteredNanos = router.context.random().nextLong(pauseNanos / 2, pauseNanos);
+      router.context.loop().after(jitteredNanos, this::route);
+    } else {
+      timeOut();
+    }
+  }
+
+  @Override
+  public void answered(Result result, Reply reply) {
+    arrival.arrived(result, reply, shard);
+  }
+
+  private String object() {
+    return invocation.object();
+  }
+}

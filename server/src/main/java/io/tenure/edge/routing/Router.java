@@ -1,0 +1,88 @@
+package io.tenure.edge.routing;
+
+import io.micrometer.core.instrument.Counter;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Homes;
+import io.tenure.edge.admission.Budget;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a lane's {@link RoutedCall journeys} share, and the place where they wait out a failover.
+ */
+public final class Router {
+  public final Context context;
+  public final OpenCalls calls;
+  public final Hints hints;
+  public final Budget.Share recentEvents;
+  final Homes homes;
+  public final Hosts hosts;
+  public final Rosters rosters;
+  final Candidates candidates;
+  final Guesses guesses;
+  final Counter redirects;
+  final Counter retries;
+  public final Counter sharedSocketReads;
+
+  /** By the tenancy that they wait for, so that a tick looks at each dead host once. */
+  private final Map<Hint, List<RoutedCall>> parked = new LinkedHashMap<>();
+
+  public Router(
+      Context context,
+      OpenCalls calls,
+      Hints hints,
+      Homes homes,
+      Hosts hosts,
+      Rosters rosters,
+      Budget events) {
+    this.recentEvents = events.newShare();
+    this.context = context;
+    this.calls = calls;
+    this.hints = hints;
+    this.homes = homes;
+    this.hosts = hosts;
+    this.rosters = rosters;
+    this.candidates = new Candidates(context, hosts);
+    this.guesses = new Guesses(context, candidates);
+    this.redirects = context.meters().counter("tenure.edge.redirects");
+    this.retries = context.meters().counter("tenure.edge.retries");
+    this.sharedSocketReads = context.meters().counter("tenure.edge.shared.socket.reads");
+  }
+
+  /** The hint names a living tenancy whose host has just stopped serving, so nobody can. */
+  boolean isBlocked(Hint hint) {
+    return !rosters.hasEnded(hint)
+        && !hosts.isCutOff(hint.host())
+        && (hosts.isDown(hint.host()) || rosters.isOrphaned(hint));
+  }
+
+  void park(RoutedCall routedCall, Hint hint) {
+    var tenancy = new Hint(hint.shard(), hint.host(), hint.tenancy(), 0);
+    parked.computeIfAbsent(tenancy, _ -> new ArrayList<>()).add(routedCall);
+  }
+
+  public boolean hasParked() {
+    return !parked.isEmpty();
+  }
+
+  public boolean awaitsEndedTenancy() {
+    return parked.keySet().stream().anyMatch(rosters::hasEnded);
+  }
+
+  /** Sends on whatever no longer has to wait. */
+  public void unpark() {
+    for (Hint tenancy : List.copyOf(parked.keySet())) {
+      List<RoutedCall> waiting = parked.get(tenancy);
+      if (waiting.getFirst().isFinished()) {
+        waiting.removeIf(RoutedCall::isFinished);
+      }
+      if (isBlocked(tenancy) && !waiting.isEmpty()) {
+        hosts.troubleAt(tenancy.shard());
+      } else {
+        parked.remove(tenancy).forEach(RoutedCall::route);
+      }
+    }
+  }
+}

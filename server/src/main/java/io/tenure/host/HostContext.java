@@ -1,0 +1,55 @@
+package io.tenure.host;
+
+import io.micrometer.core.instrument.Counter;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
+import io.tenure.flow.Pressure;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.state.Memory;
+import io.tenure.host.state.MemoryBudget;
+import io.tenure.runtime.Turns;
+import java.time.Duration;
+
+/** What all of a host's tenancies and activations use. */
+public record HostContext(
+    Context context,
+    Turns turns,
+    IdleRelease idleRelease,
+    GroupClient asker,
+    Subscriptions subscriptions,
+    Memory memory,
+    Pressure pressure,
+    Counter strikes,
+    Counter claims,
+    Counter commits,
+    Counter loads,
+    Counter hibernations,
+    Counter keyLookups,
+    Counter handovers,
+    Counter tenanciesLost) {
+
+  public HostContext(Context context, Turns turns, IdleRelease idleRelease, MemoryBudget budget) {
+    this(
+        context,
+        turns,
+        idleRelease,
+        new GroupClient(context),
+        new Subscriptions(context),
+        new Memory(context, budget),
+        new Pressure(Duration.ofMillis(400)),
+        context.meters().counter("tenure.host.strikes"),
+        context.meters().counter("tenure.host.claims"),
+        context.meters().counter("tenure.host.commits"),
+        context.meters().counter("tenure.host.loads"),
+        context.meters().counter("tenure.host.hibernations"),
+        context.meters().counter("tenure.host.key.lookups"),
+        context.meters().counter("tenure.host.handovers"),
+        context.meters().counter("tenure.host.tenancies.lost"));
+  }
+
+  /** It is so far behind with its calls that more objects would be worse off here. */
+  public boolean isFull() {
+    return pressure.percent() > 2 * Pressure.FULL;
+  }
+}

@@ -1,0 +1,39 @@
+package io.tenure.host;
+
+import com.google.protobuf.Message;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Contested;
+import io.tenure.wire.Hashes;
+import io.tenure.wire.Ping;
+import io.tenure.wire.Receiver;
+import java.util.List;
+
+/**
+ * Puts several {@link Host}s behind one address, so that a process can use several cores. Each has
+ * a loop and tenancies of its own, and a fixed share of the names. Any thread may call this.
+ */
+public record HostDispatcher(List<? extends Receiver> hosts) implements Receiver {
+  /** What names no object goes to all. It carries an id that only one of them knows. */
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Call call -> hostOf(call.getObject()).receive(from, message);
+      case ClaimAhead claim -> hostOf(claim.getObject()).receive(from, message);
+      case Contested contested -> hostOf(contested.getObject()).receive(from, message);
+      case Ping _ -> hosts.getFirst().receive(from, message);
+      default -> hosts.forEach(host -> host.receive(from, message));
+    }
+  }
+
+  @Override
+  public void linkLost(String node) {
+    hosts.forEach(host -> host.linkLost(node));
+  }
+
+  private Receiver hostOf(String object) {
+    // The host will need this hash too, and a string remembers it.
+    return hosts.get(Math.floorMod(Hashes.mix(object.hashCode()), hosts.size()));
+  }
+}

@@ -1,0 +1,60 @@
+package io.tenure.host.commit;
+
+import io.tenure.loop.Beat;
+import java.time.Duration;
+
+/**
+ * When a tenancy's batches leave. They keep the beat of the shard leader's clock, so that those of
+ * all its hosts arrive together and share a log entry. Only speed depends on this, never safety.
+ */
+final class BatchClock {
+  /**
+   * A batch costs as much as some twenty commits, so only this many go out in the time that one
+   * takes. They are evenly spaced: a mere limit would let them bunch, and a commit wait a round
+   * trip.
+   */
+  private static final int BATCHES_PER_ROUND_TRIP = 8;
+
+  // About 1 ms and about 4.
+  static final long SHORTEST_BEAT_NANOS = 1 << 20;
+  static final long LONGEST_BEAT_NANOS = 1 << 22;
+
+  /** More than clocks drift apart between two answers. */
+  private static final long DRIFT_NANOS = 2000;
+
+  /** A reading that is so far behind is of another leader's clock, or will soon be bettered. */
+  private static final long OTHER_CLOCK_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final BatchBackoff backoff;
+  private Beat beat = Beat.atMost(SHORTEST_BEAT_NANOS);
+  private long leaderAheadNanos;
+
+  BatchClock(long nowNanos) {
+    backoff = new BatchBackoff(nowNanos);
+  }
+
+  long untilNextBeatNanos(long nowNanos) {
+    long leaderNanos = nowNanos + leaderAheadNanos;
+    return beat.firstAfter(leaderNanos) - leaderNanos;
+  }
+
+  /** The answer that travelled fastest shows the leader's clock best. */
+  void heardClock(long leaderNanos, long nowNanos) {
+    long aheadNanos = leaderNanos - nowNanos;
+    long lateNanos = leaderAheadNanos - aheadNanos;
+    boolean wasSlow = lateNanos > DRIFT_NANOS && lateNanos < OTHER_CLOCK_NANOS;
+    leaderAheadNanos = wasSlow ? leaderAheadNanos - DRIFT_NANOS : aheadNanos;
+  }
+
+  /** {@code queuedNanos} is how much longer than usual the batch took. */
+  void answered(long tookNanos, long queuedNanos, long nowNanos) {
+    backoff.observe(queuedNanos, nowNanos);
+    // Half as much again, since a beat rounds down.
+    long periodNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
+    beat =
+        Beat.atMost(
+            backoff.isNeeded() && tookNanos >= 2 * BatchBackoff.BEAT_NANOS
+                ? BatchBackoff.BEAT_NANOS
+                : Math.clamp(periodNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS));
+  }
+}

@@ -1,0 +1,178 @@
+package io.tenure.host.commit;
+
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Leaders;
+import io.tenure.flow.ExtraDelay;
+import io.tenure.host.HostContext;
+import io.tenure.loop.Pacer;
+import io.tenure.wire.Address;
+import io.tenure.wire.Batch;
+import io.tenure.wire.Operation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+
+/**
+ * The numbered batches that one tenancy sends to its shard. Many are in flight at once, and each is
+ * kept and sent again until the shard has answered it.
+ */
+public final class CommitStream {
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final int BATCH_OPERATIONS = 1000;
+  private static final int WINDOW_BYTES = 8 << 20;
+  private static final long RENEW_NANOS = Duration.ofMillis(350).toNanos();
+  private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
+
+  private record Sent(Batch batch, long firstSentNanos) {}
+
+  private final HostContext shared;
+  private final Context context;
+  private final Leaders leaders;
+  private final int shard;
+  private final Pacer pacer;
+  private final BatchClock batchClock;
+  private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
+  private final Batch.Builder open;
+  private ExtraDelay delay = new ExtraDelay();
+  private int openBytes;
+  private boolean openIsAwaited;
+  private long inFlightBytes;
+  private long lastSealedNanos;
+  private long lastProgressNanos;
+  private long lastResentNanos;
+  private boolean lossSuspected;
+
+  public CommitStream(HostContext shared, int shard, long tenancy) {
+    this.shared = shared;
+    this.context = shared.context();
+    this.leaders = shared.asker().leaders();
+    this.shard = shard;
+    this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
+    this.batchClock = new BatchClock(context.nanoTime());
+    this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
+    this.lastSealedNanos = context.nanoTime() - RENEW_NANOS;
+    this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
+  }
+
+  /** Returns the number of the batch that carries the operation. */
+  public long add(Operation operation) {
+    long number = nextBatch();
+    open.addOperations(operation);
+    openBytes += operation.getSerializedSize();
+    if (openBytes >= BATCH_BYTES || open.getOperationsCount() >= BATCH_OPERATIONS) {
+      seal();
+    }
+    return number;
+  }
+
+  /** The number of a batch that has not been sent yet, and soon will be, even if empty. */
+  public long nextBatch() {
+    openIsAwaited = true;
+    pacer.request();
+    return open.getNumber();
+  }
+
+  public boolean hasRoom() {
+    // Renewals travel behind these commits, so a slow shard must not be given a long queue of them.
+    boolean isSlow =
+        !inFlight.isEmpty()
+            && context.nanoTime() - inFlight.element().firstSentNanos() > RESEND_NANOS / 2;
+    return inFlightBytes < (isSlow ? BATCH_BYTES : WINDOW_BYTES);
+  }
+
+  public boolean isEmpty() {
+    return inFlight.isEmpty() && !openIsAwaited;
+  }
+
+  /** Every batch up to this one has been applied. */
+  public long lastApplied() {
+    return open.getNumber() - inFlight.size() - 1;
+  }
+
+  public long unansweredNanos() {
+    return inFlight.isEmpty() ? 0 : context.nanoTime() - lastProgressNanos;
+  }
+
+  /** The oldest batch in flight has been applied. Returns when it was first sent. */
+  public long applied(long leaderNanos) {
+    Sent sent = inFlight.remove();
+    inFlightBytes -= sent.batch().getSerializedSize();
+    lastProgressNanos = context.nanoTime();
+    long tookNanos = lastProgressNanos - sent.firstSentNanos();
+    delay.add(tookNanos, lastProgressNanos);
+    batchClock.heardClock(leaderNanos, lastProgressNanos);
+    batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
+    return sent.firstSentNanos();
+  }
+
+  /** How much longer than usual batches are taking. 0 if none is answered: that is no queue. */
+  public long extraDelayNanos() {
+    return context.nanoTime() - lastProgressNanos < DOUBT_NANOS ? delay.extraNanos() : 0;
+  }
+
+  /** A batch or its answer has probably gone missing. */
+  public void suspectLoss() {
+    lossSuspected = true;
+  }
+
+  public void tick(boolean renew) {
+    long nowNanos = context.nanoTime();
+    // Renewals that queue behind an unanswered one would be stale by the time they were applied.
+    if (renew && nowNanos - lastSealedNanos >= RENEW_NANOS && unansweredNanos() < RESEND_NANOS) {
+      seal();
+    }
+    if (inFlight.isEmpty()) {
+      lossSuspected = false;
+      return;
+    }
+    if (lossSuspected || unansweredNanos() > DOUBT_NANOS) {
+      leaders.doubt(shard);
+    }
+    long sinceResentNanos = nowNanos - lastResentNanos;
+    if (lossSuspected
+        ? sinceResentNanos > RESEND_SOON_NANOS
+        : Math.min(sinceResentNanos, unansweredNanos()) > RESEND_NANOS) {
+      resend();
+    }
+  }
+
+  /** The new leader may be further away, and that is no queue. */
+  public void leaderChanged() {
+    delay = new ExtraDelay();
+    resend();
+  }
+
+  private void resend() {
+    lossSuspected = false;
+    lastResentNanos = context.nanoTime();
+    inFlight.forEach(sent -> send(sent.batch()));
+  }
+
+  private void sealIfAwaited() {
+    if (openIsAwaited) {
+      pacer.restFor(Duration.ofNanos(batchClock.untilNextBeatNanos(context.nanoTime())));
+      seal();
+    }
+  }
+
+  private void seal() {
+    Batch batch = open.setHostIsFull(shared.isFull()).build();
+    open.clearOperations().setNumber(batch.getNumber() + 1);
+    openBytes = 0;
+    openIsAwaited = false;
+    lastSealedNanos = context.nanoTime();
+    if (inFlight.isEmpty()) {
+      lastProgressNanos = lastSealedNanos;
+    }
+    inFlight.add(new Sent(batch, lastSealedNanos));
+    inFlightBytes += batch.getSerializedSize();
+    send(batch);
+  }
+
+  private void send(Batch batch) {
+    leaders
+        .guess(shard)
+        .ifPresent(leader -> context.outbox().send(Address.replica(leader, shard), batch));
+  }
+}

@@ -1,0 +1,48 @@
+package io.tenure.host.idempotency;
+
+import io.tenure.runtime.Arguments;
+import io.tenure.wire.Call;
+import io.tenure.wire.Hashes;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Tells a repeat of a call from another call under the same key. Spacing and the order of members
+ * make no difference, since a client may well encode its retry afresh.
+ */
+public final class Fingerprints {
+  private static final long EMPTY_OBJECT = 1;
+
+  private Fingerprints() {}
+
+  public static long of(Call call) {
+    long method = Hashes.of(call.getMethod());
+    try (JsonParser parser = new Arguments(call.getArguments(), call.getFromQuery()).parser()) {
+      long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser);
+      return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;
+    } catch (JacksonException malformed) {
+      return method;
+    }
+  }
+
+  private static long ofValue(JsonParser parser) {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.START_OBJECT) {
+      long sum = EMPTY_OBJECT;
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        parser.nextToken();
+        sum += Hashes.mix(Hashes.of(name) * 31 + ofValue(parser));
+      }
+      return sum;
+    }
+    if (token == JsonToken.START_ARRAY) {
+      long chain = 2;
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        chain = Hashes.mix(chain * 31 + ofValue(parser));
+      }
+      return chain;
+    }
+    return Hashes.of(parser.getString()) + (token == JsonToken.VALUE_STRING ? 1 : 0);
+  }
+}

@@ -1,0 +1,58 @@
+package io.tenure.host.idempotency;
+
+import io.tenure.host.Request;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Lease;
+
+/**
+ * Decides whether one object has seen a key before, if possible without asking storage.
+ *
+ * <p>A key is either among the {@link RecentKeys}, or only in storage, or new. Of each kind, this
+ * knows the latest time that any carries. So a key with a later time, which is nearly every key, is
+ * certainly new.
+ */
+public final class KeyCheck {
+  private long newestStoredMillis;
+  private long newestRecentMillis = Keys.NO_TIME;
+  private boolean hasStoredOpaqueKeys;
+  private long lastForgottenBatch;
+
+  public KeyCheck(Lease lease) {
+    this.newestStoredMillis = lease.getNewestKeyMillis();
+    this.hasStoredOpaqueKeys = lease.getHasOpaqueKeys();
+  }
+
+  /** Returns null if storage has to be asked, or has been and has not answered yet. */
+  public FoundKey check(Request request, RecentKeys recent, long horizonMillis) {
+    long millis = request.keyMillis;
+    KeyRecord record =
+        millis > newestRecentMillis ? null : recent.find(this, request.call.getKey());
+    if (record != null) {
+      return FoundKey.newBuilder().setRecord(record).build();
+    }
+    if (millis != Keys.NO_TIME && millis < horizonMillis) {
+      return FoundKey.newBuilder().setExpired(true).build();
+    }
+    if (millis == Keys.NO_TIME ? !hasStoredOpaqueKeys : millis > newestStoredMillis) {
+      return FoundKey.getDefaultInstance();
+    }
+    return hasFreshLookup(request) ? request.found : null;
+  }
+
+  /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */
+  public boolean hasFreshLookup(Request request) {
+    return request.lookedUpAtBatch >= lastForgottenBatch;
+  }
+
+  void recorded(long millis) {
+    newestRecentMillis = Math.max(newestRecentMillis, millis);
+  }
+
+  void forgotten(long millis, long batch) {
+    hasStoredOpaqueKeys |= millis == Keys.NO_TIME;
+    newestStoredMillis = Math.max(newestStoredMillis, millis);
+    lastForgottenBatch = batch;
+  }
+}

@@ -1,0 +1,301 @@
+package io.tenure.host.lease;
+
+import io.tenure.cluster.Crew;
+import io.tenure.host.HostContext;
+import io.tenure.host.Replies;
+import io.tenure.host.Request;
+import io.tenure.host.object.Activation;
+import io.tenure.host.object.Activations;
+import io.tenure.wire.Address;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.OpenTenancy;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.Suspended;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This host's dealings with one shard, over one tenancy after another. At the front of the shard's
+ * crew it always keeps one. As a standby it takes one only when it is called on.
+ */
+public final class ShardClient {
+  private static final Logger log = LoggerFactory.getLogger(ShardClient.class);
+
+  /**
+   * Longer than most elections, so that one does not scatter new objects over standbys, and short
+   * enough to have passed by the time the shard ends the tenancy and edges look for a new host.
+   */
+  private static final long UNREACHABLE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Reply UNREACHABLE =
+      Reply.newBuilder().setStatus(Status.SHARD_UNREACHABLE).build();
+
+  private final HostContext shared;
+  private final int shard;
+  private final List<Request> awaitingTenancy = new ArrayList<>();
+  private Tenancy tenancy;
+  private IdleSweep sweep;
+  private Rebalancer rebalancer;
+
+  /** Null unless the host is stopping. */
+  private Departure departure;
+
+  private boolean opening;
+  private long openingSinceNanos;
+  private long lastClaimNanos;
+  private long warnedNanos;
+  private int callCount;
+
+  public ShardClient(HostContext shared, int shard) {
+    this.shared = shared;
+    this.shard = shard;
+    this.warnedNanos = nanoTime();
+  }
+
+  public boolean isReady() {
+    return tenancy != null && tenancy.isValid();
+  }
+
+  public boolean isAtFront() {
+    return crew().isAtFront(shared.context().self().getId());
+  }
+
+  private boolean shouldOwn(String object) {
+    return crew().ownerOf(object).orElse("").equals(shared.context().self().getId());
+  }
+
+  private Crew crew() {
+    return shared.context().layout().crew(shard);
+  }
+
+  /** Returns how many calls have come since this was last asked. */
+  public int takeCallCount() {
+    int count = callCount;
+    callCount = 0;
+    return count;
+  }
+
+  public int activationCount() {
+    return tenancy == null ? 0 : tenancy.activations.size();
+  }
+
+  public long recentKeyBytes() {
+    return tenancy == null ? 0 : tenancy.recentKeys.bytes();
+  }
+
+  public long commitDelayNanos() {
+    return tenancy == null ? 0 : tenancy.stream.extraDelayNanos();
+  }
+
+  public void offer(Request request) {
+    callCount++;
+    Activation activation =
+        tenancy == null ? null : tenancy.activations.get(request.call.getObject());
+    if (activation != null && !activation.hasRoomFor(request)) {
+      activation.shed(request);
+    } else if (activation != null && activation.isGranted() && !request.call.getChosen()) {
+      // An edge that chooses us for an object that we think we hold may know better than we do.
+      activation.offer(request);
+    } else if (isUnreachable()) {
+      request.reply(Status.SHARD_UNREACHABLE);
+    } else if (activation != null) {
+      activation.offer(request);
+    } else if (departure != null
+        || request.call.hasOrder()
+        || !(request.call.getChosen() || shouldOwn(request.call.getObject()))) {
+      request.reply(Status.NOT_HERE);
+    } else if (tenancy == null) {
+      awaitingTenancy.add(request);
+      open();
+    } else if (!shared.memory().admitsClaim()) {
+      request.reply(Replies.NO_MEMORY.toBuilder());
+    } else {
+      claim(request.call.getObject(), request.call.getContests()).offer(request);
+    }
+  }
+
+  /** A lease alone does not show it: one that was claimed ahead may lie in the wrong shard. */
+  public boolean isKnownHomeOf(String object) {
+    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
+    return activation != null && activation.hasBeenCalled();
+  }
+
+  /** This only saves time, so it is skipped whenever something is amiss. */
+  public void claimAhead(String object) {
+    if (isReady()
+        && departure == null
+        && tenancy.activations.get(object) == null
+        && shared.memory().makeRoom()) {
+      claim(object, /* contests= */ false);
+    }
+  }
+
+  private Activation claim(String object, boolean contests) {
+    lastClaimNanos = nanoTime();
+    if (!shouldOwn(object)) {
+      rebalancer.expectStrays();
+    }
+    return tenancy.claim(object, contests);
+  }
+
+  private boolean isUnreachable() {
+    return tenancy != null
+        ? tenancy.stream.unansweredNanos() > UNREACHABLE_NANOS
+        : opening && nanoTime() - openingSinceNanos > UNREACHABLE_NANOS;
+  }
+
+  private void open() {
+    if (opening) {
+      return;
+    }
+    opening = true;
+    openingSinceNanos = nanoTime();
+    if (!isAtFront()) {
+      // A standby is mostly called on because home has gone, and the leader that it knew with it.
+      shared.asker().leaders().doubt(shard);
+    }
+    OpenTenancy.Builder terms =
+        OpenTenancy.newBuilder().setLengthMillis((int) TenancyClock.LENGTH.toMillis());
+    Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
+    shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy()));
+  }
+
+  private void opened(long id) {
+    opening = false;
+    tenancy = new Tenancy(shared, shard, id);
+    sweep = new IdleSweep(tenancy);
+    rebalancer = new Rebalancer(tenancy, crew());
+    tenancy.nextBatch();
+    lastClaimNanos = nanoTime();
+    List<Request> requests = List.copyOf(awaitingTenancy);
+    awaitingTenancy.clear();
+    requests.forEach(this::offer);
+  }
+
+  public void receive(BatchResult result) {
+    if (tenancy == null || result.getTenancy() != tenancy.id()) {
+      return;
+    }
+    long next = tenancy.lastAppliedBatch() + 1;
+    switch (result.getVerdict()) {
+      case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
+      case APPLIED -> {
+        if (result.getNumber() == next) {
+          tenancy.applied(result);
+        } else if (result.getNumber() > next) {
+          // The answers in between carried the outcomes of claims.
+          suspectLoss();
+        }
+      }
+      default -> suspectLoss();
+    }
+  }
+
+  private void lose(BatchResult.Verdict why) {
+    log.warn("Shard {} says {}: dropping {} objects", shard, why, activationCount());
+    shared.tenanciesLost().increment();
+    Tenancy ended = tenancy;
+    tenancy = null;
+    sweep = null;
+    rebalancer = null;
+    ended.end();
+  }
+
+  /** If no edge has called the object lately, then perhaps none can, and another host should. */
+  public void contested(String object) {
+    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
+    if (activation != null
+        && activation.isGranted()
+        && nanoTime() - activation.lastUsedNanos() > UNREACHABLE_NANOS) {
+      activation.retire();
+    }
+  }
+
+  public void dropInstances() {
+    for (int part = 0; tenancy != null && part < Activations.PARTS; part++) {
+      tenancy.activations.copyOfPart(part).forEach(Activation::dropInstance);
+    }
+  }
+
+  public void suspectLoss() {
+    if (tenancy != null) {
+      tenancy.stream.suspectLoss();
+    }
+  }
+
+  public void leaderChanged() {
+    if (tenancy != null) {
+      tenancy.stream.leaderChanged();
+    }
+  }
+
+  /** From now on it claims nothing, and gives up what it has. */
+  public void leave() {
+    departure = departure != null ? departure : new Departure(shared, shard);
+  }
+
+  public boolean hasLeft() {
+    return tenancy == null && !opening && !departure.awaitsShard();
+  }
+
+  public void tick() {
+    if (isUnreachable()) {
+      turnAwayClaimants();
+    }
+    if (departure != null) {
+      if (tenancy != null && departure.windDown(tenancy)) {
+        Tenancy ended = tenancy;
+        tenancy = null;
+        departure.end(ended);
+      }
+      return;
+    }
+    if (tenancy == null) {
+      if (isAtFront()) {
+        open();
+      }
+      return;
+    }
+    boolean isNeeded =
+        isAtFront() || !tenancy.isUnused() || nanoTime() - lastClaimNanos < STAY_NANOS;
+    tenancy.stream.tick(isNeeded);
+    if (!isNeeded && tenancy.stream.isEmpty()) {
+      // It holds no lease, so it can simply be left to run out.
+      tenancy = null;
+    } else if (tenancy.isValid()) {
+      sweep.tick();
+      rebalancer.tick(crew());
+    } else {
+      warnSubscribers();
+    }
+  }
+
+  private void turnAwayClaimants() {
+    awaitingTenancy.forEach(request -> request.reply(Status.SHARD_UNREACHABLE));
+    awaitingTenancy.clear();
+    if (tenancy != null) {
+      tenancy.runners.toList().forEach(runner -> runner.activation.turnAway(UNREACHABLE));
+    }
+  }
+
+  private void warnSubscribers() {
+    if (nanoTime() - warnedNanos >= WARN_NANOS) {
+      warnedNanos = nanoTime();
+      Suspended warning = Suspended.newBuilder().setShard(shard).build();
+      for (Address edge : shared.subscriptions().edgesOf(tenancy)) {
+        shared.context().outbox().send(edge, warning);
+      }
+    }
+  }
+
+  private long nanoTime() {
+    return shared.context().nanoTime();
+  }
+}

@@ -1,0 +1,196 @@
+package io.tenure.host.lease;
+
+import io.tenure.host.HostContext;
+import io.tenure.host.commit.CommitStream;
+import io.tenure.host.commit.OutputGate;
+import io.tenure.host.idempotency.RecentKeys;
+import io.tenure.host.object.Activation;
+import io.tenure.host.object.Activations;
+import io.tenure.host.object.IntrusiveList;
+import io.tenure.host.object.TurnRunner;
+import io.tenure.host.state.Loads;
+import io.tenure.wire.Answer;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Claim;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
+import io.tenure.wire.KeyClock;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Question;
+import io.tenure.wire.Release;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * This host's hold on one shard, and with it on every lease that it has there.
+ *
+ * <p>When its clock runs out it is suspended: no turn starts and no output leaves. If a later batch
+ * is applied, then nobody replaced it, and it carries on with everything still in memory.
+ */
+public final class Tenancy {
+  public static final Reply NOT_HERE = Reply.newBuilder().setStatus(Status.NOT_HERE).build();
+
+  public final HostContext shared;
+  final CommitStream stream;
+  public final Loads loads;
+  public final RecentKeys recentKeys = new RecentKeys();
+  public final Activations activations;
+
+  /** The runners of those that are not at rest. */
+  public final IntrusiveList<TurnRunner> runners = new IntrusiveList<>();
+
+  private final int shard;
+  private final long id;
+  private final TenancyClock clock;
+  private final OutputGate gate;
+  private final SequencedSet<Activation> stalled = new LinkedHashSet<>();
+  private BatchResult lastResult = BatchResult.getDefaultInstance();
+
+  Tenancy(HostContext shared, int shard, long id) {
+    this.shared = shared;
+    this.shard = shard;
+    this.id = id;
+    this.activations = new Activations(shared.context().random().nextLong());
+    this.clock = new TenancyClock(nanoTime());
+    this.stream = new CommitStream(shared, shard, id);
+    this.gate = new OutputGate(stream, this::isValid);
+    this.loads = new Loads(this, shared.memory());
+  }
+
+  public long id() {
+    return id;
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  public long nanoTime() {
+    return shared.context().nanoTime();
+  }
+
+  /** Any thread may ask. */
+  public boolean isValid() {
+    return clock.isValid(nanoTime());
+  }
+
+  boolean isUnused() {
+    return activations.size() == 0 && gate.isEmpty();
+  }
+
+  public KeyClock keyClock() {
+    return lastResult.getKeyClock();
+  }
+
+  public long lastAppliedBatch() {
+    return stream.lastApplied();
+  }
+
+  public long nextBatch() {
+    return stream.nextBatch();
+  }
+
+  Activation claim(String object, boolean contests) {
+    var activation = new Activation(this, object);
+    activations.add(activation);
+    sendClaim(object, contests);
+    return activation;
+  }
+
+  private void sendClaim(String object, boolean contests) {
+    shared.claims().increment();
+    stream.add(
+        Operation.newBuilder()
+            .setObject(object)
+            .setClaim(Claim.newBuilder().setContests(contests))
+            .build());
+  }
+
+  public void release(Activation activation) {
+    activations.remove(activation);
+    activation.close(NOT_HERE);
+    Release release = Release.newBuilder().setEpoch(activation.epoch()).build();
+    stream.add(Operation.newBuilder().setObject(activation.object).setRelease(release).build());
+  }
+
+  /** Whether a turn may start now. If not, the activation is advanced when one may. */
+  public boolean mayRun(Activation activation) {
+    if (mayRun()) {
+      return true;
+    }
+    stalled.add(activation);
+    return false;
+  }
+
+  private boolean mayRun() {
+    return isValid() && stream.hasRoom() && gate.hasRoom() && shared.memory().allowsTurns();
+  }
+
+  /** Returns the number of the batch that carries the commit. */
+  public long commit(String object, Commit commit) {
+    shared.commits().increment();
+    return stream.add(Operation.newBuilder().setObject(object).setCommit(commit).build());
+  }
+
+  public void hold(long batch, OutputGate.Output output) {
+    gate.hold(batch, output);
+  }
+
+  /** Asks the shard, to be answered only from state that has all of our applied batches. */
+  public void ask(Question.Builder question, BooleanSupplier wanted, Consumer<Answer> then) {
+    shared.asker().ask(shard, question.setMinIndex(lastResult.getIndex()), wanted, then);
+  }
+
+  /** The shard has applied the oldest batch in flight. */
+  void applied(BatchResult result) {
+    clock.renewed(stream.applied(result.getLeaderNanos()));
+    lastResult = result;
+    gate.release();
+    recentKeys.forgetOld(stream.lastApplied(), nanoTime());
+    result.getClaimsList().forEach(this::decided);
+    while (!stalled.isEmpty() && mayRun()) {
+      stalled.removeFirst().advance();
+    }
+    if (!isValid()) {
+      // The answer took too long to be of use, so renew at once.
+      stream.nextBatch();
+    }
+  }
+
+  private void decided(ClaimResult claim) {
+    Activation activation = activations.get(claim.getObject());
+    if (claim.getLease().getTenancy() == id) {
+      activation.granted(claim);
+    } else if (claim.getHolder().isEmpty()) {
+      sendClaim(claim.getObject(), false);
+    } else {
+      activations.remove(activation);
+      activation.close(
+          Reply.newBuilder()
+              .setStatus(Status.REDIRECT)
+              .setHolder(claim.getHolder())
+              .setTenancy(claim.getLease().getTenancy())
+              .setEpoch(claim.getLease().getEpoch())
+              .build());
+    }
+  }
+
+  /**
+   * Ends it before its time. Not even a turn that is queued on another thread starts after this.
+   */
+  void giveUp() {
+    clock.runDown(nanoTime());
+    end();
+  }
+
+  /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
+  void end() {
+    gate.abandon();
+    loads.end();
+    activations.removeAll().forEach(activation -> activation.close(NOT_HERE));
+  }
+}

@@ -1,0 +1,35 @@
+package io.tenure.host.lease;
+
+import java.time.Duration;
+
+/**
+ * How long a host may rely on its tenancy.
+ *
+ * <p>The host counts from when it first sent the last batch that was applied, and replicas count
+ * from when they had it, which is later. So as long as no clock runs a ninth faster than another,
+ * the host stops before any replica would end the tenancy.
+ */
+final class TenancyClock {
+  static final Duration LENGTH = Duration.ofMillis(2500);
+
+  private static final long RELIED_ON_NANOS = LENGTH.toNanos() * 9 / 10;
+
+  private volatile long validUntilNanos;
+
+  /** Starts out run down: a tenancy is of no use until a batch has renewed it. */
+  TenancyClock(long nowNanos) {
+    validUntilNanos = nowNanos;
+  }
+
+  void renewed(long firstSentNanos) {
+    validUntilNanos = firstSentNanos + RELIED_ON_NANOS;
+  }
+
+  void runDown(long nowNanos) {
+    validUntilNanos = nowNanos;
+  }
+
+  boolean isValid(long nowNanos) {
+    return nowNanos - validUntilNanos < 0;
+  }
+}

@@ -1,0 +1,276 @@
+package io.tenure.host.object;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tenure.host.Replies;
+import io.tenure.host.Request;
+import io.tenure.host.lease.Tenancy;
+import io.tenure.host.rooms.HostPresence;
+import io.tenure.host.rooms.PresenceHook;
+import io.tenure.host.rooms.Subscriptions;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One object on this host, from its claim to its release: its calls, subscribers and memory. */
+public final class Activation extends IntrusiveList.Member<Activation> {
+  /** Measured: a counter with all of the host's records of it, less its name and its state. */
+  public static final int OVERHEAD_BYTES = 440;
+
+  public final Tenancy tenancy;
+  public final String object;
+  public final long claimedNanos;
+
+  /** These two belong to {@link Activations}. */
+  final int hash;
+
+  Activation nextInSlot;
+
+  private List<Subscriptions.Id> subscribers = List.of();
+
+  /** Null until the claim has been granted. */
+  private LiveObject live;
+
+  /** Null while there is nothing to run. */
+  private TurnRunner runner;
+
+  /** Null until presence is of use to somebody. */
+  private HostPresence hostPresence;
+
+  private boolean called;
+  private boolean retiring;
+  private boolean closed;
+  private long lastUsedNanos;
+  private int longestPauseMillis;
+  private int chargedBytes;
+
+  public Activation(Tenancy tenancy, String object) {
+    this.tenancy = tenancy;
+    this.object = object;
+    this.hash = tenancy.activations.hashOf(object);
+    this.claimedNanos = tenancy.nanoTime();
+    this.lastUsedNanos = claimedNanos;
+    account();
+  }
+
+  public boolean hasRoomFor(Request request) {
+    return runner == null || runner.waiting.hasRoomFor(request);
+  }
+
+  public boolean isGranted() {
+    return live != null;
+  }
+
+  /** Only calls that are sure of the name's home get this far. */
+  public boolean hasBeenCalled() {
+    return called;
+  }
+
+  private boolean hasCalls() {
+    return runner != null && !runner.waiting.isEmpty();
+  }
+
+  private boolean isBusy() {
+    return runner != null && runner.isBusy();
+  }
+
+  private TurnRunner runner() {
+    if (runner == null) {
+      runner = new TurnRunner(this, live);
+      tenancy.runners.take(runner);
+    }
+    return runner;
+  }
+
+  public boolean isInUse() {
+    return hasCalls()
+        || !subscribers.isEmpty()
+        || (hostPresence != null && hostPresence.isAwaited());
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public HostPresence audience() {
+    hostPresence = hostPresence != null ? hostPresence : new HostPresence(this, null);
+    return hostPresence;
+  }
+
+  public long epoch() {
+    return live.epoch;
+  }
+
+  public int stateBytes() {
+    return live.bytes();
+  }
+
+  public long lastUsedNanos() {
+    return lastUsedNanos;
+  }
+
+  public void markUsed() {
+    lastUsedNanos = tenancy.nanoTime();
+  }
+
+  public boolean hasIdledTooLong(long nowNanos) {
+    return tenancy.shared.idleRelease().isDue(nowNanos - lastUsedNanos, longestPauseMillis);
+  }
+
+  private void cameBackAfter(long pauseMillis) {
+    if (tenancy.shared.idleRelease().isWorthWaiting(pauseMillis)) {
+      longestPauseMillis = Math.max(longestPauseMillis, (int) pauseMillis);
+    }
+  }
+
+  public void offer(Request request) {
+    called = true;
+    long beforeNanos = lastUsedNanos;
+    markUsed();
+    cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
+    if (request.type.hasPresenceHook()) {
+      hostPresence =
+          hostPresence != null
+              ? hostPresence
+              : new HostPresence(this, new PresenceHook(this, request.typeName, request.type));
+      hostPresence.tellObject();
+    }
+    enqueue(request);
+  }
+
+  public void enqueue(Request request) {
+    tenancy.shared.memory().woken(this);
+    runner().waiting.add(request, lastUsedNanos);
+    if (isGranted()) {
+      runner.lookUpKeyIfNeeded(request);
+      advance();
+    }
+  }
+
+  public void granted(ClaimResult grant) {
+    live = new LiveObject(grant, tenancy.nanoTime());
+    // The newest key says about when the object was last written, on whichever host.
+    long wallMillis = tenancy.shared.context().loop().wallMillis();
+    cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
+    runner().granted(live);
+    advance();
+  }
+
+  /** Gives up the lease as soon as no call is running. */
+  public void retire() {
+    retiring = true;
+    advance();
+  }
+
+  /** Unless calls are waiting, frees the instance and its state. The lease and sockets stay. */
+  public void hibernate() {
+    if (isGranted() && !hasCalls() && live.hibernate(tenancy.lastAppliedBatch())) {
+      tenancy.shared.hibernations().increment();
+      account();
+    }
+  }
+
+  public void dropInstance() {
+    if (isGranted()) {
+      live.discardInstance();
+    }
+  }
+
+  /** None of the waiting calls has had any effect, so all can be sent elsewhere. */
+  public void close(Reply refusal) {
+    closed = true;
+    dropInstance();
+    refuseWaiting(refusal);
+    subscribers.forEach(tenancy.shared.subscriptions()::end);
+    leaveLine();
+    dropRunnerIfSpent();
+    account();
+  }
+
+  void refuseWaiting(Reply refusal) {
+    if (hasCalls()) {
+      runner.waiting.takeOut(_ -> true).forEach(request -> request.reply(refusal.toBuilder()));
+    }
+  }
+
+  private void account() {
+    int bytes = closed ? 0 : OVERHEAD_BYTES + object.length() + (isGranted() ? live.bytes() : 0);
+    tenancy.shared.memory().charge(bytes - chargedBytes);
+    chargedBytes = bytes;
+  }
+
+  /** Lets the host take its memory back, unless it has work to do. */
+  private void rest() {
+    account();
+    joinIdleIfFree();
+  }
+
+  private void joinIdleIfFree() {
+    if (isGranted() && !hasCalls() && !closed) {
+      tenancy.shared.memory().idle(this);
+    }
+  }
+
+  /** Turns away the calls of edges that picked this host, and could as well pick another. */
+  public void turnAway(Reply refusal) {
+    CallQueue waiting = runner().waiting;
+    Request running = isBusy() ? waiting.first() : null;
+    List<Request> refused =
+        waiting.takeOut(
+            request -> !request.equals(running) && (!isGranted() || request.call.getChosen()));
+    refused.forEach(request -> request.reply(refusal.toBuilder()));
+    advance();
+  }
+
+  List<Subscriptions.Id> subscribers() {
+    return subscribers;
+  }
+
+  public void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
+    runner().paceAsked(edge, eventsPerSecond);
+  }
+
+  public void subscribed(Subscriptions.Id id) {
+    subscribers = Stream.concat(subscribers.stream(), Stream.of(id)).toList();
+  }
+
+  public void unsubscribed(Subscriptions.Id id) {
+    if (hostPresence != null) {
+      hostPresence.unsubscribed(id);
+    }
+    subscribers = subscribers.stream().filter(other -> !other.equals(id)).toList();
+    rest();
+  }
+
+  /** Its writes may have been applied, and then more of its state can be let go. */
+  public void outputSent() {
+    joinIdleIfFree();
+  }
+
+  /** Starts the next call, unless something has to happen first; that will call this again. */
+  public void advance() {
+    if (retiring && !isBusy() && !closed) {
+      tenancy.release(this);
+    }
+    if (isGranted() && runner != null) {
+      runner.runWaiting();
+    }
+    dropRunnerIfSpent();
+    rest();
+  }
+
+  private void dropRunnerIfSpent() {
+    if (runner != null && (closed || runner.isSpent())) {
+      runner.leaveLine();
+      runner = null;
+    }
+  }
+
+  public void shed(Request request) {
+    request.reply(
+        Replies.error(Status.OVERLOADED, "the object has too many calls waiting")
+            .setObjectPressure(runner == null ? 0 : runner.waiting.pressure()));
+  }
+}

@@ -1,0 +1,134 @@
+package io.tenure.host.object;
+
+import io.tenure.host.Request;
+import io.tenure.host.idempotency.KeyCheck;
+import io.tenure.host.state.StateCache;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Page;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * An object in memory under one epoch: the user's instance, its state, and its count of commits.
+ */
+public final class LiveObject {
+  private static final int LEAST_CACHE_LIMIT_BYTES = 16 << 10;
+  private static final int MOST_CACHE_LIMIT_BYTES = 32 << 20;
+
+  /** A cache of this size is not worth taking from an object that is being called. */
+  private static final int SMALL_CACHE_BYTES = 64 << 10;
+
+  final long epoch;
+  final KeyCheck keys;
+  Quarantine quarantine;
+
+  private StateCache cache;
+  private int cacheLimitBytes = LEAST_CACHE_LIMIT_BYTES;
+  private ObjectType.Instance instance;
+  private long sequence;
+  private long lastEvent;
+  private long lastBatch;
+
+  public LiveObject(ClaimResult grant, long nowNanos) {
+    epoch = grant.getLease().getEpoch();
+    keys = new KeyCheck(grant.getLease());
+    quarantine = Quarantine.of(grant.getLease().getStrikes(), nowNanos);
+    sequence = grant.getLease().getSequence();
+    lastEvent = grant.getLease().getLastEvent();
+    cache = sequence == 0 ? StateCache.knownToBeEmpty() : new StateCache();
+    cache.fill(grant.getState());
+  }
+
+  public int bytes() {
+    return cache.bytes();
+  }
+
+  long lastEvent() {
+    return lastEvent;
+  }
+
+  /** The batch with the latest commit. Whatever a turn has seen is durable once that one is. */
+  long lastBatch() {
+    return lastBatch;
+  }
+
+  public Turn newTurn() {
+    cache.startTurn();
+    return new Turn(cache, lastEvent);
+  }
+
+  /** The user's code for this call, to be run on whichever thread. */
+  Supplier<Outcome> code(Request request, TurnState turn) {
+    if (instance == null) {
+      instance = request.type.newInstance(request.call.getObject());
+    }
+    ObjectType.Instance target = instance;
+    return () -> target.run(request.call.getMethod(), request.arguments(), turn);
+  }
+
+  /** Its plain fields may hold something that was rolled back. */
+  void discardInstance() {
+    instance = null;
+  }
+
+  /** Returns false if there was nothing to free. */
+  boolean hibernate(long lastAppliedBatch) {
+    boolean wasAwake = instance != null || cache.bytes() > 0;
+    if (wasAwake) {
+      discardInstance();
+      emptyCache(lastAppliedBatch);
+    }
+    return wasAwake;
+  }
+
+  public Commit.Builder nextCommit() {
+    return Commit.newBuilder().setEpoch(epoch).setSequence(sequence + 1);
+  }
+
+  public void committed(Commit commit, long batch) {
+    sequence = commit.getSequence();
+    lastEvent += commit.getEventsCount();
+    lastBatch = batch;
+    for (int i = 0; i < commit.getWritesCount(); i++) {
+      cache.write(commit.getWrites(i), batch);
+    }
+  }
+
+  public void loaded(Page page) {
+    int bytesBefore = cache.bytes();
+    cache.fill(page);
+    // A call that reads much is likely to come again, so what it loaded raises the limit.
+    cacheLimitBytes +=
+        Math.min(2 * (cache.bytes() - bytesBefore), MOST_CACHE_LIMIT_BYTES - cacheLimitBytes);
+  }
+
+  /** One call has loaded so much that it endangers the host's other objects. */
+  boolean isOverfull() {
+    return cache.bytes() > 2 * MOST_CACHE_LIMIT_BYTES;
+  }
+
+  /** Only between calls: a call that is waiting for a load relies on what is there. */
+  public void trimCache(long lastAppliedBatch, BooleanSupplier hostHasRoom) {
+    if (cache.bytes() > MOST_CACHE_LIMIT_BYTES
+        || (cache.bytes() > SMALL_CACHE_BYTES && !hostHasRoom.getAsBoolean())) {
+      emptyCache(lastAppliedBatch);
+    } else if (cache.bytes() > cacheLimitBytes) {
+      use(cache.trimmed(lastAppliedBatch));
+    }
+  }
+
+  /** Keeps only what storage could not give back, and leaves the old cache as it is. */
+  public void emptyCache(long lastAppliedBatch) {
+    use(cache.emptied(lastAppliedBatch));
+  }
+
+  private void use(StateCache smaller) {
+    cache = smaller;
+    cacheLimitBytes =
+        Math.clamp(cache.bytes() * 3L / 2, LEAST_CACHE_LIMIT_BYTES, MOST_CACHE_LIMIT_BYTES);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tenure.host.object;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.Replies;
+import io.tenure.host.Request;
+import io.tenure.host.state.StateCache;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Turns;
+import io.tenure.wire.Status;
+
+/**
+ * Calls to names that have no home yet. A read is answered from empty state, and a write is only
+ * checked, so that neither a read nor a mistake leaves anything behind in the directory.
+ */
+public record Trials(Turns turns) {
+  private static final Outcome UNSTOPPABLE = new Outcome.Failed("its code would not stop");
+  private static final Outcome NOTHING = new Outcome.Returned(ByteString.EMPTY);
+
+  public void run(Request request) {
+    String method = request.call.getMethod();
+    Runnable abandoned = () -> request.reply(Replies.of(UNSTOPPABLE));
+    if (method.isEmpty()) {
+      request.reply(Status.NEEDS_HOME);
+    } else if (request.readOnly && !request.isKeyed()) {
+      ObjectType.Instance instance = request.type.newInstance(request.call.getObject());
+      Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
+      turns.run(
+          request.kind(),
+          () -> instance.run(method, request.arguments(), turn),
+          outcome -> request.reply(Replies.of(outcome)),
+          abandoned);
+    } else {
+      checkArguments(request, abandoned);
+    }
+  }
+
+  /** Binding them may run the user's code, so it takes a turn, which returns nothing. */
+  private void checkArguments(Request request, Runnable abandoned) {
+    turns.run(
+        request.kind(),
+        () ->
+            request
+                .type
+                .check(request.call.getMethod(), request.arguments())
+                .map(Outcome.class::cast)
+                .orElse(NOTHING),
+        outcome -> {
+          if (outcome instanceof Outcome.BadArguments) {
+            request.reply(Replies.of(outcome));
+          } else {
+            request.reply(Status.NEEDS_HOME);
+          }
+        },
+        abandoned);
+  }
+}

@@ -1,0 +1,160 @@
+package io.tenure.host.object;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.state.CachedRange;
+import io.tenure.host.state.StateCache;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Load;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * One attempt at one call. Its writes and events stay here until the activation commits them, so
+ * rolling back is forgetting.
+ */
+public final class Turn implements TurnState {
+  /** A miss fetches its neighbours too, since a turn that reads one key often reads the next. */
+  private static final int LEAST_TO_LOAD = 32;
+
+  private final StateCache cache;
+  private final long lastEventBefore;
+
+  private final TreeMap<byte[], Entry> writes = new TreeMap<>(Arrays::compareUnsigned);
+  private final List<ByteString> events = new ArrayList<>(0);
+  private Load missing;
+  private boolean calledOff;
+
+  Turn(StateCache cache, long lastEventBefore) {
+    this.cache = cache;
+    this.lastEventBefore = lastEventBefore;
+  }
+
+  @Override
+  public ByteString get(ByteString key) {
+    byte[] bytes = key.toByteArray();
+    Entry written = writes.isEmpty() ? null : writes.get(bytes);
+    if (written != null) {
+      return valueOf(written);
+    }
+    CachedRange stretch = cache.stretchAt(bytes);
+    if (stretch == null) {
+      throw miss(key, StateKeys.END, 1, false);
+    }
+    return stretch.get(bytes);
+  }
+
+  @Override
+  public List<Map.Entry<ByteString, ByteString>> range(
+      ByteString from, ByteString to, int limit, boolean downwards) {
+    byte[] lower = from.toByteArray();
+    byte[] upper = to.toByteArray();
+    if (limit <= 0 || Arrays.compareUnsigned(lower, upper) >= 0) {
+      return List.of();
+    }
+    NavigableMap<byte[], Entry> written = writes.subMap(lower, true, upper, false);
+    // Each write hides at most one stored entry, so this many are enough.
+    long wanted = (long) limit + written.size();
+    List<Map.Entry<ByteString, ByteString>> found =
+        new ArrayList<>((int) Math.min(wanted, LEAST_TO_LOAD));
+    byte[] gap =
+        downwards
+            ? cache.readDown(lower, upper, wanted, found)
+            : cache.readUp(lower, upper, wanted, found);
+    if (gap != null) {
+      written =
+          downwards
+              ? writes.subMap(gap, true, upper, false)
+              : writes.subMap(lower, true, gap, false);
+    }
+    if (!written.isEmpty()) {
+      found = overlay(found, written.values(), downwards);
+    }
+    if (found.size() >= limit || gap == null) {
+      return found.size() > limit ? found.subList(0, limit) : found;
+    }
+    int more = limit - found.size();
+    ByteString border = ByteString.copyFrom(gap);
+    throw downwards ? miss(from, border, more, true) : miss(border, to, more, false);
+  }
+
+  private static List<Map.Entry<ByteString, ByteString>> overlay(
+      List<Map.Entry<ByteString, ByteString>> stored,
+      Collection<Entry> written,
+      boolean downwards) {
+    var merged =
+        new TreeMap<ByteString, ByteString>(ByteString.unsignedLexicographicalComparator());
+    stored.forEach(entry -> merged.put(entry.getKey(), entry.getValue()));
+    written.forEach(write -> merged.compute(write.getKey(), (_, _) -> valueOf(write)));
+    return (downwards ? merged.descendingMap() : merged)
+        .entrySet().stream().map(Map.Entry::copyOf).toList();
+  }
+
+  private static ByteString valueOf(Entry write) {
+    return write.hasValue() ? write.getValue() : null;
+  }
+
+  private NotLoaded miss(ByteString from, ByteString to, int limit, boolean downwards) {
+    if (missing == null) {
+      missing =
+          Load.newBuilder()
+              .setFrom(from)
+              .setTo(to)
+              .setLimit(Math.max(limit, LEAST_TO_LOAD))
+              .setDownwards(downwards)
+              .build();
+    }
+    return new NotLoaded();
+  }
+
+  @Override
+  public void put(ByteString key, ByteString value) {
+    writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).setValue(value).build());
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).build());
+  }
+
+  @Override
+  public long emit(ByteString json) {
+    events.add(json);
+    return lastEvent();
+  }
+
+  @Override
+  public long lastEvent() {
+    return lastEventBefore + events.size();
+  }
+
+  /** The lease had run out when the turn was about to start, so the call is still to be run. */
+  Outcome callOff() {
+    calledOff = true;
+    return new Outcome.Failed("the turn was called off");
+  }
+
+  boolean wasCalledOff() {
+    return calledOff;
+  }
+
+  /** What to fetch before running the call again. If not null, the outcome means nothing. */
+  public Load missing() {
+    return missing;
+  }
+
+  public Collection<Entry> writes() {
+    return writes.values();
+  }
+
+  List<ByteString> events() {
+    return events;
+  }
+}

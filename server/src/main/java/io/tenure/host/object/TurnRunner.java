@@ -1,0 +1,263 @@
+package io.tenure.host.object;
+
+import io.tenure.host.Replies;
+import io.tenure.host.Request;
+import io.tenure.host.commit.Response;
+import io.tenure.host.idempotency.Fingerprints;
+import io.tenure.host.lease.Tenancy;
+import io.tenure.host.rooms.EventRateLimiter;
+import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.state.Loads;
+import io.tenure.runtime.Outcome;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Events;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.function.Supplier;
+
+/**
+ * Runs the calls of an activation that holds its lease, one at a time: the key, the turn, the
+ * commit, and the hand-over to the output gate. Most objects are at rest, and then have none.
+ */
+public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
+  private static final Outcome UNSTOPPABLE =
+      new Outcome.Harmed("its code would not stop", /* stillRuns= */ true);
+
+  private static final Outcome READS_TOO_MUCH =
+      new Outcome.Failed("the call reads more state than one turn may hold in memory");
+
+  final CallQueue waiting = new CallQueue();
+  public final Activation activation;
+
+  private final Tenancy tenancy;
+
+  /** Null until the claim has been granted. */
+  private LiveObject live;
+
+  private EventRateLimiter eventRate;
+  private boolean busy;
+
+  TurnRunner(Activation activation, LiveObject live) {
+    this.activation = activation;
+    this.tenancy = activation.tenancy;
+    this.live = live;
+  }
+
+  void granted(LiveObject granted) {
+    live = granted;
+    waiting.forEach(this::lookUpKeyIfNeeded);
+  }
+
+  /** Whether a new one would do as well. */
+  boolean isSpent() {
+    return waiting.isEmpty() && waiting.pressure() == 0 && eventRate == null;
+  }
+
+  /** The first waiting call is running, or loading what it needs. */
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** Starts the next call, unless something has to happen first. */
+  void runWaiting() {
+    while (!busy && !waiting.isEmpty() && tenancy.mayRun(activation) && keepsTempo()) {
+      Request request = waiting.first();
+      FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
+      if (seen == null) {
+        if (!live.keys.hasFreshLookup(request)) {
+          // Those behind it have waited nearly as long, and should not ask one after another.
+          waiting.forEach(this::lookUpKeyIfNeeded);
+        }
+        break;
+      }
+      if (seen.hasRecord() || seen.getExpired()) {
+        respond(repeat(request, seen), null);
+      } else if (request.isJoin()) {
+        join(request);
+      } else {
+        live.quarantine
+            .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
+            .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
+      }
+    }
+  }
+
+  void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
+    eventRate =
+        eventRate != null
+            ? eventRate
+            : new EventRateLimiter(tenancy.shared.context().loop(), activation::advance);
+    eventRate.ask(edge, eventsPerSecond);
+  }
+
+  private boolean keepsTempo() {
+    eventRate = eventRate == null || eventRate.hasLapsed() ? null : eventRate;
+    return eventRate == null || eventRate.allowsTurn();
+  }
+
+  private FoundKey checkKey(Request request) {
+    return live.keys.check(request, tenancy.recentKeys, tenancy.keyClock().getHorizonMillis());
+  }
+
+  void lookUpKeyIfNeeded(Request request) {
+    if (!request.isKeyed() || live.keys.hasFreshLookup(request) || checkKey(request) != null) {
+      return;
+    }
+    long batch = tenancy.lastAppliedBatch();
+    request.found = null;
+    request.lookedUpAtBatch = batch;
+    tenancy.shared.keyLookups().increment();
+    tenancy.ask(
+        Question.newBuilder().setObject(activation.object).setFindKey(request.call.getKey()),
+        () -> !activation.isClosed() && request.lookedUpAtBatch == batch,
+        answer -> {
+          request.found = answer.getKey();
+          activation.advance();
+        });
+  }
+
+  private Reply.Builder repeat(Request request, FoundKey seen) {
+    KeyRecord first = seen.getRecord();
+    if (seen.getExpired()) {
+      return Replies.error(Status.KEY_EXPIRED, "the idempotency key is older than the key window")
+          .setKeyClockMillis(tenancy.keyClock().getNowMillis());
+    }
+    return first.getFingerprint() == Fingerprints.of(request.call)
+        ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
+        : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
+  }
+
+  private void join(Request request) {
+    Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK).setLastEvent(live.lastEvent());
+    if (request.call.hasSubscribe()) {
+      tenancy.shared.subscriptions().start(request, activation);
+      reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
+      reply.setWantsIds(request.type.hasPresenceHook());
+    }
+    respond(reply, null);
+  }
+
+  private void run(Request request) {
+    busy = true;
+    Turn turn = live.newTurn();
+    Supplier<Outcome> code = live.code(request, turn);
+    tenancy
+        .shared
+        .turns()
+        .run(
+            request.kind(),
+            // The process may have been frozen since the check above.
+            () -> tenancy.isValid() ? code.get() : turn.callOff(),
+            outcome -> ran(turn, outcome),
+            this::abandoned);
+  }
+
+  private void ran(Turn turn, Outcome outcome) {
+    if (activation.isClosed()) {
+      return;
+    }
+    if (turn.missing() != null && !live.isOverfull()) {
+      live.discardInstance();
+      load(turn);
+      return;
+    }
+    busy = false;
+    if (!turn.wasCalledOff()) {
+      commit(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
+    }
+    activation.advance();
+  }
+
+  private void load(Turn turn) {
+    int mostBytes = live.bytes() < Loads.SMALL_PAGE_BYTES / 2 ? Loads.SMALL_PAGE_BYTES : 0;
+    tenancy.loads.ask(
+        activation.object,
+        turn.missing().toBuilder().setMostBytes(mostBytes).build(),
+        () -> !activation.isClosed(),
+        page -> {
+          live.loaded(page);
+          busy = false;
+          activation.advance();
+        },
+        () -> {
+          activation.refuseWaiting(Replies.NO_MEMORY);
+          live.emptyCache(tenancy.lastAppliedBatch());
+          busy = false;
+          activation.advance();
+        });
+  }
+
+  /** The code still runs somewhere, and may still read the old cache. It can commit nothing. */
+  private void abandoned() {
+    if (!activation.isClosed()) {
+      live.discardInstance();
+      live.emptyCache(tenancy.lastAppliedBatch());
+      busy = false;
+      commit(live.newTurn(), UNSTOPPABLE);
+      activation.advance();
+    }
+  }
+
+  /** Refusals and failures are recorded too, or a delayed copy of the call might yet succeed. */
+  private void commit(Turn turn, Outcome outcome) {
+    Request request = waiting.first();
+    Reply.Builder reply = Replies.of(outcome);
+    Commit.Builder commit = live.nextCommit();
+    if (outcome instanceof Outcome.Returned) {
+      commit.addAllWrites(turn.writes()).addAllEvents(turn.events());
+    } else {
+      live.discardInstance();
+    }
+    if (outcome instanceof Outcome.Harmed harm) {
+      tenancy.shared.strikes().increment();
+      live.quarantine =
+          live.quarantine.after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
+      commit.setStrikes(live.quarantine.strikes());
+    }
+    if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
+      commit.setKey(
+          KeyRecord.newBuilder()
+              .setKey(request.call.getKey())
+              .setFingerprint(Fingerprints.of(request.call))
+              .setStatus(reply.getStatus())
+              .setValue(reply.getValue())
+              .setRecordedMillis(tenancy.shared.context().loop().wallMillis()));
+    }
+    Events events = null;
+    if (commit.getEventsCount() > 0 && !activation.subscribers().isEmpty()) {
+      events = Events.newBuilder().setFirst(live.lastEvent() + 1).addAllData(turn.events()).build();
+    }
+    if (commit.hasKey()
+        || commit.hasStrikes()
+        || commit.getWritesCount() > 0
+        || commit.getEventsCount() > 0) {
+      Commit built = commit.build();
+      long batch = tenancy.commit(activation.object, built);
+      live.committed(built, batch);
+      if (built.hasKey()) {
+        tenancy.recentKeys.add(
+            live.keys, built.getKey(), request.keyMillis, batch, tenancy.nanoTime());
+      }
+    }
+    live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
+    respond(reply, events);
+  }
+
+  private void respond(Reply.Builder reply, Events events) {
+    long nowNanos = tenancy.nanoTime();
+    Request request = waiting.served(nowNanos);
+    if (eventRate != null && events != null) {
+      eventRate.emitted(events.getDataCount());
+    }
+    reply.setTenancy(tenancy.id()).setEpoch(live.epoch).setObjectPressure(waiting.pressure());
+    // A later batch that is applied proves, without any clock, that the lease was still ours.
+    // A write has such a batch already, and its events must not fall behind those of the next.
+    boolean confirm = request.call.getQuorum() && events == null;
+    long batch = confirm ? tenancy.nextBatch() : live.lastBatch();
+    tenancy.hold(batch, new Response(request, reply, activation, events, activation.subscribers()));
+    waiting.takeExcess(nowNanos).forEach(activation::shed);
+  }
+}

@@ -1,0 +1,133 @@
+package io.tenure.host.rooms;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.Request;
+import io.tenure.host.object.Activation;
+import io.tenure.loop.Pacer;
+import io.tenure.runtime.ObjectType;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.PresenceReport;
+import io.tenure.wire.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Every socket's id, for an object with a presence hook. The hook has at most one turn under way,
+ * and what happens meanwhile goes into the next, so a storm of joins cannot crowd out calls.
+ */
+public final class PresenceHook {
+  /** So that a hook which writes for each id stays well within a turn's limits. */
+  private static final int MOST_PER_TURN = 1000;
+
+  private static final Duration PAUSE = Duration.ofMillis(20);
+
+  private final Activation activation;
+  private final String typeName;
+  private final ObjectType type;
+  private final Pacer pacer;
+  private final Map<Address, Set<String>> lanes = new HashMap<>();
+
+  /** Not yet told. No id is in both. */
+  private final SequencedSet<String> joined = new LinkedHashSet<>();
+
+  private final SequencedSet<String> left = new LinkedHashSet<>();
+
+  /** The change that is being told, as the hook's arguments, or null. */
+  private ByteString change;
+
+  private boolean isQueued;
+  private int count;
+
+  /** The first change is due at once: whatever the object has stored of its sockets is stale. */
+  public PresenceHook(Activation activation, String typeName, ObjectType type) {
+    this.activation = activation;
+    this.typeName = typeName;
+    this.type = type;
+    this.pacer = new Pacer(activation.tenancy.shared.context().loop(), PAUSE, this::tell);
+    this.change = nextChange(true);
+  }
+
+  boolean isEmpty() {
+    return lanes.isEmpty() && left.isEmpty() && change == null;
+  }
+
+  void reported(Address lane, PresenceReport report) {
+    Set<String> here = lanes.computeIfAbsent(lane, _ -> new LinkedHashSet<>());
+    List<String> gone = new ArrayList<>(report.getLeftList());
+    if (report.getWhole()) {
+      Set<String> staying = new HashSet<>(report.getJoinedList());
+      here.stream().filter(id -> !staying.contains(id)).forEach(gone::add);
+    }
+    for (String id : gone) {
+      if (here.remove(id) && !joined.remove(id)) {
+        left.add(id);
+      }
+    }
+    for (String id : report.getJoinedList()) {
+      if (here.add(id) && !left.remove(id)) {
+        joined.add(id);
+      }
+    }
+    if (here.isEmpty()) {
+      lanes.remove(lane);
+    }
+    pacer.request();
+  }
+
+  void tell() {
+    if (change == null && !(joined.isEmpty() && left.isEmpty())) {
+      change = nextChange(false);
+    }
+    if (change != null && !isQueued && !activation.isClosed()) {
+      isQueued = true;
+      Call call =
+          Call.newBuilder()
+              .setObject(activation.object)
+              .setMethod(ObjectType.PRESENCE_HOOK)
+              .setArguments(change)
+              .build();
+      activation.enqueue(new Request(null, call, typeName, type, (_, _, reply) -> ended(reply)));
+    }
+  }
+
+  private void ended(Reply.Builder reply) {
+    isQueued = false;
+    // Without an epoch it was turned away before it ran, and has to be told again.
+    if (reply.getEpoch() != 0) {
+      change = null;
+    }
+    pacer.request();
+  }
+
+  private ByteString nextChange(boolean isFirst) {
+    List<String> gone = take(left, MOST_PER_TURN);
+    List<String> come = take(joined, MOST_PER_TURN - gone.size());
+    count += come.size() - gone.size();
+    return ByteString.copyFromUtf8(
+        "{\"change\":{\"first\":%b,\"joined\":%s,\"left\":%s,\"count\":%s}}"
+            .formatted(isFirst, asJson(come), asJson(gone), count));
+  }
+
+  private static List<String> take(SequencedSet<String> ids, int most) {
+    List<String> taken = new ArrayList<>();
+    while (taken.size() < most && !ids.isEmpty()) {
+      taken.add(ids.removeFirst());
+    }
+    return taken;
+  }
+
+  /** Edges make the ids, of hexadecimal digits. */
+  private static String asJson(List<String> ids) {
+    return ids.stream().map(id -> '"' + id + '"').collect(joining(",", "[", "]"));
+  }
+}

@@ -1,0 +1,102 @@
+package io.tenure.host.rooms;
+
+import io.micrometer.core.instrument.Gauge;
+import io.tenure.cluster.Context;
+import io.tenure.host.Request;
+import io.tenure.host.lease.Tenancy;
+import io.tenure.host.object.Activation;
+import io.tenure.wire.Address;
+import io.tenure.wire.Order;
+import io.tenure.wire.Outbox;
+import io.tenure.wire.PresenceReport;
+import io.tenure.wire.Unsubscribe;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The edges' subscriptions to this host's objects. A subscription also orders the calls from that
+ * edge's sockets: they are taken only in an unbroken sequence, and only while it lasts.
+ */
+public final class Subscriptions {
+  public record Id(Address edge, long number) {}
+
+  private static final class State {
+    final Activation activation;
+    long lastCall;
+
+    State(Activation activation) {
+      this.activation = activation;
+    }
+  }
+
+  private final Outbox outbox;
+  private final Map<Id, State> all = new LinkedHashMap<>();
+
+  public Subscriptions(Context context) {
+    this.outbox = context.outbox();
+    Gauge.builder("tenure.host.subscriptions", all::size).register(context.meters());
+  }
+
+  public void start(Request request, Activation activation) {
+    remove(new Id(request.edge, request.call.getSubscribe().getReplaces()));
+    var id = new Id(request.edge, request.call.getId());
+    all.put(id, new State(activation));
+    activation.subscribed(id);
+  }
+
+  public void reported(Address edge, PresenceReport report) {
+    var id = new Id(edge, report.getSubscription());
+    State state = all.get(id);
+    if (state != null) {
+      state.activation.audience().reported(id, report);
+    }
+  }
+
+  /** Whether this call is the next of its subscription. If not, the subscription ends. */
+  public boolean takeInOrder(Address edge, Order order) {
+    var id = new Id(edge, order.getSubscription());
+    State state = all.get(id);
+    if (state != null && order.getNumber() == state.lastCall + 1) {
+      state.lastCall++;
+      return true;
+    }
+    end(id);
+    return false;
+  }
+
+  public void pace(Id id, int eventsPerSecond) {
+    State state = all.get(id);
+    if (state != null) {
+      state.activation.paceAsked(id, eventsPerSecond);
+    }
+  }
+
+  /** The edge has ended it. */
+  public void remove(Id id) {
+    State state = all.remove(id);
+    if (state != null) {
+      state.activation.unsubscribed(id);
+    }
+  }
+
+  /** Ends it, and tells the edge, which will subscribe again. */
+  public void end(Id id) {
+    remove(id);
+    outbox.send(id.edge(), Unsubscribe.newBuilder().setSubscription(id.number()).build());
+  }
+
+  /** Events to this node may have been lost, and it cannot tell unless another follows. */
+  public void endAllOf(String node) {
+    List<Id> ids = all.keySet().stream().filter(id -> id.edge().node().equals(node)).toList();
+    ids.forEach(this::end);
+  }
+
+  public List<Address> edgesOf(Tenancy tenancy) {
+    return all.entrySet().stream()
+        .filter(entry -> entry.getValue().activation.tenancy == tenancy)
+        .map(entry -> entry.getKey().edge())
+        .distinct()
+        .toList();
+  }
+}

@@ -1,0 +1,147 @@
+package io.tenure.host.state;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.tenure.cluster.Context;
+import io.tenure.host.object.Activation;
+import io.tenure.host.object.IntrusiveList;
+import java.time.Duration;
+
+/**
+ * Keeps what a host's activations hold within its budget, at the cost of those that were called
+ * long ago. State goes before leases: it comes back from the shard's leader nearby, while a lease
+ * takes a round trip to another region.
+ */
+public final class Memory {
+  private static final long WARM_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int SAMPLE = 8;
+  private static final double MOST_FOR_LEASES = 0.75;
+
+  private final Context context;
+  private final MemoryBudget budget;
+  private final Counter evictions;
+  private final Counter refusals;
+
+  /** Those that may have state to give. One that is found with calls waiting leaves meanwhile. */
+  private final IntrusiveList<Activation> awake = new IntrusiveList<>();
+
+  /** Those that have nothing left to give but their lease, and no sockets to keep it for. */
+  private final IntrusiveList<Activation> asleep = new IntrusiveList<>();
+
+  private long bytes;
+  private long recentKeyBytes;
+
+  public Memory(Context context, MemoryBudget budget) {
+    this.context = context;
+    this.budget = budget;
+    this.evictions = context.meters().counter("tenure.host.evictions");
+    this.refusals = context.meters().counter("tenure.host.memory.refusals");
+    Gauge.builder("tenure.host.memory.bytes", () -> bytes).register(context.meters());
+    Gauge.builder("tenure.host.memory.budget.bytes", budget::bytes).register(context.meters());
+  }
+
+  long budgetBytes() {
+    return budget.bytes();
+  }
+
+  public boolean allowsTurns() {
+    return !budget.turnsMustWait().getAsBoolean();
+  }
+
+  public void charge(long changeBytes) {
+    bytes += changeBytes;
+  }
+
+  public void idle(Activation activation) {
+    awake.take(activation);
+  }
+
+  public void woken(Activation activation) {
+    asleep.remove(activation);
+  }
+
+  /** As a last resort this takes even warm leases, if that would be enough. */
+  public boolean admitsClaim() {
+    while (!makeRoom() && excessBytes() <= (long) asleep.size() * Activation.OVERHEAD_BYTES) {
+      release(asleep.removeFirst());
+    }
+    return admitsLoad();
+  }
+
+  boolean admitsLoad() {
+    boolean hasRoom = makeRoom();
+    if (!hasRoom) {
+      refusals.increment();
+    }
+    return hasRoom;
+  }
+
+  /** Returns false if that was not possible, because all that is left is in use. */
+  public boolean makeRoom() {
+    while (excessBytes() > 0) {
+      if (!asleep.isEmpty() && !isWarm(asleep.first()) && (leasesCrowd() || awake.isEmpty())) {
+        release(asleep.removeFirst());
+      } else if (!awake.isEmpty()) {
+        shrink(takeWasteful());
+      } else {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public void tick(long recentKeyBytesNow) {
+    charge(recentKeyBytesNow - recentKeyBytes);
+    recentKeyBytes = recentKeyBytesNow;
+    makeRoom();
+    if (budget.heapWasCrowded().getAsBoolean()) {
+      // What objects keep in plain fields is in no account, but goes with their instances.
+      for (int left = Math.ceilDiv(awake.size(), 2); left > 0; left--) {
+        shrink(takeWasteful());
+      }
+    }
+  }
+
+  private long excessBytes() {
+    return bytes - budget.bytes();
+  }
+
+  private boolean leasesCrowd() {
+    long leases = (long) asleep.size() + awake.size();
+    return leases * Activation.OVERHEAD_BYTES > budget.bytes() * MOST_FOR_LEASES;
+  }
+
+  /** The worst of a few. Keeping them all in order would cost every call two waits for memory. */
+  private Activation takeWasteful() {
+    long nowNanos = context.nanoTime();
+    Activation worst = awake.removeFirst();
+    for (int left = Math.min(SAMPLE - 1, awake.size()); left > 0; left--) {
+      Activation next = awake.removeFirst();
+      boolean isWorse = waste(next, nowNanos) > waste(worst, nowNanos);
+      awake.take(isWorse ? worst : next);
+      worst = isWorse ? next : worst;
+    }
+    return worst;
+  }
+
+  /** A load costs much the same for any size, so one board makes room for thirty counters. */
+  private static double waste(Activation activation, long nowNanos) {
+    return (nowNanos - activation.lastUsedNanos() + 1.0) * (activation.stateBytes() + 1);
+  }
+
+  private void shrink(Activation activation) {
+    activation.hibernate();
+    if (!activation.isInUse()) {
+      asleep.take(activation);
+    }
+  }
+
+  private void release(Activation activation) {
+    evictions.increment();
+    activation.retire();
+  }
+
+  private boolean isWarm(Activation activation) {
+    return context.nanoTime() - activation.lastUsedNanos() < WARM_NANOS;
+  }
+}

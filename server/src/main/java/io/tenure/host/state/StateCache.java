@@ -1,0 +1,199 @@
+package io.tenure.host.state;
+
+import static java.util.Arrays.compareUnsigned;
+
+import com.google.protobuf.ByteString;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Page;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The part of an object's state that is in memory. Within a {@link CachedRange} it is the truth,
+ * absent keys included, and newer than storage. Of the keys between stretches it knows nothing.
+ */
+public final class StateCache {
+  private static final byte[] LOWEST_KEY = {};
+  private static final byte[] END_OF_KEYS = StateKeys.END.toByteArray();
+
+  /** What a stretch costs for being in the tree, with the keys at its two ends. */
+  private static final int LATER_STRETCH_BYTES = 120;
+
+  private static final int RECENT_TURNS = 16;
+
+  /** The stretch that starts at the lowest key, or null. Most objects have no other. */
+  private CachedRange first;
+
+  /** The others by their starts, or null. */
+  private TreeMap<byte[], CachedRange> later;
+
+  private int bytes;
+  private int turn;
+
+  /** For an object that has never been written. */
+  public static StateCache knownToBeEmpty() {
+    var cache = new StateCache();
+    cache.add(new CachedRange(LOWEST_KEY, END_OF_KEYS));
+    return cache;
+  }
+
+  /** Roughly how much memory this takes. */
+  public int bytes() {
+    return bytes;
+  }
+
+  public void startTurn() {
+    turn++;
+  }
+
+  /** The stretch that has the key if the object does. Null if that is not known. */
+  public CachedRange stretchAt(byte[] key) {
+    CachedRange stretch = orFirst(later == null ? null : later.floorEntry(key));
+    return stretch != null && compareUnsigned(key, stretch.to) < 0 ? used(stretch) : null;
+  }
+
+  private CachedRange stretchJustBelow(byte[] key) {
+    CachedRange stretch = orFirst(later == null ? null : later.lowerEntry(key));
+    return stretch != null && compareUnsigned(key, stretch.to) <= 0 ? used(stretch) : null;
+  }
+
+  private CachedRange orFirst(Map.Entry<byte[], CachedRange> found) {
+    return found == null ? first : found.getValue();
+  }
+
+  private CachedRange used(CachedRange stretch) {
+    stretch.lastUsedTurn = turn;
+    return stretch;
+  }
+
+  /**
+   * Collects the entries of [from, to), lowest first, until there are so many. Returns the key at
+   * which its knowledge ended before that, or null.
+   */
+  public byte[] readUp(
+      byte[] from, byte[] to, long limit, List<Map.Entry<ByteString, ByteString>> found) {
+    for (byte[] key = from; compareUnsigned(key, to) < 0 && found.size() < limit; ) {
+      CachedRange stretch = stretchAt(key);
+      if (stretch == null) {
+        return key;
+      }
+      int end = stretch.countBelow(to);
+      for (int i = stretch.countBelow(key); i < end && found.size() < limit; i++) {
+        found.add(stretch.entry(i));
+      }
+      key = stretch.to;
+    }
+    return null;
+  }
+
+  /** The same, highest first. */
+  public byte[] readDown(
+      byte[] from, byte[] to, long limit, List<Map.Entry<ByteString, ByteString>> found) {
+    for (byte[] key = to; compareUnsigned(key, from) > 0 && found.size() < limit; ) {
+      CachedRange stretch = stretchJustBelow(key);
+      if (stretch == null) {
+        return key;
+      }
+      int start = stretch.countBelow(from);
+      for (int i = stretch.countBelow(key) - 1; i >= start && found.size() < limit; i--) {
+        found.add(stretch.entry(i));
+      }
+      key = stretch.from;
+    }
+    return null;
+  }
+
+  public void write(Entry write, long batch) {
+    byte[] key = write.getKey().toByteArray();
+    CachedRange stretch = stretchAt(key);
+    if (stretch == null) {
+      stretch = add(used(new CachedRange(key, Arrays.copyOf(key, key.length + 1))));
+    }
+    stretch.lastBatch = batch;
+    store(stretch, key, write.hasValue() ? write.getValue() : null);
+  }
+
+  /** Takes from storage whatever is not known better here. */
+  public void fill(Page page) {
+    List<Entry> news =
+        page.getEntriesList().stream()
+            .filter(entry -> stretchAt(entry.getKey().toByteArray()) == null)
+            .toList();
+    byte[] end = border(page.getTo());
+    for (byte[] start = border(page.getFrom()); compareUnsigned(start, end) < 0; ) {
+      CachedRange known = stretchAt(start);
+      start = (known != null ? known : add(used(gapFrom(start, end)))).to;
+    }
+    for (Entry entry : news) {
+      byte[] key = entry.getKey().toByteArray();
+      store(stretchAt(key), key, entry.getValue());
+    }
+  }
+
+  /** A new cache with the writes that storage may lack, and with what recent turns have used. */
+  public StateCache trimmed(long lastAppliedBatch) {
+    return copy(
+        each -> each.lastBatch > lastAppliedBatch || turn - each.lastUsedTurn < RECENT_TURNS);
+  }
+
+  /** A new cache with those writes, and no more than lies right beside them. */
+  public StateCache emptied(long lastAppliedBatch) {
+    return copy(each -> each.lastBatch > lastAppliedBatch);
+  }
+
+  private StateCache copy(Predicate<CachedRange> keep) {
+    List<CachedRange> all = new ArrayList<>(later == null ? List.of() : later.values());
+    if (first != null) {
+      all.add(first);
+    }
+    var copy = new StateCache();
+    copy.turn = turn;
+    all.stream().filter(keep).map(CachedRange::copy).forEach(copy::add);
+    return copy;
+  }
+
+  private CachedRange gapFrom(byte[] start, byte[] end) {
+    byte[] nextKnown = later == null ? null : later.higherKey(start);
+    return new CachedRange(
+        start, nextKnown != null && compareUnsigned(nextKnown, end) < 0 ? nextKnown : end);
+  }
+
+  private void store(CachedRange stretch, byte[] key, ByteString value) {
+    bytes -= stretch.bytes();
+    if (value == null) {
+      stretch.remove(key);
+    } else {
+      stretch.put(key, value);
+    }
+    CachedRange upper = stretch.isTooLarge() ? stretch.split() : null;
+    bytes += stretch.bytes();
+    if (upper != null) {
+      add(upper);
+    }
+  }
+
+  private CachedRange add(CachedRange stretch) {
+    bytes += stretch.bytes();
+    if (stretch.from.length == 0) {
+      first = stretch;
+    } else {
+      later = later != null ? later : new TreeMap<>(Arrays::compareUnsigned);
+      later.put(stretch.from, stretch);
+      bytes += LATER_STRETCH_BYTES;
+    }
+    return stretch;
+  }
+
+  /** Most objects are known from end to end, and can share those two keys. */
+  private static byte[] border(ByteString key) {
+    if (key.isEmpty()) {
+      return LOWEST_KEY;
+    }
+    return key.equals(StateKeys.END) ? END_OF_KEYS : key.toByteArray();
+  }
+}

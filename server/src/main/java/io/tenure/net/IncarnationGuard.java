@@ -1,0 +1,84 @@
+package io.tenure.net;
+
+import io.tenure.wire.Hello;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+
+/**
+ * Which process speaks for one peer's id. Two at once could vote twice, or one could vote without
+ * the entries that the other acknowledged. So only one is heard at a time, and one that has been
+ * replaced is never heard again. A second process is then no worse than a restart on an old disk.
+ *
+ * <p>A hello may come late, from a process that is long dead, and must not cost its successor
+ * anything. So a process is dismissed only once another has proved to be alive after it began.
+ */
+final class IncarnationGuard {
+  enum Verdict {
+    ADMITTED,
+    /** It may ask again, by when the process in its way will have answered or been dropped. */
+    UNDECIDED,
+    DISMISSED
+  }
+
+  /** One connection's claim to the id. */
+  interface Claim {
+    /** {@link Hello#getProcess}. */
+    long process();
+
+    /** When its connection was opened. */
+    long sinceNanos();
+
+    /** Asks for a sign of life that names the rival, and ends the claim if there is none. */
+    void challenge(long rival);
+  }
+
+  private static final int MOST_REMEMBERED = 64;
+
+  private final List<Claim> admitted = new ArrayList<>();
+  private final SequencedSet<Long> dismissed = new LinkedHashSet<>();
+  private OptionalLong incumbent = OptionalLong.empty();
+  private long incumbentSinceNanos;
+
+  Verdict judge(Claim claim) {
+    if (dismissed.contains(claim.process())) {
+      return Verdict.DISMISSED;
+    }
+    List<Claim> others = admitted.stream().filter(it -> it.process() != claim.process()).toList();
+    others.forEach(other -> other.challenge(claim.process()));
+    boolean mayBeStale = wouldReplace(claim) && claim.sinceNanos() - incumbentSinceNanos < 0;
+    if (!others.isEmpty() || mayBeStale) {
+      return Verdict.UNDECIDED;
+    }
+    admitted.add(claim);
+    return Verdict.ADMITTED;
+  }
+
+  /** An admitted process has answered our hello. This comes before anything it says is heeded. */
+  void confirmed(Claim claim, long nowNanos) {
+    if (wouldReplace(claim)) {
+      dismiss(incumbent.getAsLong());
+    } else if (incumbent.isPresent()) {
+      return;
+    }
+    incumbent = OptionalLong.of(claim.process());
+    incumbentSinceNanos = nowNanos;
+  }
+
+  void ended(Claim claim) {
+    admitted.remove(claim);
+  }
+
+  void dismiss(long process) {
+    dismissed.add(process);
+    if (dismissed.size() > MOST_REMEMBERED) {
+      dismissed.removeFirst();
+    }
+  }
+
+  private boolean wouldReplace(Claim claim) {
+    return incumbent.isPresent() && incumbent.getAsLong() != claim.process();
+  }
+}

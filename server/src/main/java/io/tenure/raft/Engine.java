@@ -1,0 +1,165 @@
+package io.tenure.raft;
+
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.raft.jraft.RaftNode;
+import io.tenure.raft.jraft.Tuning;
+import io.tenure.raft.log.GroupCommit;
+import io.tenure.raft.log.LogRecords;
+import io.tenure.raft.log.RaftLog;
+import io.tenure.raft.log.Slack;
+import io.tenure.raft.log.VoteFile;
+import io.tenure.raft.snapshot.CheckpointFiles;
+import io.tenure.raft.snapshot.CheckpointSchedule;
+import io.tenure.store.kv.Folders;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's open files with JRaft running on them, from one start until it fails or closes. */
+public final class Engine implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+  private static final int STOP_SECONDS = 10;
+  private static final long MOST_SEGMENT_BYTES = 16 << 20;
+  private static final Duration SLOW_SYNC = Duration.ofMillis(2);
+
+  public final ReplicaContext context;
+  public final FailureLatch latch;
+  public final RaftCalls calls;
+  public final RaftNode raft;
+  final GroupCommit syncs;
+  public final CheckpointSchedule schedule;
+  final Slack slack = new Slack();
+  private VoteFile vote;
+  private RaftLog log;
+  private Applier applier;
+
+  Engine(ReplicaContext context, FailureLatch latch, long firstCallId) {
+    this.context = context;
+    this.latch = latch;
+    this.calls = new RaftCalls(context, latch, slack, firstCallId);
+    this.raft = new RaftNode(context.shared().node(), context.group(), this::term);
+    this.syncs =
+        new GroupCommit(
+            latch,
+            context.shared().background(),
+            () -> raft.leads() ? slack.syncIntervalNanos() : 0,
+            raft::isFollower,
+            SLOW_SYNC);
+    this.schedule =
+        new CheckpointSchedule(
+            context.shared().settings().checkpointBytes(), context.loop().nanoTime());
+  }
+
+  /** Close the engine even if this throws. */
+  void start(List<String> members) throws IOException, InterruptedException {
+    Path checkpoints = context.folder().resolve("checkpoints");
+    Folders.create(checkpoints);
+    // The last process may have died between renaming a checkpoint and syncing this folder.
+    Folders.sync(checkpoints);
+    CheckpointFiles.checkLengths(checkpoints);
+    vote = new VoteFile(context.folder().resolve("meta"), latch);
+    log =
+        new RaftLog(
+            context.folder().resolve("log"),
+            Math.clamp(context.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES),
+            latch,
+            context.shared().background(),
+            syncs);
+    schedule.stagger(context.group(), members.indexOf(context.shared().node()));
+    applier = new Applier(context, latch, raft, schedule, log.getFirstLogIndex());
+
+    Tuning tuning = new Tuning(calls);
+    tuning.setFsm(applier);
+    tuning.setSnapshotUri(checkpoints.toString());
+    tuning.setServiceFactory(new Storage());
+    raft.start(tuning, members);
+    applier.startMachine();
+  }
+
+  long term() {
+    return vote.getTerm();
+  }
+
+  /** As the machine has been told. */
+  String leader() {
+    return applier.leader();
+  }
+
+  long appliedIndex() {
+    return applier.appliedIndex();
+  }
+
+  void entriesArrive() {
+    applier.proposals.entriesArrive();
+  }
+
+  boolean isStuck() {
+    return log.isStuck()
+        || context.runner().isStuck()
+        || context.shared().rocks().hasReadTakenOver(Duration.ofNanos(Stopwatch.STUCK_NANOS));
+  }
+
+  @Override
+  public void close() {
+    latch.pull();
+    context.runner().stop();
+    stopRaft();
+    calls.abandon();
+    if (applier != null) {
+      applier.close();
+    }
+    if (log != null) {
+      log.close();
+    }
+  }
+
+  /** With the fuse out, a JRaft that will not stop can do no harm, so it is not waited for long. */
+  private void stopRaft() {
+    Future<?> stopped =
+        context
+            .shared()
+            .background()
+            .submit(
+                () -> {
+                  raft.shutDown();
+                  raft.awaitShutDown();
+                  return null;
+                });
+    try {
+      stopped.get(STOP_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("Group {}: JRaft did not stop cleanly", context.group(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private final class Storage extends DefaultJRaftServiceFactory {
+    @Override
+    public LogStorage createLogStorage(String uri, RaftOptions options) {
+      return log;
+    }
+
+    @Override
+    public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+      return vote;
+    }
+
+    @Override
+    public LogEntryCodecFactory createLogEntryCodecFactory() {
+      return LogRecords.CODEC;
+    }
+  }
+}

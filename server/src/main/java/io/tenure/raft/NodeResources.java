@@ -1,0 +1,29 @@
+package io.tenure.raft;
+
+import io.tenure.raft.jraft.SendWindow;
+import io.tenure.raft.snapshot.CheckpointSender;
+import io.tenure.store.kv.Rocks;
+import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/**
+ * What all of a node's replicas share.
+ *
+ * @param outbox sends from the node's Raft address
+ * @param background for work that may take minutes: making, checking and fetching checkpoints, and
+ *     slow syncs
+ * @param stopping the process is about to end, so none of them should lead
+ */
+public record NodeResources(
+    String node,
+    Replicas.Settings settings,
+    Function<Address, Outbox> outboxes,
+    Outbox outbox,
+    Rocks rocks,
+    ExecutorService background,
+    SendWindow window,
+    CheckpointSender checkpointSender,
+    AtomicBoolean stopping) {}

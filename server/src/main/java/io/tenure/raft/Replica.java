@@ -1,0 +1,217 @@
+package io.tenure.raft;
+
+import io.tenure.loop.ThreadLoop;
+import io.tenure.raft.api.Machine;
+import io.tenure.raft.jraft.RaftNode;
+import io.tenure.store.kv.DiskException;
+import io.tenure.store.kv.Folders;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.Receiver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one replica running. After a failure it closes, sets its files aside if they are damaged,
+ * and starts again, through the gate like any other start. Any thread may call it, without
+ * blocking.
+ */
+final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int FAILED_STARTS_MEANING_DAMAGE = 3;
+  private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private final ThreadLoop loop;
+  private final Inbox inbox;
+  private final ReplicaContext context;
+  private final AtomicReference<Placement> placement;
+  private final RandomGenerator nonces = new SecureRandom();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private volatile ReplicaStatus status;
+  private Engine engine;
+  private RunningReplica member;
+  private long startedNanos;
+  private int failedStarts;
+  private long pauseNanos = FIRST_PAUSE_NANOS;
+
+  /**
+   * @param folderIsFree completes once an earlier replica of the group has let go of the folder
+   */
+  Replica(
+      NodeResources shared,
+      Placement placement,
+      Machine.Factory machines,
+      CompletableFuture<Void> folderIsFree) {
+    int group = placement.group();
+    this.placement = new AtomicReference<>(placement);
+    loop = new ThreadLoop(shared.node() + "-raft-" + group);
+    inbox = new Inbox(loop);
+    MachineRunner runner = new MachineRunner(shared.node() + "-machine-" + group);
+    Path folder = folder(shared, group);
+    context =
+        new ReplicaContext(
+            shared, group, folder, loop, machines, runner, new AtomicLong(), new AtomicLong());
+    waitingFor("Opening its files.");
+    loop.execute(
+        () -> {
+          folderIsFree.join();
+          start();
+        });
+  }
+
+  static void deleteFiles(NodeResources shared, int group) {
+    try {
+      Folders.discard(folder(shared, group));
+      Folders.delete(setAside(folder(shared, group)));
+    } catch (IOException e) {
+      LOG.warn("Group {}: could not delete its files: {}", group, e.toString());
+    }
+  }
+
+  Receiver machine() {
+    return context.runner();
+  }
+
+  ReplicaStatus status() {
+    return status;
+  }
+
+  void place(Placement newer) {
+    placement.updateAndGet(known -> known.updatedBy(newer));
+  }
+
+  void receive(String peer, RaftMessage message) {
+    inbox.offer(message, () -> whileRunning(() -> member.receive(peer, message)));
+  }
+
+  void linkLost(String peer) {
+    loop.execute(() -> whileRunning(() -> engine.calls.linkLost(peer)));
+  }
+
+  /** Completes with whether the gate was holding the replica back. */
+  CompletableFuture<Boolean> vouch() {
+    CompletableFuture<Boolean> wasHeldBack = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          whileRunning(() -> wasHeldBack.complete(member.vouch()));
+          wasHeldBack.complete(false);
+        });
+    return wasHeldBack;
+  }
+
+  CompletableFuture<Void> stop() {
+    loop.execute(
+        () -> {
+          try {
+            closeEngine();
+            context.runner().close();
+          } finally {
+            loop.close();
+            stopped.complete(null);
+          }
+        });
+    return stopped;
+  }
+
+  private void start() {
+    FailureLatch latch = new FailureLatch(cause -> loop.execute(() -> recover(cause)));
+    startedNanos = loop.nanoTime();
+    try {
+      engine = new Engine(context, latch, nonces.nextLong());
+      engine.start(placement.get().members());
+      failedStarts = 0;
+      member = new RunningReplica(engine, placement::get, nonces.nextLong());
+      tick(latch);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      latch.blow(e);
+    }
+  }
+
+  private void tick(FailureLatch latch) {
+    if (!latch.isBlown()) {
+      whileRunning(
+          () -> {
+            loop.after(member.tick(), () -> tick(latch));
+            status = member.status();
+          });
+    }
+  }
+
+  private void whileRunning(Runnable work) {
+    if (member != null && !engine.latch.isBlown()) {
+      try {
+        work.run();
+      } catch (RuntimeException e) {
+        engine.latch.blow(e);
+      }
+    }
+  }
+
+  private void recover(Throwable cause) {
+    failedStarts = cause instanceof RaftNode.WillNotStart ? failedStarts + 1 : 0;
+    boolean damaged =
+        failedStarts >= FAILED_STARTS_MEANING_DAMAGE
+            || (cause instanceof DiskException disk && disk.isDamage());
+    String why = cause instanceof DiskException ? cause.getMessage() : cause.toString();
+    waitingFor(
+        damaged
+            ? "Its files are damaged (%s). It will start again empty.".formatted(why)
+            : "It failed (%s), and will try again.".formatted(why));
+    if (cause instanceof DiskException || cause instanceof IOException) {
+      LOG.error("Group {}: {}", context.group(), status.waitingFor());
+    } else {
+      LOG.error("Group {}: {}", context.group(), status.waitingFor(), cause);
+    }
+    boolean ranForLong = loop.nanoTime() - startedNanos > 2 * LONGEST_PAUSE_NANOS;
+    pauseNanos = ranForLong ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+    closeEngine();
+    if (damaged) {
+      setFilesAside();
+    }
+    loop.after(pauseNanos, this::start);
+  }
+
+  private void setFilesAside() {
+    try {
+      if (Files.exists(context.folder())) {
+        Folders.delete(setAside(context.folder()));
+        Folders.rename(context.folder(), setAside(context.folder()));
+      }
+    } catch (IOException e) {
+      LOG.error("Group {}: could not set its files aside: {}", context.group(), e.toString());
+    }
+  }
+
+  private void closeEngine() {
+    member = null;
+    if (engine != null) {
+      engine.close();
+      engine = null;
+    }
+  }
+
+  private void waitingFor(String what) {
+    long made = context.checkpoints().get();
+    long installed = context.checkpointsInstalled().get();
+    status =
+        new ReplicaStatus(context.group(), false, what, "", 0, List.of(), 0, 0, made, installed);
+  }
+
+  private static Path folder(NodeResources shared, int group) {
+    return shared.settings().folder().resolve(Integer.toString(group));
+  }
+
+  private static Path setAside(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".damaged");
+  }
+}

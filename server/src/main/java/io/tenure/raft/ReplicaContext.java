@@ -1,0 +1,28 @@
+package io.tenure.raft;
+
+import io.tenure.loop.Loop;
+import io.tenure.raft.api.Machine;
+import io.tenure.wire.Address;
+import io.tenure.wire.RaftMessage;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The parts of one replica that outlast its failures and fresh starts.
+ *
+ * @param loop the raft loop
+ */
+public record ReplicaContext(
+    NodeResources shared,
+    int group,
+    Path folder,
+    Loop loop,
+    Machine.Factory machines,
+    MachineRunner runner,
+    AtomicLong checkpoints,
+    AtomicLong checkpointsInstalled) {
+
+  public void send(String peer, RaftMessage.Builder message) {
+    shared.outbox().send(Address.raft(peer), message.setGroup(group).build());
+  }
+}

@@ -1,0 +1,27 @@
+package io.tenure.raft;
+
+import java.util.List;
+
+/**
+ * How one replica is doing, as of a moment ago.
+ *
+ * @param admitted whether it is through the restart gate and has caught up with what it heard
+ *     there, so that the group could now lose another replica
+ * @param waitingFor why it has not been let in, or is not yet up to date, as a sentence; or empty
+ * @param leader empty if it knows of none
+ * @param voters the committed, stable configuration if this replica leads; otherwise empty
+ * @param revision of the placement; if it is changing the voters, of the one that it set out for
+ * @param checkpoints how many it has made since the process started
+ * @param checkpointsInstalled how many have replaced its table since the process started
+ */
+public record ReplicaStatus(
+    int group,
+    boolean admitted,
+    String waitingFor,
+    String leader,
+    long term,
+    List<String> voters,
+    long revision,
+    long appliedIndex,
+    long checkpoints,
+    long checkpointsInstalled) {}

@@ -1,0 +1,163 @@
+package io.tenure.raft;
+
+import com.google.protobuf.Message;
+import io.tenure.raft.api.Machine;
+import io.tenure.raft.jraft.SendWindow;
+import io.tenure.raft.jraft.Signals;
+import io.tenure.raft.jraft.Tuning;
+import io.tenure.raft.snapshot.CheckpointSender;
+import io.tenure.store.kv.Rocks;
+import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.Receiver;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/** All of one node's replicas, and the receiver for its Raft address. Any thread may call it. */
+public final class Replicas implements Receiver, AutoCloseable {
+  private static final int VOUCH_SECONDS = 5;
+  private static final int CLOSE_SECONDS = 10;
+
+  static {
+    Tuning.setProperties();
+    Signals.loadJRaftWithoutThem();
+  }
+
+  /**
+   * Where replicas keep their files, and how much they may use.
+   *
+   * @param folder holds a folder for each group
+   * @param checkpointBytes how much log is applied between checkpoints. Up to twice as much is
+   *     kept, so that a replica that is a little behind needs no checkpoint.
+   * @param cacheBytes RocksDB's memory, for all groups together
+   */
+  public record Settings(Path folder, long checkpointBytes, long cacheBytes) {}
+
+  private final NodeResources shared;
+  private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final Map<Integer, CompletableFuture<Void>> removals = new HashMap<>();
+  private boolean closed;
+
+  /**
+   * Starts no replica yet.
+   *
+   * @param outboxes gives the outbox that sends from an address
+   */
+  public Replicas(String node, Settings settings, Function<Address, Outbox> outboxes) {
+    shared =
+        new NodeResources(
+            node,
+            settings,
+            outboxes,
+            outboxes.apply(Address.raft(node)),
+            new Rocks(settings.folder(), settings.cacheBytes()),
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
+            new SendWindow(),
+            new CheckpointSender(node),
+            new AtomicBoolean());
+  }
+
+  /**
+   * Starts the replica if need be, without blocking, and notes what the cluster map now says.
+   *
+   * @return the receiver for the replica's address, the same each time until the group is removed.
+   *     It drops messages while there is no machine, or while too many are waiting.
+   */
+  public synchronized Receiver ensure(Placement placement, Machine.Factory machines) {
+    if (closed) {
+      return (_, _) -> {};
+    }
+    Replica replica =
+        replicas.computeIfAbsent(
+            placement.group(), group -> new Replica(shared, placement, machines, removal(group)));
+    replica.place(placement);
+    return replica.machine();
+  }
+
+  /** Stops the replica, if it runs, and deletes its files, without blocking. */
+  public synchronized void remove(int group) {
+    if (!closed) {
+      Replica replica = replicas.remove(group);
+      CompletableFuture<Void> stopped = replica == null ? removal(group) : replica.stop();
+      removals.put(
+          group,
+          stopped.thenRunAsync(() -> Replica.deleteFiles(shared, group), shared.background()));
+    }
+  }
+
+  /** From now on, each replica hands over as soon as a peer is fit to lead, and never stands. */
+  public void stopLeading() {
+    shared.stopping().set(true);
+  }
+
+  /** In the order of the groups, and at most a quarter of a second old. */
+  public List<ReplicaStatus> status() {
+    return replicas.values().stream().map(Replica::status).toList();
+  }
+
+  /**
+   * The operator's word that this disk is current: the replicas that are waiting now go on with the
+   * peers that answer. Blocks for a moment, and returns their groups.
+   */
+  public List<Integer> vouch() {
+    Map<Integer, CompletableFuture<Boolean>> asked = new TreeMap<>();
+    replicas.forEach(
+        (group, replica) ->
+            asked.put(
+                group, replica.vouch().completeOnTimeout(false, VOUCH_SECONDS, TimeUnit.SECONDS)));
+    return asked.keySet().stream().filter(group -> asked.get(group).join()).toList();
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    if (message instanceof RaftMessage raft) {
+      Replica replica = replicas.get(raft.getGroup());
+      if (replica != null) {
+        replica.receive(from.node(), raft);
+      }
+    }
+  }
+
+  @Override
+  public void linkLost(String node) {
+    replicas.values().forEach(replica -> replica.linkLost(node));
+  }
+
+  /** Waits until the files are closed. A replica that leads tells a follower to stand at once. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      closed = true;
+    }
+    replicas.values().stream().map(Replica::stop).toList().forEach(CompletableFuture::join);
+    removals.values().forEach(CompletableFuture::join);
+    shared.checkpointSender().close();
+    shared.background().shutdown();
+    try {
+      // Freeing RocksDB's memory under a thread that is still reading would crash the process.
+      if (shared.background().awaitTermination(CLOSE_SECONDS, TimeUnit.SECONDS)) {
+        shared.rocks().close();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private CompletableFuture<Void> removal(int group) {
+    return removals.getOrDefault(group, CompletableFuture.completedFuture(null));
+  }
+}

@@ -1,0 +1,193 @@
+package io.tenure.raft;
+
+import io.tenure.raft.election.ElectionTimer;
+import io.tenure.raft.election.RestartGate;
+import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.jraft.Responder;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.Answer;
+import io.tenure.wire.RaftMessage.Probe;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running replica as its peers see it. At first it only probes and answers probes. Once the gate
+ * admits it, it has a {@link Voter} too, and while it leads a {@link LeaderDuties}. Only the raft
+ * loop runs it.
+ */
+final class RunningReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
+  private static final long SLOW_TICK_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long FAST_TICK_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long PROBE_EVERY_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Engine engine;
+  private final ReplicaContext context;
+  private final Supplier<Placement> placement;
+  private final RestartGate gate;
+  private final Replay replay = new Replay();
+  private Voter voter;
+  private LeaderDuties leadership;
+  private long probedNanos;
+
+  RunningReplica(Engine engine, Supplier<Placement> placement, long nonce) {
+    this.engine = engine;
+    this.context = engine.context;
+    this.placement = placement;
+    this.gate = new RestartGate(context.shared().node(), nonce, placement.get(), standing());
+    this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
+  }
+
+  void receive(String peer, RaftMessage message) {
+    switch (message.getContentCase()) {
+      case PROBE -> answer(peer, message.getProbe());
+      case ANSWER -> heard(peer, message.getAnswer());
+      case CALL -> {
+        Responder responder = new Responder(context, engine.latch, peer, message.getCall().getId());
+        if (voter == null) {
+          responder.sendResponse(Responder.refusal("the replica has not been let in yet"));
+        } else {
+          voter.called(message.getCall(), responder);
+        }
+      }
+      case REPLY -> {
+        if (voter != null) {
+          voter.replied(peer, message.getReply());
+        }
+        if (leadership != null && !message.getReply().hasError()) {
+          leadership.replied(peer, context.loop().nanoTime());
+        }
+      }
+      case CONTENT_NOT_SET -> {}
+    }
+  }
+
+  /** Returns when to tick next: soon only if an election may be near, to keep idle groups cheap. */
+  long tick() {
+    long now = context.loop().nanoTime();
+    engine.calls.expire(now);
+    updateGate();
+    if (voter != null) {
+      voter.tick();
+    }
+    if (!replay.isOver() && gate.mayStand()) {
+      replay.observe(engine.raft.lastApplied(), standing().log().index(), now);
+    }
+    if (now - probedNanos >= PROBE_EVERY_NANOS) {
+      probedNanos = now;
+      probe(gate.nextProbes());
+      admitIfReady();
+      lead(now);
+    }
+    boolean electionIsNear =
+        voter != null
+            && voter.quietNanos() + SLOW_TICK_NANOS > ElectionTimer.ELECTION_TIMEOUT.toNanos();
+    return electionIsNear ? FAST_TICK_NANOS : SLOW_TICK_NANOS;
+  }
+
+  /** Returns whether the replica was held back. */
+  boolean vouch() {
+    updateGate();
+    boolean wasHeldBack = gate.vouch();
+    admitIfReady();
+    return wasHeldBack;
+  }
+
+  ReplicaStatus status() {
+    // Read before the voters, or a change that ended in between would be missing from both.
+    long revision =
+        (leadership == null ? placement.get() : leadership.aim(placement.get())).revision();
+    List<String> voters = engine.raft.leads() ? engine.raft.settledVoters() : List.of();
+    boolean isReplaying = !replay.isOver() && !engine.leader().isEmpty();
+    return new ReplicaStatus(
+        context.group(),
+        voter != null && gate.mayStand(),
+        gate.waitingFor().orElse(isReplaying ? "Applying its log." : ""),
+        engine.leader(),
+        engine.term(),
+        voters.stream().sorted(Comparator.comparingInt(placement.get()::rank)).toList(),
+        revision,
+        engine.appliedIndex(),
+        context.checkpoints().get(),
+        context.checkpointsInstalled().get());
+  }
+
+  private void lead(long now) {
+    if (engine.raft.leads()) {
+      if (leadership == null || leadership.term() != engine.term()) {
+        leadership = new LeaderDuties(engine, now);
+        LOG.info(
+            "Group {}: {} leads term {}", context.group(), context.shared().node(), engine.term());
+      }
+      probe(leadership.tick(placement.get(), now));
+    }
+  }
+
+  private void probe(Collection<String> peers) {
+    for (String peer : peers) {
+      context.send(
+          peer, RaftMessage.newBuilder().setProbe(Probe.newBuilder().setNonce(gate.nonce())));
+    }
+  }
+
+  private void answer(String peer, Probe probe) {
+    Standing own = standing();
+    Answer.Builder answer =
+        Answer.newBuilder()
+            .setNonce(probe.getNonce())
+            .setTerm(own.term())
+            .setLastLogTerm(own.log().term())
+            .setLastLogIndex(own.log().index())
+            .addAllVoters(own.voters())
+            .addAllOldVoters(own.oldVoters())
+            .setAdmitted(voter != null)
+            .setFitToLead(voter != null && voter.isFitToLead())
+            .setAppliedIndex(engine.raft.lastApplied())
+            .setPlacementRevision(placement.get().revision());
+    if (!engine.latch.isBlown()) {
+      context.send(peer, RaftMessage.newBuilder().setAnswer(answer));
+    }
+  }
+
+  private void heard(String peer, Answer answer) {
+    Position log = new Position(answer.getLastLogTerm(), answer.getLastLogIndex());
+    updateGate();
+    gate.heard(
+        peer,
+        answer.getNonce(),
+        new Standing(answer.getTerm(), log, answer.getVotersList(), answer.getOldVotersList()));
+    admitIfReady();
+    if (leadership != null) {
+      leadership.heard(peer, answer, context.loop().nanoTime());
+    }
+  }
+
+  private void updateGate() {
+    if (!gate.mayStand()) {
+      gate.update(placement.get(), standing());
+      admitIfReady();
+    }
+  }
+
+  private void admitIfReady() {
+    if (voter == null && gate.isAdmitted()) {
+      engine.raft.stepDown(gate.fencedTerm(), "let in");
+      voter = new Voter(engine, gate, placement);
+      LOG.info(
+          "Group {}: {} is let in at term {}",
+          context.group(),
+          context.shared().node(),
+          engine.term());
+    }
+  }
+
+  private Standing standing() {
+    return engine.raft.standing(engine.term(), placement.get().members());
+  }
+}

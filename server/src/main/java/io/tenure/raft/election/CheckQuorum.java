@@ -1,0 +1,58 @@
+package io.tenure.raft.election;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Whether a leader still hears from a quorum. JRaft counts from when the last answered request was
+ * sent, as a lease must, and so deposes a leader whose queues are merely long. We hold no lease,
+ * and count from when the answer came.
+ *
+ * <p>Only speed depends on this, never safety. It reads no clock.
+ */
+public final class CheckQuorum {
+  /**
+   * Followers that miss their leader elect another without waiting for this. It only ends a leader
+   * that is heard and cannot hear, so it can afford to outlast a stalled thread or lost packets.
+   */
+  private static final long TIMEOUT_NANOS = 3 * ElectionTimer.ELECTION_TIMEOUT.toNanos();
+
+  private static final long STALL_NANOS = ElectionTimer.ELECTION_TIMEOUT.toNanos() * 3 / 4;
+
+  private final String self;
+  private final Map<String, Long> heardNanos = new HashMap<>();
+  private long listeningSinceNanos;
+  private long tickedNanos;
+
+  public CheckQuorum(String self, long electedNanos) {
+    this.self = self;
+    this.listeningSinceNanos = electedNanos;
+    this.tickedNanos = electedNanos;
+  }
+
+  /** After a late tick the silence may be our own, with the answers still waiting to be read. */
+  public void tick(long nowNanos) {
+    if (nowNanos - tickedNanos > STALL_NANOS) {
+      heardNanos.clear();
+      listeningSinceNanos = nowNanos;
+    }
+    tickedNanos = nowNanos;
+  }
+
+  public void heard(String peer, long nowNanos) {
+    heardNanos.put(peer, nowNanos);
+  }
+
+  /** False for no voters, which is what the old ones are while the voters are not changing. */
+  public boolean hasLost(List<String> voters, long nowNanos) {
+    long silent =
+        voters.stream()
+            .filter(voter -> !voter.equals(self))
+            .filter(
+                voter ->
+                    nowNanos - heardNanos.getOrDefault(voter, listeningSinceNanos) > TIMEOUT_NANOS)
+            .count();
+    return silent > 0 && 2 * silent >= voters.size();
+  }
+}

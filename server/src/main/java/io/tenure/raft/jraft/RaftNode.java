@@ -1,0 +1,227 @@
+package io.tenure.raft.jraft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.ReadOnlyService;
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.ReplicatorType;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RaftServerService;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.SnapshotExecutor;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.election.RestartGate.Standing;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.function.LongSupplier;
+
+/** One JRaft node, in our words. Its election timer never fires: it stands only when asked. */
+public final class RaftNode {
+  private static final Method PRE_VOTE = Internals.method(NodeImpl.class, "preVote");
+  private static final Method STEP_DOWN =
+      Internals.method(NodeImpl.class, "increaseTermTo", long.class, Status.class);
+  private static final Method RESET_LEADER =
+      Internals.method(NodeImpl.class, "resetLeaderId", PeerId.class, Status.class);
+  private static final Method APPEND =
+      Internals.method(NodeImpl.class, "executeApplyingTasks", List.class);
+
+  /** JRaft does not say whether its files are wrong, or could not be read just now. */
+  public static final class WillNotStart extends RuntimeException {
+    WillNotStart() {
+      super("the log and the checkpoint are unreadable or do not meet");
+    }
+  }
+
+  private final NodeImpl node;
+  private final PeerId self;
+  private final Lock lock;
+  private final LongSupplier savedTerm;
+  private LogManager log;
+  private FSMCaller applying;
+
+  public RaftNode(String self, int group, LongSupplier savedTerm) {
+    this.savedTerm = savedTerm;
+    this.self = peer(self);
+    this.node = new NodeImpl("group-" + group, this.self);
+    this.lock = Internals.field(node, "writeLock");
+    Chores.takeOver(node.getGroupId());
+  }
+
+  /** The members serve only until the log names voters. The gate decides whether it may stand. */
+  public void start(Tuning tuning, List<String> members) throws InterruptedException {
+    tuning.setInitialConf(configuration(members));
+    NodeManager.getInstance().addAddress(self.getEndpoint());
+    if (!node.init(tuning)) {
+      throw new WillNotStart();
+    }
+    log = Internals.field(node, "logManager");
+    applying = Internals.field(node, "fsmCaller");
+    // Two threads and a timer for each group, for a kind of read that we never make.
+    ReadOnlyService reads = Internals.field(node, "readOnlyService");
+    reads.shutdown();
+    reads.join();
+  }
+
+  public void shutDown() {
+    // First, so that a node that will not stop cannot keep its successor from starting.
+    NodeManager.getInstance().remove(node);
+    node.shutdown();
+  }
+
+  public void awaitShutDown() throws InterruptedException {
+    node.join();
+  }
+
+  public RaftServerService requests() {
+    return node;
+  }
+
+  /** The log's tail counts even if it is not on disk yet: a peer may have acknowledged it. */
+  public Standing standing(long term, List<String> members) {
+    LogId last = log.getLastLogId(false);
+    Position position = new Position(last.getTerm(), last.getIndex());
+    ConfigurationEntry voters = newestVoters();
+    return new Standing(
+        term,
+        position,
+        voters.isEmpty() ? members : names(voters.getConf()),
+        names(voters.getOldConf()));
+  }
+
+  /** Empty while the voters are changing. */
+  public List<String> settledVoters() {
+    ConfigurationEntry voters = newestVoters();
+    boolean settled = voters.isStable() && voters.getId().getIndex() <= lastApplied();
+    return settled ? names(voters.getConf()) : List.of();
+  }
+
+  public boolean isAmongNewestVoters() {
+    return newestVoters().getConf().contains(self);
+  }
+
+  /** Raft's own entries count too. */
+  public long lastApplied() {
+    return applying.getLastAppliedIndex();
+  }
+
+  public boolean isFollower() {
+    return node.getNodeState() == State.STATE_FOLLOWER;
+  }
+
+  public boolean leads() {
+    return node.getNodeState() == State.STATE_LEADER;
+  }
+
+  /** Becomes a follower, in this term or its own if that is higher. A new term is saved first. */
+  public void stepDown(long term, String why) {
+    Internals.call(STEP_DOWN, node, term, new Status(RaftError.EPERM, "%s", why));
+  }
+
+  public void forgetLeader() {
+    lock.lock();
+    try {
+      if (isFollower()) {
+        Status why = new Status(RaftError.ERAFTTIMEDOUT, "the leader is silent");
+        Internals.call(RESET_LEADER, node, PeerId.emptyPeer(), why);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @SuppressWarnings("LockNotBeforeTry")
+  public // JRaft's method expects the lock, and releases it.
+  void askForPreVotes() {
+    lock.lock();
+    if (isFollower()) {
+      Internals.call(PRE_VOTE, node);
+    } else {
+      lock.unlock();
+    }
+  }
+
+  public boolean handOverTo(String peer) {
+    return node.transferLeadershipTo(peer(peer)).isOk();
+  }
+
+  /** Newcomers catch up first; then old and new voters decide jointly; then the new alone. */
+  public void changeVoters(List<String> voters, Closure done) {
+    node.changePeers(configuration(voters), done);
+  }
+
+  /**
+   * Sends the log to a node that is not a voter, for as long as this term's leadership lasts. It
+   * stays out of Raft's configuration, so nothing asks for its vote or counts its answers.
+   */
+  public void startTeaching(String learner) {
+    lock.lock();
+    try {
+      if (leads()) {
+        replicators().addReplicator(peer(learner), ReplicatorType.Learner);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  public void stopTeaching(String learner) {
+    lock.lock();
+    try {
+      replicators().stopReplicator(peer(learner));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private ReplicatorGroup replicators() {
+    return Internals.field(node, "replicatorGroup");
+  }
+
+  /** Appends and sends the entry on this thread, which spares three others a wake-up. */
+  public void propose(Task task) {
+    if (!leads() || task.getExpectedTerm() != savedTerm.getAsLong()) {
+      // A follower may be waiting for the machine with JRaft's lock in hand.
+      task.getDone().run(new Status(RaftError.EPERM, "it does not lead that term"));
+      return;
+    }
+    Object proposal = Internals.proposal(task);
+    Chores.doAfter(() -> Internals.call(APPEND, node, List.of(proposal)));
+  }
+
+  public void checkpoint(Closure done) {
+    node.snapshot(done);
+  }
+
+  /** The checkpoint is kept until the reader is closed. Null if there is none. */
+  public SnapshotReader openCheckpoint() {
+    return Internals.<SnapshotExecutor>field(node, "snapshotExecutor").getSnapshotStorage().open();
+  }
+
+  private ConfigurationEntry newestVoters() {
+    return log.checkAndSetConfiguration(new ConfigurationEntry());
+  }
+
+  /** JRaft wants an address and a port; a node's id serves as the first. */
+  private static PeerId peer(String node) {
+    return new PeerId(node, 1);
+  }
+
+  private static Configuration configuration(List<String> nodes) {
+    return new Configuration(nodes.stream().map(RaftNode::peer).toList());
+  }
+
+  private static List<String> names(Configuration voters) {
+    return voters.listPeers().stream().map(PeerId::getIp).toList();
+  }
+}

@@ -1,0 +1,69 @@
+package io.tenure.raft.jraft;
+
+import com.alipay.sofa.jraft.core.Scheduler;
+import com.alipay.sofa.jraft.core.TimerManager;
+import com.alipay.sofa.jraft.util.SPI;
+import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
+import com.alipay.sofa.jraft.util.timer.Timeout;
+import com.alipay.sofa.jraft.util.timer.Timer;
+import com.alipay.sofa.jraft.util.timer.TimerTask;
+import io.tenure.raft.election.CheckQuorum;
+import io.tenure.raft.election.ElectionTimer;
+import java.util.Set;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Our changes to JRaft's timers. JRaft finds this through {@code META-INF/services}. */
+@SPI(name = "tenure", priority = 1)
+public final class TimerFactory extends DefaultRaftTimerFactory {
+  private final Scheduler scheduler = new CappedScheduler();
+
+  /** {@link ElectionTimer} says when to stand. */
+  @Override
+  public Timer getElectionTimer(boolean shared, String name) {
+    return new Never();
+  }
+
+  /** {@link CheckQuorum} says when to step down. */
+  @Override
+  public Timer getStepDownTimer(boolean shared, String name) {
+    return new Never();
+  }
+
+  @Override
+  public Scheduler getRaftScheduler(boolean shared, int workers, String name) {
+    return scheduler;
+  }
+
+  private static final class Never implements Timer {
+    @Override
+    public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
+      return null;
+    }
+
+    @Override
+    public Set<Timeout> stop() {
+      return Set.of();
+    }
+  }
+
+  /**
+   * JRaft works out a heartbeat's delay from two readings of the wall clock. If the clock jumped
+   * back in between, the heartbeat would be late by as much. No honest delay exceeds the cap.
+   */
+  private static final class CappedScheduler extends TimerManager {
+    CappedScheduler() {
+      super(2, "raft-scheduler-");
+    }
+
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+      return super.schedule(
+          task, Math.min(delay, unit.convert(ElectionTimer.ELECTION_TIMEOUT)), unit);
+    }
+
+    /** All groups share it, for as long as the process lives. */
+    @Override
+    public void shutdown() {}
+  }
+}

@@ -1,0 +1,62 @@
+package io.tenure.raft.jraft;
+
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import io.tenure.raft.Proposals;
+import io.tenure.raft.election.ElectionTimer;
+import io.tenure.raft.snapshot.CheckpointSender;
+import java.util.Map;
+
+/**
+ * JRaft's settings. They also carry a replica's {@link RaftCalls} to where JRaft makes its client.
+ */
+public final class Tuning extends NodeOptions {
+  /** Counted afresh from each piece that the other replica fetches. */
+  static final int CHECKPOINT_OFFER_MILLIS = 6000;
+
+  private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+
+  final RaftCalls calls;
+
+  public Tuning(RaftCalls calls) {
+    this.calls = calls;
+    setElectionTimeoutMs((int) ElectionTimer.ELECTION_TIMEOUT.toMillis());
+    setRpcDefaultTimeout(3000);
+    setRpcInstallSnapshotTimeout(CHECKPOINT_OFFER_MILLIS);
+    // Checkpoints go by size, not by time.
+    setSnapshotIntervalSecs(0);
+    setSharedTimerPool(true);
+    setSharedVoteTimer(true);
+    setSharedSnapshotTimer(true);
+
+    RaftOptions raft = getRaftOptions();
+    raft.setSync(true);
+    raft.setSyncMeta(true);
+    // JRaft's is computed a byte at a time. Records and calls carry a CRC-32C instead.
+    raft.setEnableLogEntryChecksum(false);
+    raft.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
+    raft.setMaxElectionDelayMs(200);
+    raft.setDisruptorBufferSize(2 * Proposals.MOST_ENTRIES);
+    // Slows the leader down for a follower that applies slowly. It must be well above what a
+    // leader may leave uncommitted, or the next leader could not get its first entry through.
+    raft.setMaxLogsInMemoryBytes(3 * Proposals.MOST_BYTES);
+    // Up to 256 of these are in flight to a replica that is catching up.
+    raft.setMaxBodySize(64 << 10);
+    raft.setMaxAppendBufferSize(1 << 20);
+    raft.setMaxByteCountPerRpc(CheckpointSender.PIECE_BYTES);
+  }
+
+  /**
+   * Settings that JRaft reads once, as its classes load. It would size its pools by the number of
+   * cores, let each thread keep 256 buffers of up to 4 MiB for reuse, and warn of things as
+   * ordinary as a third vote. A {@code -D} flag overrides these.
+   */
+  public static void setProperties() {
+    Map.of(
+            "jraft.available_processors", "2",
+            "jraft.max_collector_size_per_thread", "0",
+            "jraft.append.entries.threads.send", "1",
+            "org.slf4j.simpleLogger.log.com.alipay.sofa.jraft", "error")
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+}

@@ -1,0 +1,65 @@
+package io.tenure.raft.log;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** An entry on disk: the body's length (4 bytes), its CRC-32C (4), and a body in JRaft's format. */
+public final class LogRecords {
+  public static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private LogRecords() {}
+
+  /** Puts the records end to end, and notes the length of each. */
+  static ByteBuffer encode(List<LogEntry> entries, int[] lengths) {
+    byte[][] bodies = new byte[entries.size()][];
+    int totalBytes = 0;
+    for (int i = 0; i < bodies.length; i++) {
+      bodies[i] = CODEC.encoder().encode(entries.get(i));
+      lengths[i] = HEADER_BYTES + bodies[i].length;
+      totalBytes += lengths[i];
+    }
+    ByteBuffer records = ByteBuffer.allocate(totalBytes);
+    for (byte[] body : bodies) {
+      records.putInt(body.length).putInt(checksum(body)).put(body);
+    }
+    return records.flip();
+  }
+
+  /** Reads as many bytes as the next record claims to have, or none if the file has too few. */
+  static byte[] next(InputStream in, long bytesLeft) throws IOException {
+    byte[] header = in.readNBytes(HEADER_BYTES);
+    int bodyBytes = header.length < HEADER_BYTES ? -1 : ByteBuffer.wrap(header).getInt();
+    if (bodyBytes < 0 || bodyBytes > bytesLeft - HEADER_BYTES) {
+      return new byte[0];
+    }
+    byte[] record = Arrays.copyOf(header, HEADER_BYTES + bodyBytes);
+    in.readNBytes(record, HEADER_BYTES, bodyBytes);
+    return record;
+  }
+
+  /** Null unless these bytes are a sound record of the entry with this index. */
+  static LogEntry decode(byte[] record, long index) {
+    if (record.length < HEADER_BYTES) {
+      return null;
+    }
+    byte[] body = Arrays.copyOfRange(record, HEADER_BYTES, record.length);
+    boolean sound = ByteBuffer.wrap(record).getInt(Integer.BYTES) == checksum(body);
+    LogEntry entry = sound ? CODEC.decoder().decode(body) : null;
+    return entry != null && entry.getId().getIndex() == index ? entry : null;
+  }
+
+  private static int checksum(byte[] body) {
+    CRC32C crc = new CRC32C();
+    crc.update(body);
+    return (int) crc.getValue();
+  }
+}

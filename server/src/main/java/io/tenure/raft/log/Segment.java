@@ -1,0 +1,129 @@
+package io.tenure.raft.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import io.tenure.store.kv.DiskException;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One file of a log: the {@link LogRecords} of consecutive entries, and nothing else. One thread
+ * changes it. Any may read, and never waits for a write.
+ */
+final class Segment implements Closeable {
+  final Path path;
+  final long firstIndex;
+
+  private final FileChannel writer;
+
+  /** Not a channel, which would close if JRaft interrupted one of the threads that read. */
+  private final RandomAccessFile reader;
+
+  /** Where each record begins, and then where the last one ends. */
+  private int[] offsets = new int[64];
+
+  private int count;
+
+  /** Creates the file if need be. It counts as empty until it is loaded. */
+  Segment(Path path, long firstIndex) throws IOException {
+    this.path = path;
+    this.firstIndex = firstIndex;
+    this.writer = FileChannel.open(path, CREATE, WRITE);
+    try {
+      this.reader = new RandomAccessFile(path.toFile(), "r");
+    } catch (IOException e) {
+      writer.close();
+      throw e;
+    }
+  }
+
+  /** Takes in the records up to the first that is torn, damaged or out of place. */
+  void load(Consumer<LogEntry> each) throws IOException {
+    long fileBytes = writer.size();
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(path), 1 << 16)) {
+      while (true) {
+        byte[] record = LogRecords.next(in, fileBytes - sizeBytes());
+        LogEntry entry = LogRecords.decode(record, nextIndex());
+        if (entry == null) {
+          return;
+        }
+        added(record.length);
+        each.accept(entry);
+      }
+    }
+  }
+
+  synchronized long nextIndex() {
+    return firstIndex + count;
+  }
+
+  synchronized int sizeBytes() {
+    return offsets[count];
+  }
+
+  /** Null if the entry is not here, or the file has been closed. */
+  synchronized LogEntry read(long index) throws IOException {
+    if (index < firstIndex || index >= nextIndex() || !writer.isOpen()) {
+      return null;
+    }
+    int at = (int) (index - firstIndex);
+    byte[] record = new byte[offsets[at + 1] - offsets[at]];
+    reader.seek(offsets[at]);
+    reader.readFully(record);
+    LogEntry entry = LogRecords.decode(record, index);
+    if (entry == null) {
+      throw DiskException.damaged(
+          "entry %d in %s does not match its checksum".formatted(index, path));
+    }
+    return entry;
+  }
+
+  void append(List<LogEntry> entries, GroupCommit syncs) throws IOException {
+    int[] lengths = new int[entries.size()];
+    ByteBuffer records = LogRecords.encode(entries, lengths);
+    int start = sizeBytes();
+    while (records.hasRemaining()) {
+      writer.write(records, start + records.position());
+    }
+    syncs.sync(path, writer, start);
+    for (int length : lengths) {
+      added(length);
+    }
+  }
+
+  /** Cuts the file off before this entry, and syncs what is left. */
+  void truncateFrom(long index) throws IOException {
+    synchronized (this) {
+      count = Math.clamp(index - firstIndex, 0, count);
+    }
+    writer.truncate(sizeBytes());
+    writer.force(true);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    try (reader) {
+      writer.close();
+    }
+  }
+
+  private synchronized void added(int recordBytes) {
+    if (count + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+    }
+    offsets[count + 1] = offsets[count] + recordBytes;
+    count++;
+  }
+}

@@ -1,0 +1,153 @@
+package io.tenure.raft.log;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import io.tenure.store.kv.DiskException;
+import io.tenure.store.kv.Folders;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log's folder: one or more {@link Segment}s, each named after its first entry.
+ *
+ * <p>Files come and go only at the two ends, one at a time, and each step is synced before the
+ * next. So whenever the power fails, the entries on disk are consecutive, and only the newest file
+ * can be torn. Anything else is damage.
+ *
+ * <p>One thread changes the log. Any other may read it, or delete from its old end.
+ */
+final class Segments implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
+  private static final Pattern NAME = Pattern.compile("(0\\d{19})\\.log");
+
+  private final Path folder;
+  private final long segmentBytes;
+  private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private boolean closed;
+
+  Segments(Path folder, long segmentBytes) {
+    this.folder = folder;
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** Shows every entry to the caller, oldest first. Close this even if it throws. */
+  void load(Consumer<LogEntry> each) throws IOException {
+    Folders.create(folder);
+    for (Path path : Folders.list(folder)) {
+      Matcher name = NAME.matcher(path.getFileName().toString());
+      if (name.matches()) {
+        long firstIndex = Long.parseLong(name.group(1));
+        if (!segments.isEmpty() && nextIndex() != firstIndex) {
+          throw DiskException.damaged(
+              "entry %d in %s is missing, or does not match its checksum"
+                  .formatted(nextIndex(), folder));
+        }
+        open(firstIndex).load(each);
+      }
+    }
+    if (segments.isEmpty()) {
+      open(1);
+    }
+    long unsoundBytes = Files.size(newest().path) - newest().sizeBytes();
+    if (unsoundBytes > 0) {
+      LOG.warn("Dropping {} torn or damaged bytes at the end of {}", unsoundBytes, newest().path);
+    }
+    // The last process may have died before it synced these, and we are about to vouch for them.
+    newest().truncateFrom(nextIndex());
+    Folders.sync(folder);
+  }
+
+  long firstIndex() {
+    return segments.firstKey();
+  }
+
+  long nextIndex() {
+    return newest().nextIndex();
+  }
+
+  /** Null if there is no such entry. */
+  LogEntry read(long index) throws IOException {
+    Map.Entry<Long, Segment> holder = segments.floorEntry(index);
+    return holder == null ? null : holder.getValue().read(index);
+  }
+
+  void append(List<LogEntry> entries, GroupCommit syncs) throws IOException {
+    long index = entries.getFirst().getId().getIndex();
+    if (index != nextIndex()) {
+      throw new IOException("entry %d came in place of %d".formatted(index, nextIndex()));
+    }
+    if (newest().sizeBytes() >= segmentBytes && syncs.awaitAll()) {
+      begin(index);
+    }
+    newest().append(entries, syncs);
+  }
+
+  synchronized void truncateFrom(long index) throws IOException {
+    while (segments.size() > 1 && segments.lastKey() > index) {
+      delete(newest());
+    }
+    newest().truncateFrom(index);
+  }
+
+  /** Leaves an empty log, whose first entry will have this index. */
+  synchronized void restartAt(long index) throws IOException {
+    while (!segments.isEmpty()) {
+      delete(newest());
+    }
+    begin(index);
+  }
+
+  /** Deletes the oldest file if all its entries come before this one, and says whether it did. */
+  synchronized boolean deleteOldestBefore(long index, GradualDeleter deleter) throws IOException {
+    Long second = closed || segments.isEmpty() ? null : segments.higherKey(firstIndex());
+    boolean unneeded = second != null && second <= index;
+    if (unneeded) {
+      Segment oldest = segments.firstEntry().getValue();
+      deleter.hold(oldest.path);
+      delete(oldest);
+    }
+    return unneeded;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    for (Segment segment : segments.values()) {
+      segment.close();
+    }
+  }
+
+  private Segment newest() {
+    return segments.lastEntry().getValue();
+  }
+
+  private void begin(long firstIndex) throws IOException {
+    open(firstIndex);
+    Folders.sync(folder);
+  }
+
+  private Segment open(long firstIndex) throws IOException {
+    String digits = Long.toString(firstIndex);
+    Path path = folder.resolve("0".repeat(20 - digits.length()) + digits + ".log");
+    Segment segment = new Segment(path, firstIndex);
+    segments.put(firstIndex, segment);
+    return segment;
+  }
+
+  private void delete(Segment segment) throws IOException {
+    segment.close();
+    Files.delete(segment.path);
+    Folders.sync(folder);
+    segments.remove(segment.firstIndex);
+  }
+}

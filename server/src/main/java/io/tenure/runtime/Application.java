@@ -1,0 +1,118 @@
+package io.tenure.runtime;
+
+import io.tenure.api.DurableObject;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.binding.Codec;
+import io.tenure.runtime.loading.JarLoader;
+import io.tenure.runtime.loading.JarScan;
+import io.tenure.runtime.sandbox.OwnThreads;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/** The object types that a host serves. Loading runs none of their code. Any thread may use it. */
+public final class Application {
+  private static final Pattern WORD_BOUNDARY =
+      Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
+
+  private final Map<String, ReloadableType> types = new HashMap<>();
+
+  /** Null if the classes did not come from jars. */
+  private JarLoader loader;
+
+  private Application(List<Class<?>> classes, JarLoader loader) {
+    this.loader = loader;
+    for (Class<?> type : classes) {
+      String name = typeName(type);
+      ReloadableType other = types.put(name, new ReloadableType(inspect(name, type)));
+      if (other != null) {
+        throw new ApplicationException(
+            "%s and %s would both be the type '%s'; rename one"
+                .formatted(other.className(), type.getName(), name));
+      }
+    }
+  }
+
+  /**
+   * Finds the public, concrete subclasses of {@link DurableObject}. The jars share a class loader,
+   * so some may be libraries of the others. No jars give no types.
+   *
+   * @throws ApplicationException if they cannot be served
+   */
+  public static Application load(List<Path> jars) {
+    var loader = JarLoader.of(jars);
+    var classes = new ArrayList<Class<?>>();
+    for (String name : JarScan.objectClasses(jars)) {
+      classes.add(classNamed(name, loader));
+    }
+    if (classes.isEmpty() && !jars.isEmpty()) {
+      throw new ApplicationException("no public class in " + jars + " extends DurableObject");
+    }
+    Codec.warmUp();
+    return new Application(classes, loader);
+  }
+
+  /** Serves classes that are loaded already, and whose loops therefore cannot be stopped. */
+  public static Application of(Class<?>... classes) {
+    return new Application(List.of(classes), null);
+  }
+
+  public Optional<ObjectType> type(String name) {
+    return Optional.ofNullable(types.get(name));
+  }
+
+  public Set<String> typeNames() {
+    return Collections.unmodifiableSet(new TreeSet<>(types.keySet()));
+  }
+
+  /**
+   * Loads the same jars afresh, and stops the threads that the old classes started. Once their
+   * instances are dropped too, whatever they piled up in static fields is garbage. Turns that are
+   * running finish undisturbed.
+   */
+  public synchronized void reload() {
+    JarLoader old = loader;
+    loader = old.afresh();
+    types.forEach(
+        (name, type) -> type.replaceWith(inspect(name, classNamed(type.className(), loader))));
+    OwnThreads.stopAllOf(old);
+  }
+
+  /** To be called after a reload, and again after each later use of the old classes. */
+  public static void forgetOldClasses() {
+    JsonMapping.VALUES.clearCaches();
+    JsonMapping.ARGUMENTS.clearCaches();
+  }
+
+  private static Class<?> classNamed(String name, JarLoader loader) {
+    try {
+      return Class.forName(name, /* initialize= */ false, loader);
+    } catch (ClassNotFoundException | LinkageError | SecurityException e) {
+      throw new ApplicationException("cannot load " + name + ": " + e, e);
+    }
+  }
+
+  /** ChatRoom is chat-room, and HTTPCache is http-cache. */
+  private static String typeName(Class<?> type) {
+    return WORD_BOUNDARY.matcher(type.getSimpleName()).replaceAll("-").toLowerCase(Locale.ROOT);
+  }
+
+  private static UserType inspect(String name, Class<?> type) {
+    if (!DurableObject.class.isAssignableFrom(type)) {
+      throw new ApplicationException(type.getName() + " does not extend DurableObject");
+    }
+    try {
+      return new UserType(name, type);
+    } catch (LinkageError | TypeNotPresentException e) {
+      throw new ApplicationException("cannot load " + type.getName() + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.tenure.runtime;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.spi.JsonMapping;
+import tools.jackson.core.JsonParser;
+
+/**
+ * A call's named arguments: a JSON object, or nothing at all.
+ *
+ * @param fromQuery whether they came from a URL's query, where every value is a string that still
+ *     has to be read as its parameter's type
+ */
+public record Arguments(ByteString json, boolean fromQuery) {
+  /** Whoever reads arguments needs the same limits, or would take sound ones for malformed. */
+  public JsonParser parser() {
+    return JsonMapping.ARGUMENTS.createParser(json.toByteArray());
+  }
+}

@@ -1,0 +1,110 @@
+package io.tenure.runtime;
+
+import io.tenure.api.Rejected;
+import io.tenure.runtime.binding.ArgumentMismatch;
+import io.tenure.runtime.sandbox.HeapMonitor;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Turns what one method threw into an outcome. A bug's message may hold secrets, so the caller
+ * learns only its class, and the rest goes to the log: at most once in a while for each method.
+ */
+public final class Failures {
+  private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+  private static final long LOG_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int MAX_TRACE_LINES = 60;
+  private static final int MAX_UNWRAPS = 8;
+  private static final Outcome NOT_LOADED = new Outcome.Failed("state is not in memory yet");
+
+  private final String method;
+  private final LongSupplier nanoTime;
+  private long quietUntilNanos;
+  private long unlogged;
+
+  public Failures(String method, LongSupplier nanoTime) {
+    this.method = method;
+    this.nanoTime = nanoTime;
+    this.quietUntilNanos = nanoTime.getAsLong();
+  }
+
+  Outcome outcomeOf(Throwable thrown, String objectName) {
+    Throwable cause = unwrap(thrown);
+    return switch (cause) {
+      case TurnState.NotLoaded _ -> NOT_LOADED;
+      case ArgumentMismatch misfit -> new Outcome.BadArguments(misfit.getMessage());
+      case Rejected rejected ->
+          new Outcome.Rejected(
+              Limits.shorten(Objects.requireNonNullElse(rejected.getMessage(), "rejected")));
+      case Violation violation -> fail(" failed: " + violation.getMessage(), thrown, objectName);
+      case OutOfMemoryError _ when HeapMonitor.hasRoomAgain() ->
+          new Outcome.Harmed(fail(" ran out of memory", thrown, objectName).detail(), false);
+      default -> fail(" threw " + shortName(cause.getClass()), thrown, objectName);
+    };
+  }
+
+  private Outcome.Failed fail(String what, Throwable thrown, String objectName) {
+    long count = countIfTimeToLog();
+    if (count > 0) {
+      LOG.warn(
+          "{}{} on '{}' ({} since the last report)\n{}",
+          method,
+          what,
+          objectName.replaceAll("\\p{Cntrl}", "?"),
+          count,
+          trace(thrown));
+    }
+    return new Outcome.Failed(method + what);
+  }
+
+  /** The failures since the last that was logged, or 0 if that is too recent. */
+  private synchronized long countIfTimeToLog() {
+    unlogged++;
+    long now = nanoTime.getAsLong();
+    if (now - quietUntilNanos < 0) {
+      return 0;
+    }
+    quietUntilNanos = now + LOG_PAUSE_NANOS;
+    long count = unlogged;
+    unlogged = 0;
+    return count;
+  }
+
+  /** Jackson wraps what a value's constructor or accessor threw. */
+  private static Throwable unwrap(Throwable thrown) {
+    Throwable cause = thrown;
+    for (int i = 0; i < MAX_UNWRAPS && isWrapper(cause); i++) {
+      cause = cause.getCause();
+    }
+    return cause;
+  }
+
+  private static boolean isWrapper(Throwable thrown) {
+    return Objects.equals(
+            thrown.getClass().getClassLoader(), JacksonException.class.getClassLoader())
+        && thrown instanceof JacksonException
+        && thrown.getCause() != null;
+  }
+
+  /** An exception's own methods are the user's code too, so the logger never gets to call them. */
+  private static String trace(Throwable thrown) {
+    try {
+      var text = new StringWriter();
+      thrown.printStackTrace(new PrintWriter(text));
+      return String.join(
+          "\n", text.toString().lines().limit(MAX_TRACE_LINES).map(Limits::shorten).toList());
+    } catch (Throwable _) {
+      return thrown.getClass().getName() + ", which could not be printed";
+    }
+  }
+
+  private static String shortName(Class<?> type) {
+    return type.getName().substring(type.getName().lastIndexOf('.') + 1);
+  }
+}

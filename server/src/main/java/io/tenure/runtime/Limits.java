@@ -1,0 +1,30 @@
+package io.tenure.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** What one turn may produce, so that it fits into the host's messages and a shard's log. */
+public final class Limits {
+  public static final int FIELD_NAME_BYTES = 255;
+  public static final int MAP_KEY_BYTES = 4 << 10;
+
+  /** For a stored value or an event: twice a request's body, so that a whole one can be wrapped. */
+  public static final int VALUE_BYTES = 2 << 20;
+
+  public static final int RESULT_BYTES = 16 << 20;
+
+  /** For a turn's keys, values and events together. */
+  public static final int WRITTEN_BYTES = 16 << 20;
+
+  /** What each write counts for beyond its bytes, since millions of tiny ones are not cheap. */
+  public static final int WRITE_OVERHEAD_BYTES = 32;
+
+  private static final int QUOTED_CHARS = 1_000;
+
+  private Limits() {}
+
+  /** Cuts text that goes into an error's detail, and makes it fit for UTF-8. */
+  public static String shorten(String text) {
+    String start = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
+    return new String(start.getBytes(UTF_8), UTF_8);
+  }
+}

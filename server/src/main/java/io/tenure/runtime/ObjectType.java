@@ -1,0 +1,28 @@
+package io.tenure.runtime;
+
+import java.util.Optional;
+import java.util.Set;
+
+/** One of the user's classes. Any thread may use it. */
+public interface ObjectType {
+  /** Runs like a method, with a {@code Presence} named "change", but is not among the methods. */
+  String PRESENCE_HOOK = "onPresence(Presence)";
+
+  Set<String> methods();
+
+  Set<String> readOnlyMethods();
+
+  boolean hasPresenceHook();
+
+  /** Says what is wrong with the arguments, if anything. This may run the user's code. */
+  Optional<Outcome.BadArguments> check(String method, Arguments arguments);
+
+  /** Of "type/name". Runs none of the user's code: the object is constructed in its first turn. */
+  Instance newInstance(String object);
+
+  /** One object in memory. */
+  interface Instance {
+    /** Runs the user's code, and lets nothing that it throws escape. */
+    Outcome run(String method, Arguments arguments, TurnState state);
+  }
+}

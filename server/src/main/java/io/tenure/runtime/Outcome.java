@@ -1,0 +1,20 @@
+package io.tenure.runtime;
+
+import com.google.protobuf.ByteString;
+
+/** How a turn ended. Only one that returned keeps its writes. */
+public sealed interface Outcome {
+  record Returned(ByteString json) implements Outcome {}
+
+  /** The arguments do not fit the method, which therefore did not run. */
+  record BadArguments(String detail) implements Outcome {}
+
+  /** The object refused the call. */
+  record Rejected(String detail) implements Outcome {}
+
+  /** The object's code threw unexpectedly, or could not be run. */
+  record Failed(String detail) implements Outcome {}
+
+  /** It failed by taking more time or memory than a host can give, and counts as a strike. */
+  record Harmed(String detail, boolean stillRuns) implements Outcome {}
+}

@@ -1,0 +1,48 @@
+package io.tenure.runtime;
+
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The only way to a type's present classes, so that whoever keeps it does not keep the old ones.
+ */
+final class ReloadableType implements ObjectType {
+  private volatile UserType present;
+
+  ReloadableType(UserType first) {
+    present = first;
+  }
+
+  String className() {
+    return present.className();
+  }
+
+  void replaceWith(UserType next) {
+    present = next;
+  }
+
+  @Override
+  public Set<String> methods() {
+    return present.methods();
+  }
+
+  @Override
+  public Set<String> readOnlyMethods() {
+    return present.readOnlyMethods();
+  }
+
+  @Override
+  public boolean hasPresenceHook() {
+    return present.hasPresenceHook();
+  }
+
+  @Override
+  public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
+    return present.check(method, arguments);
+  }
+
+  @Override
+  public Instance newInstance(String name) {
+    return present.newInstance(name);
+  }
+}

@@ -1,0 +1,38 @@
+package io.tenure.runtime;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An object's durable state as one turn sees it, the turn's own writes included: keys and values,
+ * ordered by unsigned bytes.
+ *
+ * <p>A read of something that is not in memory throws {@link NotLoaded}. The host then fetches it
+ * and runs the turn again from the start.
+ */
+public interface TurnState {
+  /** Returns null if there is no such key. */
+  ByteString get(ByteString key);
+
+  /** At most {@code limit} entries of [from, to), from its lower end or from its upper. */
+  List<Map.Entry<ByteString, ByteString>> range(
+      ByteString from, ByteString to, int limit, boolean downwards);
+
+  void put(ByteString key, ByteString value);
+
+  void delete(ByteString key);
+
+  /** Adds an event for the object's subscribers, and returns its number. */
+  long emit(ByteString json);
+
+  /** The number of the object's latest event, or 0. */
+  long lastEvent();
+
+  /** An Error, so that object code which catches Exception lets it pass. */
+  final class NotLoaded extends Error {
+    public NotLoaded() {
+      super("state is not in memory yet; the turn will run again", null, false, false);
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.tenure.runtime;
+
+import io.tenure.api.Cell;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableMap;
+import io.tenure.api.spi.ObjectContext;
+import io.tenure.runtime.binding.Codec;
+import io.tenure.runtime.binding.UserMethod;
+import io.tenure.runtime.fields.FieldKeys;
+import io.tenure.runtime.fields.Fields;
+import io.tenure.runtime.fields.GuardedState;
+import io.tenure.runtime.fields.StoredCell;
+import io.tenure.runtime.fields.StoredLog;
+import io.tenure.runtime.fields.StoredMap;
+import io.tenure.runtime.loading.JarLoader;
+import java.lang.reflect.Type;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+
+/** One of the user's objects in memory. There are millions, so it has few fields. */
+public final class UserObject implements ObjectType.Instance, ObjectContext {
+  private final UserType type;
+  private final String object;
+
+  /** Null until a turn has constructed it. */
+  private Object target;
+
+  /** Null between turns. */
+  private GuardedState state;
+
+  /** The names of the fields so far; null except during construction. */
+  private Set<String> declared;
+
+  UserObject(UserType type, String object) {
+    this.type = type;
+    this.object = object;
+  }
+
+  @Override
+  public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
+    UserMethod method = type.method(methodName);
+    var guarded = new GuardedState(turnState);
+    Thread thread = Thread.currentThread();
+    ClassLoader hostLoader = thread.getContextClassLoader();
+    Throwable thrown = null;
+    try {
+      thread.setContextClassLoader(type.loader());
+      Object[] values = method.bind(arguments);
+      state = guarded;
+      if (target == null) {
+        construct();
+      }
+      if (!method.readOnly()) {
+        guarded.allowWrites();
+      }
+      var returned = new Outcome.Returned(method.invoke(target, values));
+      if (guarded.fault() == null) {
+        return returned;
+      }
+    } catch (Throwable e) {
+      thrown = e;
+    } finally {
+      state = null;
+      thread.setContextClassLoader(hostLoader);
+      if (type.loader() instanceof JarLoader loader && loader.isRetired()) {
+        // It may have put its classes back into the caches that the reload cleared.
+        Application.forgetOldClasses();
+      }
+    }
+    // Its plain fields may remember writes that are now rolled back.
+    target = null;
+    return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name());
+  }
+
+  private void construct() throws Throwable {
+    // Offered once, so that an object which the constructor makes with `new` cannot claim it too.
+    var offer = new ArrayDeque<ObjectContext>(1);
+    offer.add(this);
+    declared = new HashSet<>();
+    try {
+      target = ScopedValue.where(OFFERED, offer::poll).call(type::construct);
+    } finally {
+      declared = null;
+    }
+  }
+
+  /** The running turn's state. No other thread gets it, and nobody does after the turn. */
+  public GuardedState state() {
+    GuardedState current = state;
+    if (current == null || !current.belongsToThisThread()) {
+      throw new Violation("an object's state may be used only in its own turn, on that thread");
+    }
+    return current;
+  }
+
+  @Override
+  public String name() {
+    return object.substring(object.indexOf('/') + 1);
+  }
+
+  @Override
+  public <T> Cell<T> cell(String field, Type valueType, T initial) {
+    Fields fields = declare(field);
+    Codec codec = fields.codec(valueType);
+    return new StoredCell<>(
+        this, fields.share(FieldKeys.cell(field)), codec, fields.share(codec.encode(initial)));
+  }
+
+  @Override
+  public <V> DurableMap<V> map(String field, Type valueType) {
+    Fields fields = declare(field);
+    return new StoredMap<>(this, fields.share(FieldKeys.mapPrefix(field)), fields.codec(valueType));
+  }
+
+  @Override
+  public <E> DurableLog<E> log(String field, Type entryType, long keep) {
+    if (keep < 1) {
+      throw new Violation("a log must keep at least one entry");
+    }
+    Fields fields = declare(field);
+    return new StoredLog<>(
+        this,
+        fields.share(FieldKeys.logExtent(field)),
+        fields.share(FieldKeys.logPrefix(field)),
+        fields.codec(entryType),
+        keep);
+  }
+
+  @Override
+  public long emit(Object data) {
+    return state().emit(Codec.EVENTS.encode(data));
+  }
+
+  @Override
+  public long lastEvent() {
+    return state().lastEvent();
+  }
+
+  private Fields declare(String field) {
+    if (declared == null) {
+      throw new Violation("cells, maps and logs must be declared while the object is constructed");
+    }
+    if (!declared.add(field)) {
+      throw new Violation("two fields are named '" + Limits.shorten(field) + "'");
+    }
+    return type.fields();
+  }
+}

@@ -1,0 +1,115 @@
+package io.tenure.runtime;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import io.tenure.runtime.binding.ArgumentMismatch;
+import io.tenure.runtime.binding.UserMethod;
+import io.tenure.runtime.fields.Fields;
+import io.tenure.runtime.loading.Signatures;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** One of the user's classes, inspected once. */
+final class UserType implements ObjectType {
+  private final Class<?> type;
+  private final MethodHandle constructor;
+  private final Map<String, UserMethod> methods = new HashMap<>();
+  private final Set<String> methodNames;
+  private final Set<String> readOnlyNames;
+  private final Fields fields = new Fields();
+
+  UserType(String name, Class<?> type) {
+    this.type = type;
+    this.constructor = constructorOf(type);
+    for (Method method : Signatures.callableMethods(type)) {
+      methods.put(method.getName(), new UserMethod(name, type, method));
+    }
+    methodNames = Set.copyOf(methods.keySet());
+    readOnlyNames =
+        methodNames.stream().filter(m -> methods.get(m).readOnly()).collect(toUnmodifiableSet());
+    if (Signatures.overridesPresenceHook(type)) {
+      methods.put(PRESENCE_HOOK, new UserMethod(name, type, Signatures.PRESENCE_HOOK));
+    }
+  }
+
+  @Override
+  public Set<String> methods() {
+    return methodNames;
+  }
+
+  @Override
+  public Set<String> readOnlyMethods() {
+    return readOnlyNames;
+  }
+
+  @Override
+  public boolean hasPresenceHook() {
+    return methods.containsKey(PRESENCE_HOOK);
+  }
+
+  @Override
+  public Optional<Outcome.BadArguments> check(String methodName, Arguments arguments) {
+    UserMethod method = method(methodName);
+    try {
+      method.bind(arguments);
+      return Optional.empty();
+    } catch (ArgumentMismatch misfit) {
+      return Optional.of(new Outcome.BadArguments(misfit.getMessage()));
+    } catch (Throwable _) {
+      // That is the user's code at fault, not the arguments, and the turn will report it.
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public Instance newInstance(String object) {
+    return new UserObject(this, object);
+  }
+
+  UserMethod method(String name) {
+    UserMethod method = methods.get(name);
+    if (method == null) {
+      throw new IllegalArgumentException(className() + " has no method " + name);
+    }
+    return method;
+  }
+
+  Object construct() throws Throwable {
+    return (Object) constructor.invokeExact();
+  }
+
+  Fields fields() {
+    return fields;
+  }
+
+  ClassLoader loader() {
+    return type.getClassLoader();
+  }
+
+  String className() {
+    return type.getName();
+  }
+
+  private static MethodHandle constructorOf(Class<?> type) {
+    if (Modifier.isAbstract(type.getModifiers())) {
+      throw new ApplicationException(type.getName() + " is abstract");
+    }
+    try {
+      Constructor<?> constructor = type.getDeclaredConstructor();
+      constructor.setAccessible(true);
+      return MethodHandles.lookup()
+          .unreflectConstructor(constructor)
+          .asType(MethodType.methodType(Object.class));
+    } catch (NoSuchMethodException | IllegalAccessException e) {
+      throw new ApplicationException(type.getName() + " needs a constructor without parameters", e);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tenure.runtime.binding;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tenure.runtime.Arguments;
+import java.util.List;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.exc.StreamReadException;
+
+/** Matches a call's named arguments to a method's parameters. */
+final class Binder {
+  private final List<UserParameter> parameters;
+
+  Binder(List<UserParameter> parameters) {
+    this.parameters = List.copyOf(parameters);
+  }
+
+  /** Throws {@link ArgumentMismatch}, or whatever the user's code throws as its values are made. */
+  Object[] bind(Arguments arguments) {
+    var values = new Object[parameters.size()];
+    var given = new boolean[parameters.size()];
+    if (!arguments.json().isEmpty()) {
+      read(arguments, values, given);
+    }
+    for (int i = 0; i < values.length; i++) {
+      if (!given[i]) {
+        values[i] = parameters.get(i).absent();
+      }
+    }
+    return values;
+  }
+
+  private void read(Arguments arguments, Object[] values, boolean[] given) {
+    if (!arguments.json().isValidUtf8()) {
+      throw new ArgumentMismatch("the arguments are not UTF-8");
+    }
+    try (JsonParser in = arguments.parser()) {
+      if (in.nextToken() != JsonToken.START_OBJECT) {
+        throw new ArgumentMismatch("the arguments must be a JSON object");
+      }
+      for (String name = in.nextName(); name != null; name = in.nextName()) {
+        int index = indexOf(name);
+        UserParameter parameter = parameters.get(index);
+        boolean isString = in.nextToken() == JsonToken.VALUE_STRING;
+        values[index] =
+            arguments.fromQuery() && isString ? parameter.readFromQuery(in) : parameter.read(in);
+        given[index] = true;
+      }
+      if (in.nextToken() != null) {
+        throw new ArgumentMismatch("there is more after the arguments' closing brace");
+      }
+    } catch (StreamConstraintsException _) {
+      throw new ArgumentMismatch(
+          "the arguments are nested too deeply, or a name or number is too long");
+    } catch (StreamReadException e) {
+      throw new ArgumentMismatch("the arguments are not valid JSON: " + withoutAdvice(e));
+    }
+  }
+
+  private int indexOf(String name) {
+    for (int i = 0; i < parameters.size(); i++) {
+      if (parameters.get(i).name().equals(name)) {
+        return i;
+      }
+    }
+    String known = parameters.stream().map(UserParameter::name).collect(joining(", "));
+    throw new ArgumentMismatch(
+        "unknown argument '%s'; the method takes %s"
+            .formatted(name, known.isEmpty() ? "none" : known));
+  }
+
+  /** Jackson goes on to name its own settings, which a caller can do nothing about. */
+  private static String withoutAdvice(StreamReadException e) {
+    return e.getOriginalMessage()
+        .replaceFirst("(?s)(: enable `| \\(start marker| \\(for | \\(not recognized).*", "");
+  }
+}

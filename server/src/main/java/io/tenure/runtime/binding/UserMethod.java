@@ -1,0 +1,84 @@
+package io.tenure.runtime.binding;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Failures;
+import io.tenure.runtime.loading.Signatures;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.InaccessibleObjectException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.type.TypeBindings;
+import tools.jackson.databind.type.TypeFactory;
+
+/** A method that callers can name: JSON in, JSON out. */
+public final class UserMethod {
+  private final Binder binder;
+  private final MethodHandle handle;
+  private final JavaType resultType;
+  private final boolean readOnly;
+  private final Failures failures;
+
+  /** Made within the first turn, because making it may run the user's code. */
+  private volatile Codec results;
+
+  public UserMethod(String typeName, Class<?> type, Method method) {
+    TypeFactory types = JsonMapping.VALUES.getTypeFactory();
+    TypeBindings generics =
+        types.constructType(type).findSuperType(method.getDeclaringClass()).getBindings();
+    List<String> names = Signatures.parameterNames(method);
+    var parameters = new ArrayList<UserParameter>();
+    for (Type parameter : method.getGenericParameterTypes()) {
+      String name = names.get(parameters.size());
+      parameters.add(new UserParameter(name, types.resolveMemberType(parameter, generics)));
+    }
+    this.binder = new Binder(parameters);
+    this.handle = handleOf(method);
+    this.resultType = types.resolveMemberType(method.getGenericReturnType(), generics);
+    this.readOnly = method.isAnnotationPresent(ReadOnly.class);
+    this.failures = new Failures(typeName + "." + method.getName(), System::nanoTime);
+  }
+
+  public Object[] bind(Arguments arguments) {
+    return binder.bind(arguments);
+  }
+
+  public ByteString invoke(Object target, Object[] values) throws Throwable {
+    Object result = (Object) handle.invokeExact(target, values);
+    Codec codec = results;
+    if (codec == null) {
+      codec = Codec.forResults(resultType);
+      results = codec;
+    }
+    return codec.encode(result);
+  }
+
+  public boolean readOnly() {
+    return readOnly;
+  }
+
+  public Failures failures() {
+    return failures;
+  }
+
+  private static MethodHandle handleOf(Method method) {
+    try {
+      method.setAccessible(true);
+      return MethodHandles.lookup()
+          .unreflect(method)
+          .asFixedArity()
+          .asSpreader(Object[].class, method.getParameterCount())
+          .asType(MethodType.methodType(Object.class, Object.class, Object[].class));
+    } catch (IllegalAccessException | InaccessibleObjectException e) {
+      throw new ApplicationException("cannot call " + method, e);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.tenure.runtime.binding;
+
+import io.tenure.api.Json;
+import io.tenure.api.spi.JsonMapping;
+import java.math.BigInteger;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.InputCoercionException;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.util.ClassUtil;
+
+/** Reads one argument as its parameter's type, or says in a caller's terms why it cannot. */
+final class UserParameter {
+  private static final Map<Class<?>, String> SCALARS =
+      Map.of(
+          Long.class, "an integer of at most 64 bits",
+          Integer.class, "an integer of at most 32 bits",
+          Short.class, "an integer of at most 16 bits",
+          Byte.class, "an integer of at most 8 bits",
+          BigInteger.class, "an integer",
+          Boolean.class, "true or false",
+          Character.class, "a string of one character",
+          String.class, "a string");
+
+  private final String name;
+  private final boolean optional;
+  private final JavaType type;
+  private final Class<?> boxedClass;
+  private final boolean textual;
+
+  /** Made when first needed, because making it may run the user's code. */
+  private volatile ObjectReader reader;
+
+  UserParameter(String name, JavaType declared) {
+    this.name = name;
+    this.optional = declared.hasRawClass(Optional.class);
+    this.type = optional ? declared.containedTypeOrUnknown(0) : declared;
+    this.boxedClass = boxed(type.getRawClass());
+    this.textual = isWrittenAsString(boxedClass);
+  }
+
+  String name() {
+    return name;
+  }
+
+  Object absent() {
+    if (!optional) {
+      throw new ArgumentMismatch("argument '" + name + "' is missing");
+    }
+    return Optional.empty();
+  }
+
+  /** Reads the value that the parser stands at. */
+  Object read(JsonParser in) {
+    Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in);
+    if (optional) {
+      return Optional.ofNullable(value);
+    }
+    if (value == null && !type.hasRawClass(Json.class)) {
+      throw new ArgumentMismatch("argument '" + name + "' may not be null");
+    }
+    return value;
+  }
+
+  /** In a query a string goes without quotes, and anything else is JSON inside a string. */
+  Object readFromQuery(JsonParser string) {
+    if (textual) {
+      return read(string);
+    }
+    try (JsonParser in = JsonMapping.ARGUMENTS.createParser(string.getString())) {
+      if (in.nextToken() == null) {
+        throw wrongType();
+      }
+      Object value = read(in);
+      if (in.nextToken() != null) {
+        throw wrongType();
+      }
+      return value;
+    } catch (StreamReadException _) {
+      throw wrongType();
+    }
+  }
+
+  private Object readPresent(JsonParser in) {
+    ObjectReader typed = reader;
+    if (typed == null) {
+      typed = JsonMapping.ARGUMENTS.readerFor(type);
+      reader = typed;
+    }
+    try {
+      if (slipsPastJackson(in)) {
+        throw wrongType();
+      }
+      return typed.readValue(in);
+    } catch (UnrecognizedPropertyException e) {
+      throw new ArgumentMismatch("argument '" + pathOf(e) + "' is unknown");
+    } catch (MismatchedInputException e) {
+      throw wrongType(e, e.getTargetType());
+    } catch (InputCoercionException e) {
+      throw wrongType(e, e.getTargetType());
+    }
+  }
+
+  /** Jackson would take 200 for a byte, and "NaN" or 1e999 for a double. */
+  private boolean slipsPastJackson(JsonParser in) {
+    if (boxedClass == Byte.class) {
+      return in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getIntValue() > Byte.MAX_VALUE;
+    }
+    if (boxedClass == Double.class || boxedClass == Float.class) {
+      double largest = boxedClass == Float.class ? Float.MAX_VALUE : Double.MAX_VALUE;
+      return !in.currentToken().isNumeric() || Math.abs(in.getDoubleValue()) > largest;
+    }
+    return false;
+  }
+
+  private ArgumentMismatch wrongType() {
+    return new ArgumentMismatch("argument '" + name + "' must be " + describe(type.getRawClass()));
+  }
+
+  private ArgumentMismatch wrongType(JacksonException e, Class<?> wanted) {
+    return e.getPath().isEmpty() || wanted == null
+        ? wrongType()
+        : new ArgumentMismatch("argument '" + pathOf(e) + "' must be " + describe(wanted));
+  }
+
+  private String pathOf(JacksonException e) {
+    var path = new StringBuilder(name);
+    for (JacksonException.Reference step : e.getPath()) {
+      String member = step.getPropertyName();
+      path.append(member == null ? "[" + step.getIndex() + "]" : "." + member);
+    }
+    return path.toString();
+  }
+
+  private static String describe(Class<?> wanted) {
+    Class<?> type = boxed(wanted);
+    if (SCALARS.containsKey(type)) {
+      return SCALARS.get(type);
+    } else if (Number.class.isAssignableFrom(type)) {
+      return "a number";
+    } else if (type.isArray() || Iterable.class.isAssignableFrom(type)) {
+      return "an array";
+    } else if (Map.class.isAssignableFrom(type)) {
+      return "an object";
+    }
+    return "a valid " + type.getSimpleName();
+  }
+
+  private static boolean isWrittenAsString(Class<?> type) {
+    return type.isEnum()
+        || type == byte[].class
+        || (ClassUtil.isJDKClass(type)
+            && type != Boolean.class
+            && type != Object.class
+            && !Number.class.isAssignableFrom(type)
+            && !ClassUtil.isCollectionMapOrArray(type));
+  }
+
+  private static Class<?> boxed(Class<?> type) {
+    return type.isPrimitive() ? ClassUtil.wrapperType(type) : type;
+  }
+}

@@ -1,0 +1,137 @@
+package io.tenure.runtime.fields;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.Violation;
+import java.io.ByteArrayOutputStream;
+
+/**
+ * Where an object's fields lie among its keys. This is a stored format.
+ *
+ * <pre>
+ * 01 name                     a cell's value
+ * 02 name                     a log's extent
+ * 40 length name key          a map's entry
+ * 80 length name width index  a log's entry
+ * </pre>
+ *
+ * <p>What nearly every turn needs comes first, and arrives with the activation. Entries lie from 40
+ * up, which is loaded only when read. Text is UTF-8, with a lone surrogate encoded like any other
+ * code point: Java's own encoder would turn them all into one key, "?".
+ */
+public final class FieldKeys {
+  /** Sorts after any text, because UTF-8 never has this byte. */
+  static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
+
+  private static final ByteString ZERO = ByteString.copyFrom(new byte[1]);
+
+  private FieldKeys() {}
+
+  public static ByteString cell(String name) {
+    return bytes(0x01).concat(fieldName(name));
+  }
+
+  public static ByteString logExtent(String name) {
+    return bytes(0x02).concat(fieldName(name));
+  }
+
+  public static ByteString mapPrefix(String name) {
+    return prefix(0x40, fieldName(name));
+  }
+
+  public static ByteString logPrefix(String name) {
+    return prefix(0x80, fieldName(name));
+  }
+
+  static ByteString mapEntry(ByteString prefix, String key) {
+    return join(prefix, text(key, "a map's key", Limits.MAP_KEY_BYTES));
+  }
+
+  static String mapKey(ByteString prefix, ByteString entry) {
+    ByteString key = entry.substring(prefix.size());
+    return key.isValidUtf8() ? key.toStringUtf8() : decodeWithSurrogates(key);
+  }
+
+  /** The index takes no more bytes than it needs. Its width comes first, to keep the order. */
+  static ByteString logEntry(ByteString prefix, long index) {
+    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(index), Byte.SIZE);
+    byte[] suffix = new byte[1 + width];
+    suffix[0] = (byte) width;
+    for (int i = 0; i < width; i++) {
+      suffix[width - i] = (byte) (index >>> (Byte.SIZE * i));
+    }
+    return join(prefix, suffix);
+  }
+
+  /** The lowest key above this one. */
+  static ByteString successor(ByteString key) {
+    return key.concat(ZERO);
+  }
+
+  private static ByteString prefix(int tag, ByteString name) {
+    return bytes(tag).concat(bytes(name.size())).concat(name);
+  }
+
+  private static ByteString bytes(int value) {
+    return ByteString.copyFrom(new byte[] {(byte) value});
+  }
+
+  private static ByteString join(ByteString prefix, byte[] suffix) {
+    byte[] key = new byte[prefix.size() + suffix.length];
+    prefix.copyTo(key, 0);
+    System.arraycopy(suffix, 0, key, prefix.size(), suffix.length);
+    return UnsafeByteOperations.unsafeWrap(key);
+  }
+
+  private static ByteString fieldName(String name) {
+    return ByteString.copyFrom(text(name, "a field's name", Limits.FIELD_NAME_BYTES));
+  }
+
+  private static byte[] text(String text, String what, int limitBytes) {
+    byte[] bytes = hasSurrogates(text) ? encodeWithSurrogates(text) : text.getBytes(UTF_8);
+    if (bytes.length > limitBytes) {
+      throw new Violation(what + " is longer than " + limitBytes + " bytes");
+    }
+    return bytes;
+  }
+
+  private static boolean hasSurrogates(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static byte[] encodeWithSurrogates(String text) {
+    var out = new ByteArrayOutputStream();
+    for (int point : text.codePoints().toArray()) {
+      if (Character.getType(point) == Character.SURROGATE) {
+        out.write(0xe0 | (point >> 12));
+        out.write(0x80 | ((point >> 6) & 0x3f));
+        out.write(0x80 | (point & 0x3f));
+      } else {
+        out.writeBytes(Character.toString(point).getBytes(UTF_8));
+      }
+    }
+    return out.toByteArray();
+  }
+
+  private static String decodeWithSurrogates(ByteString bytes) {
+    var text = new StringBuilder();
+    for (int i = 0; i < bytes.size(); ) {
+      int lead = bytes.byteAt(i++) & 0xff;
+      int following = lead < 0x80 ? 0 : lead < 0xe0 ? 1 : lead < 0xf0 ? 2 : 3;
+      int point = following == 0 ? lead : lead & (0x3f >> following);
+      for (; following > 0; following--) {
+        point = (point << 6) | (bytes.byteAt(i++) & 0x3f);
+      }
+      text.appendCodePoint(point);
+    }
+    return text.toString();
+  }
+}

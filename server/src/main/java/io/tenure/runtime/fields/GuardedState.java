@@ -1,0 +1,109 @@
+package io.tenure.runtime.fields;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Violation;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One turn's state, held to the rules. It remembers the first thing that went wrong in it: object
+ * code may catch that and carry on, but the turn must not then be saved.
+ */
+public final class GuardedState implements TurnState {
+  private final Thread thread = Thread.currentThread();
+  private final TurnState state;
+  private boolean writable;
+  private long writtenBytes;
+  private Throwable fault;
+
+  public GuardedState(TurnState state) {
+    this.state = state;
+  }
+
+  public boolean belongsToThisThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  public void allowWrites() {
+    writable = true;
+  }
+
+  /** Null if nothing went wrong. */
+  public Throwable fault() {
+    return fault;
+  }
+
+  @Override
+  public ByteString get(ByteString key) {
+    try {
+      return state.get(key);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public List<Map.Entry<ByteString, ByteString>> range(
+      ByteString from, ByteString to, int limit, boolean downwards) {
+    try {
+      return state.range(from, to, limit, downwards);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public void put(ByteString key, ByteString value) {
+    admitWrite(key.size() + value.size());
+    try {
+      state.put(key, value);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    admitWrite(key.size());
+    try {
+      state.delete(key);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public long emit(ByteString json) {
+    admitWrite(json.size());
+    try {
+      return state.emit(json);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public long lastEvent() {
+    return state.lastEvent();
+  }
+
+  private void admitWrite(int bytes) {
+    if (!writable) {
+      throw remember(new Violation("a constructor or a @ReadOnly method may not write or emit"));
+    }
+    writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
+    if (writtenBytes > Limits.WRITTEN_BYTES) {
+      throw remember(
+          new Violation("the turn wrote more than " + (Limits.WRITTEN_BYTES >> 20) + " MiB"));
+    }
+  }
+
+  private <T extends Throwable> T remember(T thrown) {
+    if (fault == null) {
+      fault = thrown;
+    }
+    return thrown;
+  }
+}

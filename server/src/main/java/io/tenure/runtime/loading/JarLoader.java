@@ -1,0 +1,111 @@
+package io.tenure.runtime.loading;
+
+import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.sandbox.StopCheck;
+import io.tenure.runtime.sandbox.Weaver;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.Enumeration;
+import java.util.List;
+
+/**
+ * Loads the user's classes through the {@link Weaver}. They see the JDK, the API and Jackson, but
+ * nothing else of the server, so they may bring any version of any other library. They do not see
+ * the JDK's ways to raw memory and signals, where one mistake would end host after host.
+ */
+public final class JarLoader extends ClassLoader {
+  public static final String NAME = "objects";
+
+  private static final List<String> SHARED_PACKAGES =
+      List.of("io.tenure.api.", "tools.jackson.", "com.fasterxml.jackson.annotation.");
+
+  private static final List<String> HIDDEN_PREFIXES =
+      List.of("sun.misc.Unsafe", "sun.misc.Signal", "java.lang.foreign.");
+
+  static {
+    // A turn that is stopped or slowed while it loads a class must not hold up all other loading.
+    registerAsParallelCapable();
+  }
+
+  /** Keeps the jars open, so that a reload gets the same code though the files were replaced. */
+  private final URLClassLoader jars;
+
+  private volatile boolean retired;
+
+  private JarLoader(URLClassLoader jars) {
+    super(NAME, getPlatformClassLoader());
+    this.jars = jars;
+  }
+
+  public static JarLoader of(List<Path> jars) {
+    URL[] urls = jars.stream().map(JarLoader::url).toArray(URL[]::new);
+    return new JarLoader(new URLClassLoader(urls, getPlatformClassLoader()));
+  }
+
+  public JarLoader afresh() {
+    return new JarLoader(jars);
+  }
+
+  public void retire() {
+    retired = true;
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  @Override
+  protected URL findResource(String name) {
+    return jars.findResource(name);
+  }
+
+  @Override
+  protected Enumeration<URL> findResources(String name) throws IOException {
+    return jars.findResources(name);
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    if (name.equals(StopCheck.class.getName())) {
+      return StopCheck.class;
+    }
+    if (HIDDEN_PREFIXES.stream().anyMatch(name::startsWith)) {
+      throw new ClassNotFoundException(name + " is not for object code");
+    }
+    if (SHARED_PACKAGES.stream().anyMatch(name::startsWith)) {
+      try {
+        return JarLoader.class.getClassLoader().loadClass(name);
+      } catch (ClassNotFoundException _) {
+        // It may be one of Jackson's add-ons, which the user brings.
+      }
+    }
+    return super.loadClass(name, resolve);
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    try (InputStream in = jars.getResourceAsStream(name.replace('.', '/') + ".class")) {
+      if (in == null) {
+        throw new ClassNotFoundException(name);
+      }
+      byte[] woven = Weaver.weave(in.readAllBytes());
+      return defineClass(name, woven, 0, woven.length);
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    } catch (IllegalArgumentException e) {
+      throw new LinkageError("cannot add stop checks to " + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static URL url(Path jar) {
+    try {
+      return jar.toUri().toURL();
+    } catch (MalformedURLException e) {
+      throw new ApplicationException("there is no jar at " + jar, e);
+    }
+  }
+}

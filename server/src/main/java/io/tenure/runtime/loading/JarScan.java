@@ -1,0 +1,95 @@
+package io.tenure.runtime.loading;
+
+import io.tenure.api.DurableObject;
+import io.tenure.runtime.ApplicationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.reflect.AccessFlag;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+
+/**
+ * Finds object types by reading class files. Loading every class instead would fail on the first
+ * library that has an optional dependency.
+ */
+public final class JarScan {
+  private record Found(Path jar, String superclass, boolean publicAndConcrete) {}
+
+  private final Map<String, Found> classes = new HashMap<>();
+  private final Map<String, Path> shadowed = new HashMap<>();
+
+  private JarScan() {}
+
+  /** The names of the public, concrete subclasses of DurableObject. */
+  public static List<String> objectClasses(List<Path> jars) {
+    var scan = new JarScan();
+    jars.forEach(scan::read);
+    List<String> names = scan.classes.keySet().stream().filter(scan::isType).sorted().toList();
+    for (String name : names) {
+      if (scan.shadowed.containsKey(name)) {
+        throw new ApplicationException(
+            "%s is in both %s and %s"
+                .formatted(name, scan.classes.get(name).jar(), scan.shadowed.get(name)));
+      }
+    }
+    return names;
+  }
+
+  private void read(Path jar) {
+    if (!Files.isRegularFile(jar)) {
+      throw new ApplicationException("there is no jar at " + jar);
+    }
+    try (var zip = new ZipFile(jar.toFile())) {
+      for (ZipEntry entry : Collections.list(zip.entries())) {
+        if (entry.getName().endsWith(".class") && !entry.getName().startsWith("META-INF/")) {
+          try (InputStream in = zip.getInputStream(entry)) {
+            add(jar, ClassFile.of().parse(in.readAllBytes()));
+          } catch (IllegalArgumentException e) {
+            throw new ApplicationException(
+                "cannot read %s in %s: %s".formatted(entry.getName(), jar, e.getMessage()), e);
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new ApplicationException("cannot read " + jar + " as a jar: " + e.getMessage(), e);
+    }
+  }
+
+  private void add(Path jar, ClassModel model) {
+    String name = nameOf(model.thisClass());
+    var found =
+        new Found(
+            jar,
+            model.superclass().map(JarScan::nameOf).orElse(""),
+            model.flags().has(AccessFlag.PUBLIC) && !model.flags().has(AccessFlag.ABSTRACT));
+    if (classes.putIfAbsent(name, found) != null) {
+      shadowed.put(name, jar);
+    }
+  }
+
+  private boolean isType(String name) {
+    var seen = new HashSet<String>();
+    Found found = classes.get(name);
+    if (!found.publicAndConcrete()) {
+      return false;
+    }
+    while (found != null && seen.add(found.superclass())) {
+      found = classes.get(found.superclass());
+    }
+    return seen.contains(DurableObject.class.getName());
+  }
+
+  private static String nameOf(ClassEntry entry) {
+    return entry.asInternalName().replace('/', '.');
+  }
+}

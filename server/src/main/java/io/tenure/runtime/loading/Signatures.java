@@ -1,0 +1,129 @@
+package io.tenure.runtime.loading;
+
+import io.tenure.api.DurableObject;
+import io.tenure.runtime.ApplicationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.TypeKind;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Parameter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Which methods of a class can be called, and what their parameters are named. */
+public final class Signatures {
+  public static final Method PRESENCE_HOOK =
+      Arrays.stream(DurableObject.class.getDeclaredMethods())
+          .filter(method -> method.getName().equals("onPresence"))
+          .findAny()
+          .orElseThrow();
+
+  private Signatures() {}
+
+  public static boolean overridesPresenceHook(Class<?> type) {
+    return Stream.<Class<?>>iterate(type, each -> each != DurableObject.class, Class::getSuperclass)
+        .anyMatch(each -> declaredLike(PRESENCE_HOOK, each).isPresent());
+  }
+
+  /** The public instance methods, inherited ones too, except the hook and those of Object. */
+  public static Collection<Method> callableMethods(Class<?> type) {
+    var byName = new TreeMap<String, Method>();
+    Method[] all = type.getMethods();
+    for (Method method : all) {
+      if (Modifier.isStatic(method.getModifiers())
+          || declaredLike(method, Object.class).isPresent()
+          || declaredLike(method, DurableObject.class).equals(Optional.of(PRESENCE_HOOK))
+          || (method.isBridge() && bridgesToSibling(method, all))) {
+        continue;
+      }
+      if (byName.put(method.getName(), asWritten(method)) != null) {
+        throw new ApplicationException(
+            "%s has more than one public method named '%s'; calls go by name, so rename one"
+                .formatted(type.getName(), method.getName()));
+      }
+    }
+    return byName.values();
+  }
+
+  public static List<String> parameterNames(Method method) {
+    if (Arrays.stream(method.getParameters()).allMatch(Parameter::isNamePresent)) {
+      return Arrays.stream(method.getParameters()).map(Parameter::getName).toList();
+    }
+    // Maven and Gradle leave out parameters' names by default, but put in the debugger's.
+    Map<Integer, String> locals = localsAtEntry(method);
+    var names = new ArrayList<String>();
+    int slot = 1;
+    for (Class<?> parameter : method.getParameterTypes()) {
+      if (!locals.containsKey(slot)) {
+        throw new ApplicationException(
+            "the parameters of %s.%s have no names; compile it with javac -parameters"
+                .formatted(method.getDeclaringClass().getName(), method.getName()));
+      }
+      names.add(locals.get(slot));
+      slot += TypeKind.from(parameter).slotSize();
+    }
+    return names;
+  }
+
+  /** The compiler adds such a bridge for an override with narrower types. */
+  private static boolean bridgesToSibling(Method bridge, Method[] all) {
+    return Arrays.stream(all)
+        .anyMatch(
+            other ->
+                !other.isBridge()
+                    && other.getName().equals(bridge.getName())
+                    && other.getParameterCount() == bridge.getParameterCount());
+  }
+
+  /** A method inherited from a class that is not public shows as a bridge, without its generics. */
+  private static Method asWritten(Method method) {
+    Method found = method;
+    for (Class<?> type = method.getDeclaringClass();
+        found.isBridge() && type != null;
+        type = type.getSuperclass()) {
+      found = declaredLike(method, type).orElse(found);
+    }
+    return found;
+  }
+
+  private static Optional<Method> declaredLike(Method method, Class<?> type) {
+    try {
+      return Optional.of(type.getDeclaredMethod(method.getName(), method.getParameterTypes()));
+    } catch (NoSuchMethodException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Map<Integer, String> localsAtEntry(Method method) {
+    String descriptor =
+        MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+            .toMethodDescriptorString();
+    Class<?> owner = method.getDeclaringClass();
+    var locals = new HashMap<Integer, String>();
+    try (InputStream in =
+        owner.getResourceAsStream("/" + owner.getName().replace('.', '/') + ".class")) {
+      ClassFile.of().parse(in.readAllBytes()).methods().stream()
+          .filter(model -> model.methodName().equalsString(method.getName()))
+          .filter(model -> model.methodType().equalsString(descriptor))
+          .flatMap(model -> model.code().stream())
+          .flatMap(code -> code.findAttributes(Attributes.localVariableTable()).stream())
+          .flatMap(table -> table.localVariables().stream())
+          .filter(local -> local.startPc() == 0)
+          .forEach(local -> locals.put(local.slot(), local.name().stringValue()));
+    } catch (IOException e) {
+      throw new ApplicationException("cannot read " + owner.getName() + ": " + e.getMessage(), e);
+    }
+    return locals;
+  }
+}

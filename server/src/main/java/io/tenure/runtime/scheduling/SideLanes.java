@@ -1,0 +1,152 @@
+package io.tenure.runtime.scheduling;
+
+import io.tenure.loop.Loop;
+import io.tenure.runtime.Outcome;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Decides which turns run beside the loop, and how many at once. Only the loop touches it.
+ *
+ * <p>A kind of turn that has held up the loop gets a lane. One stall is forgiven, because the cause
+ * may have been class loading or a pause, and a method that is called all the time pays dearly for
+ * going aside. If another follows soon, the kind takes its lane for a spell. Spells double while it
+ * goes on stalling the loop, and the lane goes once it has been quiet.
+ */
+final class SideLanes {
+  static final long FIRST_SPELL_NANOS = Duration.ofMillis(250).toNanos();
+  static final long LONGEST_SPELL_NANOS = Duration.ofSeconds(16).toNanos();
+
+  /** Each lane may have this many threads, whatever the others have taken. */
+  static final int ASSURED_THREADS = 8;
+
+  static final int MAX_LANE_THREADS = 64;
+  static final int MAX_SHARED_THREADS = 256;
+
+  /**
+   * A turn is fresh until the watchdog has found it slow. Starting only a few at a time keeps a
+   * burst of endless ones from crowding out the loop before their priority is lowered.
+   */
+  static final int MAX_FRESH_TURNS = 2;
+
+  private static final class Lane {
+    final Set<TurnExecution> fresh = new HashSet<>();
+    final Queue<TurnExecution> waiting = new ArrayDeque<>();
+    final Set<TurnExecution> abandoned = new HashSet<>();
+
+    /** Abandoned turns included, for they still hold theirs. */
+    int threads;
+
+    boolean hasStalled;
+    long spellNanos;
+    long spellEndNanos;
+  }
+
+  private final Loop loop;
+  private final Consumer<TurnExecution> sideThread;
+  private final Map<String, Lane> lanes = new HashMap<>();
+  private int threads;
+
+  SideLanes(Loop loop, Consumer<TurnExecution> sideThread) {
+    this.loop = loop;
+    this.sideThread = sideThread;
+  }
+
+  /** Takes the turn, unless it should run on the loop. */
+  boolean divert(TurnExecution turn) {
+    Lane lane = lanes.isEmpty() ? null : lanes.get(turn.kind());
+    if (lane == null) {
+      return false;
+    }
+    // A full lane stays in use, or each stall of the loop would add a thread beyond its bound.
+    if (loop.nanoTime() - lane.spellEndNanos >= 0 && hasRoom(lane)) {
+      return false;
+    }
+    lane.waiting.add(turn);
+    advance(lane);
+    return true;
+  }
+
+  /**
+   * The turn held up the loop, and was left its thread. One that only lacked a core is no stall.
+   */
+  void adopt(TurnExecution turn, boolean stalled) {
+    Lane lane = lanes.get(turn.kind());
+    if (lane == null) {
+      lane = new Lane();
+      lane.spellEndNanos = loop.nanoTime();
+      lanes.put(turn.kind(), lane);
+      loop.after(2 * FIRST_SPELL_NANOS, () -> forgetOnceQuiet(turn.kind()));
+    }
+    if (stalled) {
+      lane.spellNanos =
+          lane.hasStalled
+              ? Math.clamp(2 * lane.spellNanos, FIRST_SPELL_NANOS, LONGEST_SPELL_NANOS)
+              : 0;
+      lane.spellEndNanos = loop.nanoTime() + lane.spellNanos;
+      lane.hasStalled = true;
+    }
+    lane.threads++;
+    threads++;
+  }
+
+  void ended(TurnExecution turn, Outcome outcome) {
+    Lane lane = lanes.get(turn.kind());
+    lane.fresh.remove(turn);
+    lane.threads--;
+    threads--;
+    if (!lane.abandoned.remove(turn)) {
+      turn.finish(outcome);
+    }
+    advance(lane);
+  }
+
+  void foundSlow(TurnExecution turn) {
+    Lane lane = lanes.get(turn.kind());
+    lane.fresh.remove(turn);
+    advance(lane);
+  }
+
+  void abandon(TurnExecution turn) {
+    Lane lane = lanes.get(turn.kind());
+    lane.abandoned.add(turn);
+    turn.abandon();
+    advance(lane);
+  }
+
+  private void advance(Lane lane) {
+    while (!lane.waiting.isEmpty() && lane.fresh.size() < MAX_FRESH_TURNS && hasRoom(lane)) {
+      TurnExecution turn = lane.waiting.remove();
+      lane.fresh.add(turn);
+      lane.threads++;
+      threads++;
+      sideThread.accept(turn);
+    }
+    // No thread of this lane can be expected back, so waiting would be for ever.
+    while (!lane.waiting.isEmpty() && lane.abandoned.size() == lane.threads) {
+      TurnExecution turn = lane.waiting.remove();
+      turn.finish(
+          new Outcome.Failed(turn.kind() + " did not run: too many of its calls are stuck"));
+    }
+  }
+
+  private boolean hasRoom(Lane lane) {
+    return lane.threads < ASSURED_THREADS
+        || (lane.threads < MAX_LANE_THREADS && threads < MAX_SHARED_THREADS);
+  }
+
+  private void forgetOnceQuiet(String kind) {
+    Lane lane = lanes.get(kind);
+    if (lane.threads == 0 && loop.nanoTime() - lane.spellEndNanos >= lane.spellNanos) {
+      lanes.remove(kind);
+    } else {
+      loop.after(Math.max(lane.spellNanos, FIRST_SPELL_NANOS), () -> forgetOnceQuiet(kind));
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.tenure.runtime.scheduling;
+
+import io.tenure.runtime.sandbox.AllocationMonitor;
+import io.tenure.runtime.sandbox.HeapMonitor;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a slow turn has used, and what follows from that: first it yields the CPU to others, then it
+ * is stopped, and at last it is abandoned. Only the watchdog touches it.
+ */
+final class TurnBudget {
+  private static final Logger LOG = LoggerFactory.getLogger(TurnBudget.class);
+
+  /** How long a turn that may just be waiting for a core holds back the others of its kind. */
+  private static final long FRESH_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A turn that neither waits nor hoards is not blamed before it has computed for so long. */
+  private static final long EVIDENCE_CPU_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** With the limit, time to compute that much at the lowest priority beside three busy threads. */
+  private static final long OVERTIME_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long STOPPING_CPU_NANOS = Duration.ofMillis(5).toNanos();
+
+  /**
+   * Priority goes by the CPU that a kind's slow turns have used together, not by the clock. A turn
+   * that is slow only because the core is busy would otherwise be starved up to its time limit.
+   */
+  private static final long HUNGRY_CPU_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long GREEDY_CPU_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** A tenth of an ordinary thread's share of a busy core. */
+  private static final int HUNGRY_NICENESS = 10;
+
+  /** Little more than what nobody else wants. */
+  private static final int GREEDY_NICENESS = 19;
+
+  private final TurnExecution turn;
+  private final Duration limit;
+  private final Watchdog.Watched watched;
+  private final long allocatedBeforeBytes;
+  private final long cpuBeforeNanos;
+  private final AllocationMonitor appetite =
+      new AllocationMonitor(Runtime.getRuntime().maxMemory(), HeapMonitor.usedBytes());
+
+  private long ranNanos;
+  private long frozenNanos;
+  private boolean fresh = true;
+  private int niceness;
+  private String stopReason;
+  private long cpuAtStopNanos;
+  private long stoppingNanos;
+
+  TurnBudget(TurnExecution turn, Duration limit, Watchdog.Watched watched) {
+    this.turn = turn;
+    this.limit = limit;
+    this.watched = watched;
+    this.allocatedBeforeBytes = turn.thread().allocatedBytes();
+    this.cpuBeforeNanos = turn.thread().cpuNanos();
+  }
+
+  String kind() {
+    return turn.kind();
+  }
+
+  long cpuNanos() {
+    return turn.hasEnded() ? 0 : Math.max(0, turn.thread().cpuNanos() - cpuBeforeNanos);
+  }
+
+  /** Returns whether the turn still needs watching. */
+  boolean charge(long elapsedNanos, long kindCpuNanos, boolean closing) {
+    if (turn.hasEnded()) {
+      return false;
+    }
+    ranNanos += elapsedNanos;
+    frozenNanos += elapsedNanos >= Watchdog.LONGEST_TICK_NANOS ? elapsedNanos : 0;
+    appetite.observe(
+        turn.thread().allocatedBytes() - allocatedBeforeBytes, HeapMonitor.usedBytes());
+    yieldToOthers(kindCpuNanos);
+    if (stopReason == null) {
+      stopReason = closing ? "the host is closing" : overdraft();
+      appetite.toldToStop();
+      cpuAtStopNanos = cpuNanos();
+    } else {
+      // One that gets no core cannot notice that it is told to stop. But it may be in native I/O.
+      boolean starved = !isWaiting() && cpuNanos() - cpuAtStopNanos < STOPPING_CPU_NANOS;
+      stoppingNanos += starved ? elapsedNanos / 4 : elapsedNanos;
+    }
+    if (stopReason != null) {
+      turn.stop(stopReason, !closing && isToBlame());
+    }
+    if (stoppingNanos < GRACE_NANOS && !goesOnHoarding()) {
+      return true;
+    }
+    giveUp();
+    return false;
+  }
+
+  /** Freezes, or want of a core, can add up to the time limit, and say nothing about the object. */
+  private boolean isToBlame() {
+    return frozenNanos < Math.max(ranNanos, limit.toNanos()) / 2
+        && (cpuNanos() >= EVIDENCE_CPU_NANOS || isWaiting() || appetite.threatensHeap());
+  }
+
+  /**
+   * A turn that was kept from its core goes on until it ends or can be blamed. Otherwise endless
+   * turns that starve each other would all be stopped without a strike, and come back for ever.
+   */
+  private boolean deservesOvertime() {
+    return ranNanos < limit.toNanos() + OVERTIME_NANOS
+        && !isToBlame()
+        && !isWaiting()
+        && !turn.thread().isInNativeCode();
+  }
+
+  private boolean isWaiting() {
+    return turn.thread().getState() != Thread.State.RUNNABLE;
+  }
+
+  private void yieldToOthers(long kindCpuNanos) {
+    if (kindCpuNanos >= HUNGRY_CPU_NANOS) {
+      lowerPriority(kindCpuNanos < GREEDY_CPU_NANOS ? HUNGRY_NICENESS : GREEDY_NICENESS);
+    }
+    if (fresh && (niceness > 0 || isWaiting() || ranNanos >= FRESH_NANOS)) {
+      fresh = false;
+      turn.ifRunning(() -> watched.foundSlow(turn));
+    }
+  }
+
+  private void lowerPriority(int deserved) {
+    if (deserved > niceness) {
+      niceness = deserved;
+      turn.lowerPriority(deserved);
+    }
+  }
+
+  private String overdraft() {
+    if (ranNanos >= limit.toNanos() && !deservesOvertime()) {
+      return "it ran for more than " + limit.toMillis() + " ms";
+    }
+    return appetite.threatensHeap() ? "it used too much memory" : null;
+  }
+
+  /** The node may not outlive the grace, and the object's strike has to leave it first. */
+  private boolean goesOnHoarding() {
+    return stopReason != null && appetite.goesOnHoarding();
+  }
+
+  private void giveUp() {
+    lowerPriority(GREEDY_NICENESS);
+    // Under the turn's lock, so that the loop hears of this before it hears of the turn's end.
+    turn.ifRunning(() -> watched.abandon(turn));
+    var where = new Throwable("it is here");
+    where.setStackTrace(turn.thread().getStackTrace());
+    LOG.warn("{} could not be stopped ({}), and keeps its thread", turn.kind(), stopReason, where);
+  }
+}

@@ -1,0 +1,101 @@
+package io.tenure.runtime.scheduling;
+
+import io.tenure.runtime.Outcome;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One run of the user's code. The lock matters only once the turn is off the loop: it keeps the
+ * watchdog from acting on a thread that has moved on to another turn.
+ */
+final class TurnExecution {
+  private final String kind;
+  private final Consumer<Outcome> finished;
+  private final Runnable abandoned;
+
+  private Supplier<Outcome> code;
+  private TurnThread thread;
+  private boolean ended;
+  private Outcome stopped;
+
+  TurnExecution(
+      String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
+    this.kind = kind;
+    this.code = code;
+    this.finished = finished;
+    this.abandoned = abandoned;
+  }
+
+  String kind() {
+    return kind;
+  }
+
+  TurnThread thread() {
+    return thread;
+  }
+
+  /** Comes before the watchdog is shown the turn. */
+  void assignToThisThread() {
+    thread = TurnThread.current();
+  }
+
+  Outcome runCode() {
+    try {
+      return code.get();
+    } catch (Throwable e) {
+      return new Outcome.Failed(kind + " threw " + e.getClass().getName());
+    } finally {
+      // A thread may remember a turn for long, and must not keep the object's classes with it.
+      code = null;
+      // The code may have interrupted its own thread, which the next task must not inherit.
+      Thread.interrupted();
+    }
+  }
+
+  /** The code is back. Returns the outcome that counts: a turn that was stopped has failed. */
+  synchronized Outcome end(Outcome outcome) {
+    ended = true;
+    if (stopped == null) {
+      return outcome;
+    }
+    thread.stopped();
+    return stopped;
+  }
+
+  synchronized boolean hasEnded() {
+    return ended;
+  }
+
+  /** May be repeated, for code that swallows an interrupt and blocks again. */
+  synchronized void stop(String reason, boolean isToBlame) {
+    if (!ended) {
+      if (stopped == null) {
+        String detail = kind + " was stopped: " + reason;
+        stopped = isToBlame ? new Outcome.Harmed(detail, false) : new Outcome.Failed(detail);
+        thread.tellToStop();
+      }
+      thread.interrupt();
+    }
+  }
+
+  synchronized void lowerPriority(int niceness) {
+    if (!ended) {
+      thread.lowerPriority(niceness);
+    }
+  }
+
+  /** Runs the action unless the turn has ended, and before it can. */
+  synchronized void ifRunning(Runnable action) {
+    if (!ended) {
+      action.run();
+    }
+  }
+
+  void finish(Outcome outcome) {
+    finished.accept(outcome);
+  }
+
+  void abandon() {
+    abandoned.run();
+  }
+}

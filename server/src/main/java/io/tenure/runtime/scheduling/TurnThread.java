@@ -1,0 +1,98 @@
+package io.tenure.runtime.scheduling;
+
+import com.sun.management.ThreadMXBean;
+import io.tenure.runtime.sandbox.StopCheck;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+
+/** A thread that runs the user's code: the loop's, or one to the side of it. */
+public final class TurnThread extends Thread {
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+  private final Runnable work;
+  private volatile int systemId;
+  private volatile boolean mustStop;
+  private volatile boolean spent;
+  private boolean lostLoop;
+  private Stopped stop;
+
+  private static final class Stopped extends Error {
+    Stopped() {
+      super(
+          "the turn was stopped here",
+          null,
+          /* enableSuppression= */ false,
+          /* writableStackTrace= */ true);
+    }
+  }
+
+  TurnThread(String name, Runnable work) {
+    super(name);
+    this.work = work;
+    setDaemon(true);
+  }
+
+  static TurnThread current() {
+    return (TurnThread) currentThread();
+  }
+
+  @Override
+  public void run() {
+    systemId = Niceness.idOfThisThread();
+    work.run();
+  }
+
+  public void throwIfToldToStop() {
+    if (mustStop) {
+      // Made once: deep recursion passes thousands of checks on its way out, and a stack trace for
+      // each takes seconds. The first trace also shows the author where the code was stuck.
+      if (stop == null) {
+        stop = new Stopped();
+      }
+      throw stop;
+    }
+  }
+
+  void tellToStop() {
+    spent = true;
+    mustStop = true;
+    StopCheck.addStopping(1);
+  }
+
+  void stopped() {
+    StopCheck.addStopping(-1);
+  }
+
+  void lowerPriority(int niceness) {
+    spent = true;
+    Niceness.set(systemId, niceness);
+  }
+
+  /** A thread that was stopped takes no more turns, nor does one whose priority cannot go back. */
+  boolean isSpent() {
+    return spent;
+  }
+
+  void loseLoop() {
+    lostLoop = true;
+  }
+
+  boolean hasLostLoop() {
+    return lostLoop;
+  }
+
+  /** A thread that is blocked in I/O counts as runnable, but is in native code. */
+  boolean isInNativeCode() {
+    ThreadInfo info = THREADS.getThreadInfo(threadId());
+    return info != null && info.isInNative();
+  }
+
+  long cpuNanos() {
+    return THREADS.getThreadCpuTime(threadId());
+  }
+
+  long allocatedBytes() {
+    return THREADS.getThreadAllocatedBytes(threadId());
+  }
+}

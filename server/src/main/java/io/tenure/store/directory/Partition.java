@@ -1,0 +1,137 @@
+package io.tenure.store.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.loop.Pacer;
+import io.tenure.raft.api.Leadership;
+import io.tenure.raft.api.Log;
+import io.tenure.raft.api.Machine;
+import io.tenure.raft.api.Records;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.DirectoryEntry;
+import io.tenure.wire.Question;
+import io.tenure.wire.WhoLeads;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * One replica of a directory partition.
+ *
+ * <p>A home is written once and never changes, so a hit is right on any replica, even a learner. A
+ * miss is right only once an entry that was proposed after the question arrived has been applied.
+ */
+public final class Partition implements Machine {
+  private static final Duration ENTRY_INTERVAL = Duration.ofMillis(5);
+  private static final int MAX_WAITING = 100_000;
+
+  private record Waiter(Address asker, Question question, long entryNumber) {}
+
+  private final Table table;
+  private final Log log;
+  private final Leadership leadership;
+  private final Pacer pacer;
+  private final Lookups lookups;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final DirectoryEntry.Builder nextEntry = DirectoryEntry.newBuilder();
+  private long nextNumber = 1;
+
+  public Partition(Parts parts) {
+    this.table = parts.table();
+    this.log = parts.log();
+    this.leadership = new Leadership(parts);
+    this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
+    this.lookups = new Lookups(parts, leadership, this::homeOf);
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Question question when question.hasFindHome() -> lookups.add(from, question);
+      case Question question -> consider(from, question);
+      case WhoLeads _ -> leadership.keepInformed(from);
+      default -> {}
+    }
+  }
+
+  private void consider(Address asker, Question question) {
+    int shard = homeOf(question.getObject());
+    if (shard != 0) {
+      leadership.answer(asker, question.getId(), Answer.newBuilder().setHome(shard));
+    } else if (!leadership.leads()) {
+      leadership.decline(asker, question);
+    } else {
+      if (waiters.size() == MAX_WAITING) {
+        waiters.remove();
+      }
+      if (question.getCreateHome() != 0) {
+        nextEntry
+            .addHomesBuilder()
+            .setObject(question.getObject())
+            .setShard(question.getCreateHome());
+      }
+      waiters.add(new Waiter(asker, question, nextNumber));
+      pacer.request();
+    }
+  }
+
+  private void propose() {
+    if (leadership.leads()) {
+      log.propose(
+          nextEntry.setTerm(leadership.term()).setNumber(nextNumber++).build().toByteString());
+    }
+    nextEntry.clear();
+  }
+
+  @Override
+  public void apply(long index, ByteString bytes) {
+    DirectoryEntry entry = Records.parse(DirectoryEntry.parser(), bytes);
+    Set<String> staged = new HashSet<>();
+    for (DirectoryEntry.Home home : entry.getHomesList()) {
+      if (homeOf(home.getObject()) == 0 && staged.add(home.getObject())) {
+        byte[] shard = ByteBuffer.allocate(Integer.BYTES).putInt(home.getShard()).array();
+        table.put(key(home.getObject()), shard);
+      }
+    }
+    table.commit(index);
+    if (leadership.leads() && entry.getTerm() == leadership.term()) {
+      answerUpTo(entry.getNumber());
+    }
+  }
+
+  private void answerUpTo(long entryNumber) {
+    while (!waiters.isEmpty() && waiters.element().entryNumber() <= entryNumber) {
+      Waiter waiter = waiters.remove();
+      Question question = waiter.question();
+      int shard = homeOf(question.getObject());
+      if (shard == 0 && question.hasCreateHome()) {
+        // Its own entry was dropped.
+        leadership.decline(waiter.asker(), question);
+      } else {
+        leadership.answer(waiter.asker(), question.getId(), Answer.newBuilder().setHome(shard));
+      }
+    }
+  }
+
+  @Override
+  public void leaderChanged(String leader, long term) {
+    leadership.changed(leader, term);
+    waiters.forEach(waiter -> leadership.decline(waiter.asker(), waiter.question()));
+    waiters.clear();
+  }
+
+  private int homeOf(String object) {
+    byte[] shard = table.get(key(object));
+    return shard == null ? 0 : ByteBuffer.wrap(shard).getInt();
+  }
+
+  private static byte[] key(String object) {
+    return ("h" + object).getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,198 @@
+package io.tenure.store.kv;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * A table in RocksDB, with no write-ahead log of its own. When it is opened again it is as it was
+ * at some earlier commit, and says which, so that the group's log can supply the rest.
+ *
+ * <p>Every method may throw {@link DiskException}.
+ */
+public final class RocksTable implements Table, AutoCloseable {
+  static final byte[] FORMAT_KEY = {0, 'f'};
+  private static final byte[] APPLIED_KEY = {0, 'i'};
+  private static final byte[] FIRST_UNRESERVED_KEY = {1};
+  private static final byte[] ALONE = {};
+  private static final long FORMAT = 3;
+
+  private final Database database;
+  private final WriteBehind rows;
+  private final Asides asides;
+  private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
+
+  /** Held throughout a checkpoint, which holds the table's own lock only for a moment. */
+  private final Object checkpointing = new Object();
+
+  private long appliedIndex;
+  private volatile boolean closed;
+
+  private RocksTable(Rocks rocks, Path folder) {
+    this.database = new Database(rocks.openTable(folder));
+    this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBytes());
+    this.asides = new Asides(rocks.readers());
+  }
+
+  /** Opens the table in this folder, or a new one if there is none. */
+  public static RocksTable open(Rocks rocks, Path folder) {
+    RocksTable table = new RocksTable(rocks, folder);
+    try {
+      table.load(folder);
+      return table;
+    } catch (DiskException e) {
+      table.close();
+      throw e;
+    }
+  }
+
+  /** Checks every block of a checkpoint against its checksum, and returns its applied index. */
+  public static long verify(Rocks rocks, Path checkpoint) {
+    try (RocksDB db = rocks.openTableToRead(checkpoint)) {
+      db.verifyChecksum();
+      return number(db.get(APPLIED_KEY));
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  @Override
+  public byte[] get(byte[] key) {
+    requireOpen();
+    return rows.get(key);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    putIn(key, ALONE, value);
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    byte[] start = isReserved(from) ? FIRST_UNRESERVED_KEY : from;
+    if (Arrays.compareUnsigned(start, to) < 0) {
+      staged.add(buffer -> buffer.deleteRange(start, to));
+    }
+  }
+
+  @Override
+  public void scan(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor) {
+    requireOpen();
+    requireUnreserved(series);
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      rows.scan(series, from, to, downwards, visitor);
+    }
+  }
+
+  @Override
+  public void readAside(Runnable reads) {
+    asides.start(reads);
+  }
+
+  @Override
+  public void putIn(byte[] series, byte[] key, byte[] value) {
+    requireUnreserved(series);
+    staged.add(buffer -> buffer.add(series, key, value));
+  }
+
+  @Override
+  public synchronized void commit(long index) {
+    requireOpen();
+    asides.throwIfAnyFailed();
+    staged.add(buffer -> buffer.add(APPLIED_KEY, ALONE, bytes(index)));
+    rows.add(staged);
+    staged.clear();
+    appliedIndex = index;
+    // Sealing throws if the last write failed, which should not go unnoticed for long.
+    if (rows.isFull() || rows.written().isCompletedExceptionally()) {
+      rows.seal();
+    }
+  }
+
+  @Override
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /**
+   * Makes a durable copy, mostly of hard links, in a folder that does not exist yet. It holds at
+   * least every commit made before the call. Any thread may call this while another uses the table.
+   */
+  public void checkpoint(Path folder) {
+    synchronized (checkpointing) {
+      // Sealing would wait for this too, but with the lock held.
+      WriteBehind.await(written());
+      WriteBehind.await(seal());
+      database.checkpoint(folder);
+    }
+  }
+
+  @Override
+  public void close() {
+    asides.stop();
+    synchronized (checkpointing) {
+      synchronized (this) {
+        closed = true;
+        rows.written().exceptionally(_ -> null).join();
+        database.close();
+      }
+    }
+  }
+
+  private synchronized CompletableFuture<Void> written() {
+    return rows.written();
+  }
+
+  private synchronized CompletableFuture<Void> seal() {
+    requireOpen();
+    rows.seal();
+    return rows.written();
+  }
+
+  private void load(Path folder) {
+    long format = number(get(FORMAT_KEY));
+    if (format == 0) {
+      rows.add(List.of(buffer -> buffer.add(FORMAT_KEY, ALONE, bytes(FORMAT))));
+    } else if (format != FORMAT) {
+      throw DiskException.unknownFormat(folder.toString(), format, FORMAT);
+    }
+    appliedIndex = number(get(APPLIED_KEY));
+  }
+
+  /** RocksDB would crash the process instead. */
+  private void requireOpen() {
+    if (closed) {
+      throw new IllegalStateException("the table is closed");
+    }
+  }
+
+  private static void requireUnreserved(byte[] key) {
+    if (isReserved(key)) {
+      throw new IllegalArgumentException("keys that start with a zero byte are reserved");
+    }
+  }
+
+  private static boolean isReserved(byte[] key) {
+    return key.length == 0 || key[0] == 0;
+  }
+
+  private static byte[] bytes(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  private static long number(byte[] bytes) {
+    return bytes == null ? 0 : ByteBuffer.wrap(bytes).getLong();
+  }
+}

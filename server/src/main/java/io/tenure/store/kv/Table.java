@@ -1,0 +1,52 @@
+package io.tenure.store.kv;
+
+import java.util.function.BiPredicate;
+
+/**
+ * Keys and values, ordered by unsigned bytes. Keys that start with a zero byte are reserved.
+ *
+ * <p>A row either stands alone and is found by its key, or is one of a <em>series</em> and is found
+ * by a scan. A series is a prefix that no row outside it has.
+ *
+ * <p>Writes are staged, and no read sees them until {@link #commit}. A scan sees the table as it
+ * was at one commit.
+ */
+public interface Table {
+  /** A scan is much cheaper if few other series start with the same so many bytes. */
+  int TELLING_BYTES = 5;
+
+  /** Returns null if there is no such key. */
+  byte[] get(byte[] key);
+
+  void put(byte[] key, byte[] value);
+
+  /** Deletes from {@code from} up to but not including {@code to}, where there is no series. */
+  void deleteRange(byte[] from, byte[] to);
+
+  /**
+   * Visits a series from {@code from} up to but not including {@code to}, upwards or downwards,
+   * until the visitor returns false. Those keys, and the visitor's, are without the prefix.
+   */
+  void scan(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor);
+
+  /** A null value deletes the row. */
+  void putIn(byte[] series, byte[] key, byte[] value);
+
+  /** Makes the staged writes visible, all at once, as the effect of the log entry at this index. */
+  void commit(long index);
+
+  /**
+   * Runs reads that may wait for the disk, where they keep no commit waiting: perhaps on another
+   * thread, and later. They may use only {@link #get} and {@link #scan}, and are dropped if the
+   * table is closed or has too many waiting.
+   */
+  void readAside(Runnable reads);
+
+  /** The index of the last commit, or 0. */
+  long appliedIndex();
+}

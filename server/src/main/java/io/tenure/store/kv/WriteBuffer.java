@@ -1,0 +1,172 @@
+package io.tenure.store.kv;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.stream.IntStream;
+
+/**
+ * Rows that RocksDB has not been given yet, in the order written.
+ *
+ * <p>Putting a row into a large sorted structure misses the processor's cache some twenty times.
+ * Here it is appended, and chained to the last row whose series has the same hash, which misses
+ * once. The rows are sorted later, all together. A row that stands alone is a series of one.
+ */
+final class WriteBuffer {
+  private static final byte[] DELETED = {};
+
+  // A row is these fields, then its key, then its value.
+  private static final int PREVIOUS = 0;
+  private static final int KEY_BYTES = 4;
+  private static final int VALUE_BYTES = 8;
+  private static final int IS_DELETED = 12;
+  private static final int KEY = 13;
+
+  /** No row starts here, so it ends a chain. */
+  private static final int NONE = 0;
+
+  private static final int FIRST_ROW = 1;
+  private static final int BYTES_PER_CHAIN = 64;
+  private static final int FIRST_BYTES = 4 << 10;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
+  private record Range(byte[] from, byte[] to) {}
+
+  private final int fullBytes;
+  private final int[] newestByHash;
+  private final List<Range> deletedRanges = new ArrayList<>();
+  private ByteBuffer rows = ByteBuffer.allocate(FIRST_BYTES).position(FIRST_ROW);
+
+  WriteBuffer(int fullBytes) {
+    this.fullBytes = fullBytes;
+    this.newestByHash = new int[Integer.highestOneBit(fullBytes / BYTES_PER_CHAIN)];
+  }
+
+  /** Whether this value, found here, stands for a row that was deleted. */
+  @SuppressWarnings("ReferenceEquality") // An empty value is another array.
+  static boolean isDeletion(byte[] value) {
+    return value == DELETED;
+  }
+
+  /** It takes more all the same, since an entry's rows have to stay together. */
+  boolean isFull() {
+    return rows.position() >= fullBytes;
+  }
+
+  /** A null value deletes the row. */
+  void add(byte[] series, byte[] key, byte[] value) {
+    byte[] stored = value == null ? DELETED : value;
+    makeRoom(KEY + series.length + key.length + stored.length);
+    int chain = chainOf(series);
+    int row = rows.position();
+    rows.putInt(newestByHash[chain]).putInt(series.length + key.length).putInt(stored.length);
+    rows.put((byte) (value == null ? 1 : 0)).put(series).put(key).put(stored);
+    newestByHash[chain] = row;
+  }
+
+  /** Looks at every row, so it is for rare use. */
+  void deleteRange(byte[] from, byte[] to) {
+    deletedRanges.add(new Range(from, to));
+    for (int row = FIRST_ROW; row < rows.position(); row = endOf(row)) {
+      if (compare(row, 0, from) >= 0 && compare(row, 0, to) < 0) {
+        rows.put(row + IS_DELETED, (byte) 1);
+      }
+    }
+  }
+
+  /** Returns null if this buffer says nothing about the row. */
+  byte[] find(byte[] key) {
+    for (int row = newestByHash[chainOf(key)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
+      if (compare(row, 0, key) == 0) {
+        return valueOf(row);
+      }
+    }
+    for (Range range : deletedRanges) {
+      if (Arrays.compareUnsigned(key, range.from()) >= 0
+          && Arrays.compareUnsigned(key, range.to()) < 0) {
+        return DELETED;
+      }
+    }
+    return null;
+  }
+
+  /** Adds the series' rows in [from, to), deleted ones too, unless the map has newer ones. */
+  void collect(byte[] series, byte[] from, byte[] to, NavigableMap<byte[], byte[]> found) {
+    int prefix = series.length;
+    for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
+      int start = row + KEY;
+      if (keyEnd(row) - start >= prefix
+          && Arrays.equals(rows.array(), start, start + prefix, series, 0, prefix)
+          && compare(row, prefix, from) >= 0
+          && compare(row, prefix, to) < 0) {
+        byte[] key = Arrays.copyOfRange(rows.array(), start + prefix, keyEnd(row));
+        if (!found.containsKey(key)) {
+          found.put(key, valueOf(row));
+        }
+      }
+    }
+  }
+
+  /** Only reads, so another thread may do this once nothing more is added. */
+  RocksBatch sorted() {
+    var batch = new RocksBatch(rows.position());
+    deletedRanges.forEach(range -> batch.deleteRange(range.from(), range.to()));
+    int[] all = IntStream.iterate(FIRST_ROW, row -> row < rows.position(), this::endOf).toArray();
+    int[] keyStarts = Arrays.stream(all).map(row -> row + KEY).toArray();
+    int[] keyEnds = Arrays.stream(all).map(this::keyEnd).toArray();
+    new KeyOrder(rows.array(), keyStarts, keyEnds)
+        .forEachDistinct(
+            i -> {
+              if (isDeleted(all[i])) {
+                batch.delete(rows.array(), keyStarts[i], keyEnds[i]);
+              } else {
+                batch.put(rows.array(), keyStarts[i], keyEnds[i], endOf(all[i]));
+              }
+            });
+    return batch;
+  }
+
+  void clear() {
+    // One huge entry should not hold its memory for ever.
+    rows = rows.capacity() > 2 * fullBytes ? ByteBuffer.allocate(FIRST_BYTES) : rows;
+    rows.position(FIRST_ROW);
+    Arrays.fill(newestByHash, NONE);
+    deletedRanges.clear();
+  }
+
+  private void makeRoom(int bytes) {
+    if (rows.remaining() < bytes) {
+      int needed = rows.position() + bytes;
+      rows = ByteBuffer.allocate(needed + needed / 2).put(rows.flip());
+    }
+  }
+
+  private int chainOf(byte[] series) {
+    // Multiplying by the golden ratio spreads names that differ only in their last digits.
+    int spread = Arrays.hashCode(series) * 0x9e3779b9;
+    return spread >>> Integer.numberOfLeadingZeros(newestByHash.length - 1);
+  }
+
+  private int compare(int row, int skippedBytes, byte[] key) {
+    return Arrays.compareUnsigned(
+        rows.array(), row + KEY + skippedBytes, keyEnd(row), key, 0, key.length);
+  }
+
+  private byte[] valueOf(int row) {
+    return isDeleted(row) ? DELETED : Arrays.copyOfRange(rows.array(), keyEnd(row), endOf(row));
+  }
+
+  private boolean isDeleted(int row) {
+    return rows.get(row + IS_DELETED) != 0;
+  }
+
+  private int keyEnd(int row) {
+    return row + KEY + rows.getInt(row + KEY_BYTES);
+  }
+
+  private int endOf(int row) {
+    return keyEnd(row) + rows.getInt(row + VALUE_BYTES);
+  }
+}

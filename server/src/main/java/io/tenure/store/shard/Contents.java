@@ -1,0 +1,106 @@
+package io.tenure.store.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Events;
+import io.tenure.wire.Lease;
+import io.tenure.wire.Load;
+import io.tenure.wire.Page;
+import io.tenure.wire.StateKeys;
+import java.util.function.Predicate;
+
+/** The state and events of a shard's objects. Whether a write is allowed is not decided here. */
+final class Contents {
+  static final int EVENTS_KEPT = 4096;
+
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final Table table;
+  private final StateRows state;
+
+  Contents(Table table) {
+    this.table = table;
+    this.state = new StateRows(table);
+  }
+
+  /** Notes on the lease what it has to know of the object's state and events. */
+  void write(String object, Commit commit, Lease.Builder lease) {
+    state.write(object, commit.getWritesList(), lease);
+    long number = lease.getLastEvent();
+    lease.setLastEvent(number + commit.getEventsCount());
+    for (ByteString event : commit.getEventsList()) {
+      byte[] events = Rows.events(object);
+      table.putIn(events, Rows.event(++number), event.toByteArray());
+      if (number > EVENTS_KEPT) {
+        table.putIn(events, Rows.event(number - EVENTS_KEPT), null);
+      }
+    }
+  }
+
+  /** Any thread may call this. Each key is read as of the lease, or of some later commit. */
+  Page load(String object, Lease lease, Load load) {
+    // Going up, a page also says how far beyond its range there is nothing. Otherwise each append
+    // to a log would leave an unknown gap before it, and the next read would have to load again.
+    ByteString end = load.getDownwards() ? load.getTo() : StateKeys.END;
+    boolean isBounded = load.getMostBytes() > 0;
+    int mostBytes = isBounded ? Math.min(load.getMostBytes(), PAGE_BYTES) : PAGE_BYTES;
+    Page.Builder page = Page.newBuilder().setFrom(load.getFrom()).setTo(end);
+    var visitor =
+        new Predicate<Entry>() {
+          private long bytes;
+
+          @Override
+          public boolean test(Entry entry) {
+            ByteString key = entry.getKey();
+            bytes += key.size() + entry.getValue().size();
+            int count = page.getEntriesCount();
+            boolean isWanted =
+                count < load.getLimit()
+                    && ByteString.unsignedLexicographicalComparator().compare(key, load.getTo())
+                        < 0;
+            if (isWanted && (bytes <= mostBytes || (count == 0 && !isBounded))) {
+              page.addEntries(entry);
+              return true;
+            }
+            page.setIsCutShort(isWanted);
+            // The page reaches right up to the first entry that it leaves out.
+            if (load.getDownwards()) {
+              page.setFrom(key.concat(ByteString.copyFrom(new byte[1])));
+            } else {
+              page.setTo(key);
+            }
+            return false;
+          }
+        };
+    state.scan(object, lease, load.getFrom(), end, load.getDownwards(), visitor);
+    return page.build();
+  }
+
+  /**
+   * A page of the events in (after, upTo]. It starts later if the first ones are no longer kept.
+   * Any thread may call this.
+   */
+  Events events(String object, long after, long upTo, long lastEvent) {
+    long first = Math.max(after, lastEvent - EVENTS_KEPT) + 1;
+    Events.Builder page = Events.newBuilder().setFirst(first);
+    long[] bytes = {0};
+    if (first <= upTo) {
+      table.scan(
+          Rows.events(object),
+          Rows.event(first),
+          Rows.event(upTo + 1),
+          false,
+          (key, event) -> {
+            // Later commits may have dropped the first few meanwhile.
+            page.setFirst(Rows.eventNumber(key) - page.getDataCount());
+            page.addData(UnsafeByteOperations.unsafeWrap(event));
+            bytes[0] += event.length;
+            return bytes[0] < PAGE_BYTES;
+          });
+    }
+    return page.build();
+  }
+}

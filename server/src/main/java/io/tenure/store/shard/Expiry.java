@@ -1,0 +1,109 @@
+package io.tenure.store.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.wire.Command;
+import io.tenure.wire.TenancyRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * One replica's count of how long each tenancy has gone without renewal.
+ *
+ * <p>The count starts when this replica had the renewal in its log, or started, which is after the
+ * host sent it. So a replica always believes in a tenancy for longer than its host does. Followers
+ * count too, so that a new leader need not wait out a whole tenancy again. It would if it counted
+ * from applying: a busy host's last renewals are applied only after the election.
+ */
+final class Expiry {
+  /** Time for living hosts to find a new leader and renew, before any is taken for dead. */
+  private static final long GRACE_NANOS = SECONDS.toNanos(1);
+
+  private static final long PROPOSE_AGAIN_NANOS = MILLISECONDS.toNanos(500);
+  private static final long STEADY_AFTER_NANOS = SECONDS.toNanos(3);
+  private static final long STEADY_GAP_NANOS = SECONDS.toNanos(1);
+
+  private static final class Count {
+    long batch;
+    long renewedNanos;
+    long steadySinceNanos;
+    long endProposedNanos;
+  }
+
+  private final Map<Long, Count> counts = new HashMap<>();
+  private long graceEndsNanos;
+
+  /** Notes renewals. To be called at the start, and after every entry. */
+  void observe(Collection<TenancyRecord> alive, long arrivedNanos) {
+    for (TenancyRecord tenancy : alive) {
+      Count count = counts.get(tenancy.getId());
+      if (count == null) {
+        count = new Count();
+        count.steadySinceNanos = arrivedNanos;
+        count.endProposedNanos = arrivedNanos - PROPOSE_AGAIN_NANOS;
+        counts.put(tenancy.getId(), count);
+      } else if (count.batch == tenancy.getLastBatch()) {
+        continue;
+      } else if (arrivedNanos - count.renewedNanos > STEADY_GAP_NANOS) {
+        count.steadySinceNanos = arrivedNanos;
+      }
+      count.batch = tenancy.getLastBatch();
+      count.renewedNanos = arrivedNanos;
+    }
+    if (counts.size() > alive.size()) {
+      counts.keySet().retainAll(alive.stream().map(TenancyRecord::getId).toList());
+    }
+  }
+
+  void startGrace(long nowNanos) {
+    graceEndsNanos = nowNanos + GRACE_NANOS;
+  }
+
+  /** The tenancies whose end the leader should propose now. */
+  List<Command.End> overdue(Collection<TenancyRecord> alive, long nowNanos) {
+    List<Command.End> ends = new ArrayList<>();
+    for (TenancyRecord tenancy : alive) {
+      Count count = counts.get(tenancy.getId());
+      if (leftNanos(tenancy, nowNanos) <= 0
+          && nowNanos - count.endProposedNanos >= PROPOSE_AGAIN_NANOS) {
+        count.endProposedNanos = nowNanos;
+        ends.add(
+            Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(count.batch).build());
+      }
+    }
+    return ends;
+  }
+
+  /** How long until the next tenancy is overdue, if one is yet to be. */
+  OptionalLong nanosUntilNext(Collection<TenancyRecord> alive, long nowNanos) {
+    return alive.stream()
+        .mapToLong(tenancy -> leftNanos(tenancy, nowNanos))
+        .filter(nanos -> nanos > 0)
+        .min();
+  }
+
+  private long leftNanos(TenancyRecord tenancy, long nowNanos) {
+    long lengthNanos = MILLISECONDS.toNanos(tenancy.getTerms().getLengthMillis());
+    long quietNanos = nowNanos - counts.get(tenancy.getId()).renewedNanos;
+    return Math.max(lengthNanos - quietNanos, graceEndsNanos - nowNanos);
+  }
+
+  /** It has to prove itself steady all over again. */
+  void unsettle(long tenancy, long nowNanos) {
+    Count count = counts.get(tenancy);
+    if (count != null) {
+      count.steadySinceNanos = nowNanos;
+    }
+  }
+
+  boolean isSteady(TenancyRecord tenancy, long nowNanos) {
+    Count count = counts.get(tenancy.getId());
+    return nowNanos - count.renewedNanos < STEADY_GAP_NANOS
+        && count.renewedNanos - count.steadySinceNanos > STEADY_AFTER_NANOS;
+  }
+}

@@ -1,0 +1,82 @@
+package io.tenure.store.shard;
+
+import io.tenure.raft.api.Records;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Lease;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
+final class Leases {
+  /** A lease that the entry which is being applied has looked at. */
+  private static final class Open {
+    byte[] row;
+    Lease lease;
+    boolean isChanged;
+  }
+
+  private final Table table;
+  private final RowCache cache;
+  private Map<String, Open> open = new HashMap<>();
+
+  Leases(Table table, LongSupplier cacheBytes) {
+    this.table = table;
+    this.cache = new RowCache(cacheBytes);
+  }
+
+  /** As the entry that is being applied has left it so far. */
+  Lease of(String object) {
+    return open(object).lease;
+  }
+
+  /** As of the last commit. */
+  Lease committed(String object) {
+    return read(Rows.lease(object));
+  }
+
+  /** Reading a row leaves it in the table's own cache. */
+  void fetchAhead(List<String> objects) {
+    List<byte[]> rows =
+        objects.stream().map(Rows::lease).filter(row -> cache.get(row) == null).toList();
+    if (!rows.isEmpty()) {
+      table.readAside(() -> rows.forEach(table::get));
+    }
+  }
+
+  void put(String object, Lease lease) {
+    Open held = open(object);
+    held.lease = lease;
+    held.isChanged = true;
+  }
+
+  /** To be called just before the table commits. */
+  void stage() {
+    for (Open held : open.values()) {
+      if (held.isChanged) {
+        byte[] value = held.lease.toByteArray();
+        table.put(held.row, value);
+        cache.put(held.row, value);
+      }
+    }
+    // A map that is cleared stays as large as it ever was, and takes that long to go through.
+    open = HashMap.newHashMap(open.size());
+  }
+
+  private Open open(String object) {
+    return open.computeIfAbsent(
+        object,
+        _ -> {
+          var held = new Open();
+          held.row = Rows.lease(object);
+          held.lease = read(held.row);
+          return held;
+        });
+  }
+
+  private Lease read(byte[] row) {
+    byte[] cached = cache.get(row);
+    return Records.parse(Lease.parser(), cached != null ? cached : table.get(row));
+  }
+}

@@ -1,0 +1,99 @@
+package io.tenure.store.shard;
+
+import io.tenure.loop.Loop;
+import io.tenure.loop.Pacer;
+import io.tenure.raft.api.Leadership;
+import io.tenure.raft.api.Log;
+import io.tenure.wire.Batch;
+import io.tenure.wire.Command;
+import io.tenure.wire.ShardEntry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Gathers a leader's commands into log entries. It knows which batches are on their way through the
+ * log, so that a slow log is not made slower by resends, or by batches that could only be refused.
+ */
+final class ProposalBatcher {
+  /** A log entry costs far more than a commit within one, so all hosts' batches share entries. */
+  private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
+
+  // All tenancies send on this node's beat. Their batches arrive together, give or take this.
+  private static final Duration WAIT_FOR_OTHER_LOOPS = Duration.ofNanos(300_000);
+  private static final Duration WAIT_FOR_OTHER_HOSTS = Duration.ofNanos(1_200_000);
+
+  private static final int ENTRY_BYTES = 1 << 20;
+
+  private record Logged(String host, long batch, long entry) {}
+
+  private final Log log;
+  private final Leadership leadership;
+  private final Pacer pacer;
+  private final ShardEntry.Builder next = ShardEntry.newBuilder().setNumber(1);
+  private final Map<Long, Logged> latestByTenancy = new HashMap<>();
+  private int nextBytes;
+
+  ProposalBatcher(Log log, Loop loop, Leadership leadership) {
+    this.log = log;
+    this.leadership = leadership;
+    this.pacer = new Pacer(loop, ENTRY_INTERVAL, this::propose);
+  }
+
+  /** Returns false if a batch before this one is missing, and the host should send them again. */
+  boolean offer(String host, Batch batch, long lastApplied) {
+    Logged latest = latestByTenancy.get(batch.getTenancy());
+    long expected = Math.max(lastApplied, latest == null ? 0 : latest.batch()) + 1;
+    if (batch.getNumber() == expected) {
+      latestByTenancy.put(batch.getTenancy(), new Logged(host, expected, next.getNumber()));
+      add(Command.newBuilder().setHost(host).setBatch(batch));
+    } else {
+      // Once any later entry is applied, even an empty one, we know whether the first was dropped.
+      pacer.request();
+    }
+    return batch.getNumber() <= expected;
+  }
+
+  void add(Command.Builder builder) {
+    Command command = builder.build();
+    next.addCommands(command);
+    nextBytes += command.getSerializedSize();
+    if (nextBytes >= ENTRY_BYTES) {
+      propose();
+    } else {
+      pacer.requestAfter(waitForOthers());
+    }
+  }
+
+  private Duration waitForOthers() {
+    if (latestByTenancy.size() <= 1) {
+      return Duration.ZERO;
+    }
+    String one = latestByTenancy.values().iterator().next().host();
+    return latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
+        ? WAIT_FOR_OTHER_LOOPS
+        : WAIT_FOR_OTHER_HOSTS;
+  }
+
+  /** Whatever was proposed before this entry has been applied by now, or never will be. */
+  void applied(ShardEntry entry) {
+    if (entry.getTerm() == leadership.term()) {
+      latestByTenancy.values().removeIf(logged -> logged.entry() <= entry.getNumber());
+    }
+  }
+
+  /** The tenancy's batches that are still in the log will all be refused. */
+  void forget(long tenancy) {
+    latestByTenancy.remove(tenancy);
+  }
+
+  void leaderChanged() {
+    latestByTenancy.clear();
+  }
+
+  private void propose() {
+    log.propose(next.setTerm(leadership.term()).build().toByteString());
+    next.clearCommands().setNumber(next.getNumber() + 1);
+    nextBytes = 0;
+  }
+}

@@ -1,0 +1,103 @@
+package io.tenure.store.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Hashes;
+import io.tenure.wire.Keys;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** The keys of a shard's table. The first byte says what kind of row it is. */
+final class Rows {
+  private static final int UUID_VERSION_AT = 14;
+
+  private Rows() {}
+
+  static byte[] tenancies() {
+    return new byte[] {'t'};
+  }
+
+  static byte[] keyClock() {
+    return new byte[] {'c'};
+  }
+
+  static byte[] lease(String object) {
+    return start('l', object, 0).array();
+  }
+
+  /** A series, by the object's own keys. */
+  static byte[] state(String object) {
+    return series('s', object);
+  }
+
+  /** A series, by {@link #event}. */
+  static byte[] events(String object) {
+    return series('e', object);
+  }
+
+  static byte[] event(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  static long eventNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong();
+  }
+
+  /** The mark that an opaque key leaves for good. */
+  static byte[] keyMark(String object, String key) {
+    byte[] keyBytes = key.getBytes(UTF_8);
+    return start('k', object, keyBytes.length).put(keyBytes).array();
+  }
+
+  /** Results sort by time first, so that one range deletion expires them for all objects. */
+  static byte[] keyResult(long millis, String object, String key) {
+    byte[] shortKey = shortened(key);
+    byte[] name = object.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + Long.BYTES + shortKey.length + name.length)
+        .put((byte) 'r')
+        .putLong(millis)
+        .put(shortKey)
+        .put(name)
+        .array();
+  }
+
+  /** Of a UUIDv7 as it is usually written, only the ten bytes after its time. */
+  private static byte[] shortened(String key) {
+    if (Keys.timeOf(key) == Keys.NO_TIME || !key.equals(key.toLowerCase(Locale.ROOT))) {
+      return start('"', key, 0).array();
+    }
+    // These start with the version, 7, and so never with a quotation mark.
+    return HexFormat.of().parseHex(key.substring(UUID_VERSION_AT).replace("-", ""));
+  }
+
+  static byte[] firstKeyResultAt(long millis) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 'r').putLong(millis).array();
+  }
+
+  /**
+   * A hash makes up the rest of the {@link Table#TELLING_BYTES}, since names start alike. The kind
+   * comes last, so that an object's events lie beside its state, which they mostly repeat: within
+   * one block, compression stores the text once.
+   */
+  private static byte[] series(char kind, String object) {
+    byte[] name = object.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + Integer.BYTES + Short.BYTES + name.length + 1)
+        .put((byte) 'o')
+        .putInt((int) Hashes.of(object))
+        .putShort((short) name.length)
+        .put(name)
+        .put((byte) kind)
+        .array();
+  }
+
+  /** The length comes first, or one object's rows could pass for those of a longer name. */
+  private static ByteBuffer start(char kind, String object, int moreBytes) {
+    byte[] name = object.getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + Short.BYTES + name.length + moreBytes)
+        .put((byte) kind)
+        .putShort((short) name.length)
+        .put(name);
+  }
+}

@@ -1,0 +1,242 @@
+package io.tenure.store.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.loop.Loop;
+import io.tenure.raft.api.Leadership;
+import io.tenure.raft.api.Machine;
+import io.tenure.raft.api.Records;
+import io.tenure.raft.api.Watchers;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.BatchResult.Verdict;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Command;
+import io.tenure.wire.Contested;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Question;
+import io.tenure.wire.Roster;
+import io.tenure.wire.ShardEntry;
+import io.tenure.wire.TenancyRecord;
+import io.tenure.wire.WhoLeads;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
+public final class Shard implements Machine {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Parts parts;
+  private final Loop loop;
+  private final Ledger ledger;
+  private final Queries queries;
+  private final Leadership leadership;
+  private final Expiry expiry = new Expiry();
+  private final KeyClockKeeper keyClock;
+  private final ProposalBatcher batcher;
+  private final Watchers rosterWatchers;
+  private long lastTickNanos;
+
+  /** The key window is how long the result of a call is kept under its idempotency key. */
+  public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes) {
+    this.parts = parts;
+    this.loop = parts.loop();
+    this.ledger = new Ledger(parts.table(), leaseCacheBytes);
+    this.queries = new Queries(parts.table(), ledger, it -> expiry.isSteady(it, loop.nanoTime()));
+    this.leadership = new Leadership(parts);
+    this.keyClock = new KeyClockKeeper(loop, keyWindow);
+    this.batcher = new ProposalBatcher(parts.log(), loop, leadership);
+    this.rosterWatchers = new Watchers(loop);
+    this.lastTickNanos = loop.nanoTime();
+    observe(loop.nanoTime());
+    loop.every(TICK, this::tick);
+  }
+
+  @Override
+  public void receive(Address from, Message message) {
+    switch (message) {
+      case Batch batch -> submit(from, batch);
+      case Question question -> consider(from, question);
+      case WhoLeads _ -> leadership.keepInformed(from);
+      default -> {}
+    }
+  }
+
+  private void submit(Address host, Batch batch) {
+    if (!leadership.leads()) {
+      leadership.tell(host);
+      return;
+    }
+    if (batch.getHostIsFull()) {
+      expiry.unsettle(batch.getTenancy(), loop.nanoTime());
+    }
+    Optional<Verdict> verdict = ledger.settled(batch);
+    if (verdict.isPresent()) {
+      report(host.node(), batch, verdict.get());
+    } else if (!batcher.offer(
+        host.node(), batch, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
+      report(host.node(), batch, Verdict.GAP);
+    } else {
+      ledger.prepare(batch);
+    }
+  }
+
+  private void consider(Address asker, Question question) {
+    if (question.hasRoster()) {
+      rosterWatchers.add(asker);
+    }
+    // Events never change, so any replica that has them may hand them out.
+    if (!leadership.leads() && !question.hasReadEvents()) {
+      leadership.decline(asker, question);
+    } else if (question.hasOpenTenancy()) {
+      batcher.add(
+          Command.newBuilder()
+              .setHost(asker.node())
+              .setQuestion(question.getId())
+              .setOpen(question.getOpenTenancy()));
+    } else if (question.hasEndTenancy()) {
+      endEarly(asker, question);
+    } else if (!queries.answer(question, it -> leadership.answer(asker, question.getId(), it))) {
+      leadership.decline(asker, question);
+    }
+  }
+
+  /** A batch that is still on its way voids this end, and the host then asks again. */
+  private void endEarly(Address host, Question question) {
+    TenancyRecord tenancy = ledger.tenancies.find(question.getEndTenancy());
+    if (tenancy == null) {
+      leadership.answer(host, question.getId(), Answer.newBuilder());
+    } else {
+      Command.End.Builder end =
+          Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(tenancy.getLastBatch());
+      batcher.add(Command.newBuilder().setEnd(end));
+      leadership.decline(host, question);
+    }
+  }
+
+  @Override
+  public void apply(long index, ByteString bytes) {
+    ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
+    List<Runnable> answers = new ArrayList<>();
+    boolean mayHaveEnded = false;
+    for (Command command : entry.getCommandsList()) {
+      String host = command.getHost();
+      switch (command.getKindCase()) {
+        case BATCH -> {
+          Verdict verdict = ledger.apply(command.getBatch());
+          if (verdict == Verdict.GAP) {
+            batcher.forget(command.getBatch().getTenancy());
+          }
+          answers.add(() -> report(host, command.getBatch(), verdict));
+        }
+        case OPEN -> {
+          var answer =
+              Answer.newBuilder().setTenancy(ledger.tenancies.open(host, command.getOpen()));
+          answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
+        }
+        case END -> {
+          ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+          mayHaveEnded = true;
+        }
+        case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
+        case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
+      }
+    }
+    ledger.commit(index);
+    batcher.applied(entry);
+    observe(parts.log().lastArrivalNanos(loop.nanoTime()));
+    if (leadership.leads()) {
+      answers.forEach(Runnable::run);
+      if (mayHaveEnded) {
+        announceRoster();
+      }
+    }
+  }
+
+  private void announceRoster() {
+    Roster roster = queries.roster().setShard(parts.group()).build();
+    rosterWatchers.all().forEach(edge -> parts.outbox().send(edge, roster));
+  }
+
+  private void observe(long arrivedNanos) {
+    expiry.observe(ledger.tenancies.alive(), arrivedNanos);
+    keyClock.observe(ledger.keys.clock());
+  }
+
+  /**
+   * Claims are answered from the leases as they are now, so that a resent batch gets its answer
+   * too. A host does nothing more with an object until it has that answer.
+   */
+  private void report(String host, Batch batch, Verdict verdict) {
+    BatchResult.Builder result =
+        BatchResult.newBuilder()
+            .setShard(parts.group())
+            .setTenancy(batch.getTenancy())
+            .setNumber(batch.getNumber())
+            .setVerdict(verdict)
+            .setIndex(parts.table().appliedIndex())
+            .setKeyClock(ledger.keys.clock())
+            .setLeaderNanos(loop.nanoTime());
+    for (Operation operation : batch.getOperationsList()) {
+      if (verdict == Verdict.APPLIED && operation.hasClaim()) {
+        result.addClaims(outcomeOf(operation, batch.getTenancy()));
+      }
+    }
+    parts.outbox().send(Address.host(host), result.build());
+  }
+
+  private ClaimResult.Builder outcomeOf(Operation claim, long claimant) {
+    String object = claim.getObject();
+    ClaimResult.Builder outcome = ledger.describe(object);
+    boolean won = outcome.getLease().getTenancy() == claimant;
+    if (won && outcome.getLease().getSequence() > 0) {
+      outcome.setState(StateRows.inLease(ledger.lease(object)));
+    } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
+      Contested contested =
+          Contested.newBuilder().setShard(parts.group()).setObject(object).build();
+      parts.outbox().send(Address.host(outcome.getHolder()), contested);
+    }
+    return outcome;
+  }
+
+  @Override
+  public void leaderChanged(String leader, long term) {
+    leadership.changed(leader, term);
+    batcher.leaderChanged();
+    if (leadership.leads()) {
+      expiry.startGrace(loop.nanoTime());
+      ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
+    }
+  }
+
+  private void tick() {
+    long nowNanos = loop.nanoTime();
+    if (nowNanos - lastTickNanos > STALL_NANOS) {
+      // It was this replica that stood still, and the renewals may be waiting to be read.
+      expiry.startGrace(nowNanos);
+    }
+    lastTickNanos = nowNanos;
+    if (leadership.leads()) {
+      expiry
+          .overdue(ledger.tenancies.alive(), nowNanos)
+          .forEach(end -> batcher.add(Command.newBuilder().setEnd(end)));
+      expiry.nanosUntilNext(ledger.tenancies.alive(), nowNanos).ifPresent(this::tickEarlyIfNeeded);
+      keyClock
+          .due(ledger.keys.clock())
+          .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
+    }
+  }
+
+  /** A whole failover is waiting for that moment. */
+  private void tickEarlyIfNeeded(long dueInNanos) {
+    if (dueInNanos < TICK.toNanos()) {
+      loop.after(dueInNanos, this::tick);
+    }
+  }
+}

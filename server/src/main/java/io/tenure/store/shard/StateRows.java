@@ -1,0 +1,149 @@
+package io.tenure.store.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.raft.api.Records;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Lease;
+import io.tenure.wire.Load;
+import io.tenure.wire.Page;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Where an object's state lies. The eager keys are kept in its lease for as long as they are small,
+ * and then come with its activation. So a counter is one row. Once they outgrow that they all
+ * become rows of their own, as the other keys always are.
+ */
+record StateRows(Table table) {
+  private static final int SMALL_BYTES = 128;
+  private static final Comparator<ByteString> ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
+  void write(String object, List<Entry> writes, Lease.Builder lease) {
+    List<Entry> small = null;
+    for (Entry write : writes) {
+      if (!isEager(write.getKey())) {
+        lease.setHasLazyRows(true);
+        put(object, write);
+      } else if (lease.getHasEagerRows()) {
+        put(object, write);
+      } else {
+        small = small != null ? small : new ArrayList<>(entriesIn(lease.getSmallState()));
+        replace(small, write);
+        if (small.stream().mapToInt(Entry::getSerializedSize).sum() > SMALL_BYTES) {
+          small.forEach(entry -> put(object, entry));
+          small.clear();
+          lease.setHasEagerRows(true);
+        }
+      }
+    }
+    if (small != null) {
+      lease.setSmallState(Page.newBuilder().addAllEntries(small).build().toByteString());
+    }
+  }
+
+  /** What the lease itself says of the start of the state. */
+  static Page inLease(Lease lease) {
+    if (lease.getHasEagerRows()) {
+      return Page.getDefaultInstance();
+    }
+    return Records.parse(Page.parser(), lease.getSmallState()).toBuilder()
+        .setTo(lease.getHasLazyRows() ? StateKeys.LAZY : StateKeys.END)
+        .build();
+  }
+
+  /** Whether {@link #inLease} has the first key that this load wants, and so will do for it. */
+  static boolean holdsStartOf(Lease lease, Load load) {
+    return !lease.getHasEagerRows()
+        && (!lease.getHasLazyRows() || (!load.getDownwards() && isEager(load.getFrom())));
+  }
+
+  /** Visits the keys in [from, to) until the visitor returns false. */
+  void scan(
+      String object,
+      Lease lease,
+      ByteString from,
+      ByteString to,
+      boolean downwards,
+      Predicate<Entry> visitor) {
+    List<Entry> small =
+        entriesIn(lease.getSmallState()).stream()
+            .filter(it -> !isBelow(it.getKey(), from) && isBelow(it.getKey(), to))
+            .toList();
+    // Those in the lease are below every row.
+    if (downwards) {
+      if (scanRows(object, lease, from, to, true, visitor)) {
+        visitAll(small.reversed(), visitor);
+      }
+    } else if (visitAll(small, visitor)) {
+      scanRows(object, lease, from, to, false, visitor);
+    }
+  }
+
+  private boolean scanRows(
+      String object,
+      Lease lease,
+      ByteString from,
+      ByteString to,
+      boolean downwards,
+      Predicate<Entry> visitor) {
+    boolean[] wantsMore = {true};
+    if (lease.getHasEagerRows() || (lease.getHasLazyRows() && isBelow(StateKeys.LAZY, to))) {
+      // The table may be newer than the lease, and have rows for what is still in there.
+      boolean isInLease = !lease.getHasEagerRows() && isEager(from);
+      table.scan(
+          Rows.state(object),
+          (isInLease ? StateKeys.LAZY : from).toByteArray(),
+          to.toByteArray(),
+          downwards,
+          (key, value) -> wantsMore[0] = visitor.test(entryOf(key, value)));
+    }
+    return wantsMore[0];
+  }
+
+  private static boolean visitAll(List<Entry> entries, Predicate<Entry> visitor) {
+    for (Entry entry : entries) {
+      if (!visitor.test(entry)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void put(String object, Entry write) {
+    byte[] value = write.hasValue() ? write.getValue().toByteArray() : null;
+    table.putIn(Rows.state(object), write.getKey().toByteArray(), value);
+  }
+
+  private static void replace(List<Entry> sorted, Entry write) {
+    sorted.removeIf(entry -> entry.getKey().equals(write.getKey()));
+    if (write.hasValue()) {
+      sorted.add(write);
+      sorted.sort(Comparator.comparing(Entry::getKey, ORDER));
+    }
+  }
+
+  private static List<Entry> entriesIn(ByteString smallState) {
+    return Records.parse(Page.parser(), smallState).getEntriesList();
+  }
+
+  private static Entry entryOf(byte[] key, byte[] value) {
+    return Entry.newBuilder()
+        .setKey(UnsafeByteOperations.unsafeWrap(key))
+        .setValue(UnsafeByteOperations.unsafeWrap(value))
+        .build();
+  }
+
+  private static boolean isEager(ByteString key) {
+    return isBelow(key, StateKeys.LAZY);
+  }
+
+  private static boolean isBelow(ByteString key, ByteString bound) {
+    return ORDER.compare(key, bound) < 0;
+  }
+}

@@ -1,0 +1,156 @@
+package io.tenure.coordinator.membership;
+
+import static io.tenure.wire.NodeInfo.State.DRAINING;
+import static io.tenure.wire.NodeInfo.State.REMOVED;
+import static io.tenure.wire.NodeInfo.State.SERVING;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cluster.Layout;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.wire.Answer;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Question;
+import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import io.tenure.wire.Wish;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One shard on a1, b1 and c1, and a spare store a2. */
+class OperatorRequestsTest {
+  private static final String GRANTED = "";
+
+  private final MemoryTable table = new MemoryTable();
+  private final OperatorRequests operatorRequests = new OperatorRequests(table);
+  private final Census census = new Census(0);
+  private long index;
+  private ClusterMap map =
+      ClusterMap.newBuilder()
+          .addAllNodes(Stream.of("a1", "a2", "b1", "c1").map(OperatorRequestsTest::store).toList())
+          .addGroups(
+              Group.newBuilder().setKind(Group.Kind.SHARD).addAllMembers(List.of("a1", "b1", "c1")))
+          .build();
+
+  @Test
+  void nodeIsRunning_isRemovedOnlyOnceDrained() {
+    hearOnly("b1", "a1", "a2", "c1");
+
+    assertThat(wish("a1", REMOVED)).isEqualTo("a1 is running; drain it first");
+    assertThat(wish("a1", DRAINING)).isEqualTo(GRANTED);
+    assertThat(wish("a1", REMOVED)).isEqualTo("a1 has not finished draining");
+    changeGroup(Group.newBuilder().addAllMembers(List.of("a2", "b1", "c1")).setLeaving("a1"));
+    assertThat(wish("a1", REMOVED)).isEqualTo("a1 has not finished draining");
+    changeGroup(map.getGroups(0).toBuilder().clearLeaving());
+    assertThat(wish("a1", REMOVED)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void nodeIsDead_staysInTheMapUntilReplaced_andIsRefusedForEver() {
+    hearOnly("b1", "a2", "c1");
+
+    assertThat(wish("a1", REMOVED)).isEqualTo(GRANTED);
+    plan();
+    assertThat(new Layout(map).node("a1")).isPresent();
+    changeGroup(Group.newBuilder().addAllMembers(List.of("a2", "b1", "c1")));
+    plan();
+
+    assertThat(new Layout(map).node("a1")).isEmpty();
+    assertThat(new OperatorRequests(table).objectionToReturnOf("a1", new Layout(map))).isPresent();
+    assertThat(operatorRequests.objectionToReturnOf("a3", new Layout(map))).isEmpty();
+    assertThat(wish("a1", SERVING)).isEqualTo("a1 has been removed");
+  }
+
+  @Test
+  void anotherReplicaIsSilentToo_theDeadNodeIsKept() {
+    hearOnly("b1", "a2");
+
+    assertThat(wish("a1", REMOVED)).contains("its replica on c1 is silent too");
+  }
+
+  /** As when b1 has restarted, and waits at the gate for the very node that is to be removed. */
+  @Test
+  void groupHasNoLeader_theDeadNodeIsKept() {
+    hearOnly("a2", "b1", "c1");
+    census.note(Report.newBuilder().setNode(store("a2")).build());
+
+    assertThat(wish("a1", REMOVED)).contains("it has no leader");
+  }
+
+  /** Then b1 and the dead node may have the only copies of what was acknowledged. */
+  @Test
+  void anotherReplicaIsCatchingUp_theDeadNodeIsKept() {
+    hearOnly("b1", "a2", "c1");
+    census.note(Report.newBuilder().setNode(store("c1")).addCatchingUp(0).build());
+
+    assertThat(wish("a1", REMOVED)).contains("its replica on c1 is still catching up");
+  }
+
+  @Test
+  void onlyItsSuccessorIsCatchingUp_theDeadNodeIsRemoved() {
+    hearOnly("b1", "a2", "c1");
+    changeGroup(Group.newBuilder().addAllMembers(List.of("a2", "b1", "c1")).setLeaving("a1"));
+    census.note(Report.newBuilder().setNode(store("a2")).addCatchingUp(0).build());
+
+    assertThat(wish("a1", REMOVED)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void onlySpareIsInAnotherReplicasRegion_theDeadNodeIsKept() {
+    hearOnly("b1", "a1", "a2");
+
+    assertThat(wish("c1", REMOVED)).contains("Start a store in region c, or in a fourth");
+  }
+
+  @Test
+  void nodeReturnsBeforeItsRemovalIsPlanned_itStays() {
+    hearOnly("b1", "a2", "c1");
+    assertThat(ask("a1", REMOVED)).isEmpty();
+
+    census.note(Report.newBuilder().setNode(store("a1")).build());
+    plan();
+
+    assertThat(new Layout(map).isServing("a1")).isTrue();
+  }
+
+  /** Ten seconds on, and the first of them says that it leads. */
+  private void hearOnly(String leader, String... others) {
+    census.advanceTo(SECONDS.toNanos(10));
+    census.note(Report.newBuilder().setNode(store(leader)).addLed(Report.Led.newBuilder()).build());
+    Stream.of(others).forEach(id -> census.note(Report.newBuilder().setNode(store(id)).build()));
+  }
+
+  private String wish(String node, NodeInfo.State state) {
+    ask(node, state);
+    plan();
+    return ask(node, state).orElseThrow().getWish().getRefusal();
+  }
+
+  private Optional<Answer.Builder> ask(String node, NodeInfo.State state) {
+    Wish wish = Wish.newBuilder().setNode(node).setState(state).build();
+    return operatorRequests.answer(
+        Question.newBuilder().setWish(wish).build(), new Layout(map), census);
+  }
+
+  private void plan() {
+    map = operatorRequests.amend(new Layout(map), census);
+    operatorRequests.noteRemovals(map, census);
+    table.commit(++index);
+  }
+
+  private void changeGroup(Group.Builder group) {
+    map = map.toBuilder().setGroups(0, group).build();
+  }
+
+  private static NodeInfo store(String id) {
+    return NodeInfo.newBuilder()
+        .setId(id)
+        .setRegion(id.substring(0, 1))
+        .addRoles(Role.STORE)
+        .build();
+  }
+}

@@ -1,0 +1,69 @@
+package io.tenure.edge.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tenure.edge.admission.Budgets;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FlusherTest {
+  private static final int ROOM = 1000;
+  private static final int BYSTANDER = -1;
+
+  private final EmbeddedChannel loop = new EmbeddedChannel();
+  private final Flusher flusher = new Flusher(loop.eventLoop(), Budgets.ofHeap().copies());
+  private final List<Integer> written = new ArrayList<>();
+
+  @Test
+  void whileABigRoomIsFlushed_anotherSocketDoesNotWaitForAllOfIt() {
+    loop.freezeTime();
+    for (int i = 0; i < ROOM; i++) {
+      writerOf(i).write(Frames.hello(0));
+    }
+    loop.eventLoop().execute(() -> writerOf(BYSTANDER).write(Frames.hello(0)));
+
+    for (int pass = 0; pass < ROOM; pass++) {
+      loop.runPendingTasks();
+    }
+
+    assertThat(written).hasSize(ROOM + 1).doesNotHaveDuplicates();
+    assertThat(written.indexOf(BYSTANDER)).isBetween(1, ROOM / 4);
+    assertThat(flusher.copies.bytes()).isZero();
+  }
+
+  @Test
+  void afterTheLoopWasLongBusyElsewhere_oneTurnFlushesEverySocket() {
+    loop.freezeTime();
+    for (int i = 0; i < ROOM; i++) {
+      writerOf(i).write(Frames.hello(0));
+    }
+    loop.advanceTimeBy(1, SECONDS);
+    loop.eventLoop().execute(() -> written.add(BYSTANDER));
+
+    loop.runPendingTasks();
+
+    assertThat(written.indexOf(BYSTANDER)).isEqualTo(ROOM);
+  }
+
+  private SocketWriter writerOf(int socket) {
+    var recorder =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void write(ChannelHandlerContext context, Object frames, ChannelPromise promise) {
+            written.add(socket);
+            ((ByteBuf) frames).release();
+            promise.setSuccess();
+          }
+        };
+    var channel = new EmbeddedChannel(recorder, new ChannelInboundHandlerAdapter());
+    return new SocketWriter(channel.pipeline().lastContext(), flusher, () -> {});
+  }
+}

@@ -1,0 +1,137 @@
+package io.tenure.edge.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tenure.admin.ClusterControls;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.edge.Lane;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.routing.Hints;
+import io.tenure.host.Host;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.state.MemoryBudget;
+import io.tenure.loop.ManualLoop;
+import io.tenure.quillroom.Board;
+import io.tenure.quillroom.Chat;
+import io.tenure.quillroom.Counter;
+import io.tenure.quillroom.Register;
+import io.tenure.raft.api.Log;
+import io.tenure.raft.api.Machine;
+import io.tenure.raft.api.Records;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
+import io.tenure.store.directory.Partition;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.store.shard.Shard;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Outbox;
+import io.tenure.wire.Receiver;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/**
+ * The real edge, host, directory and shard on one manual loop, so that what a client sends goes as
+ * far as it would in a cluster. An exception that would halt a node is thrown from the loop.
+ */
+final class OneNode implements NodeControls {
+  private static final String ID = "a-1";
+  private static final NodeInfo SELF = NodeInfo.newBuilder().setId(ID).setRegion("a").build();
+  private static final int PARTITION = 1;
+  private static final int SHARD = 2;
+  private static final Layout LAYOUT =
+      new Layout(
+          ClusterMap.newBuilder()
+              .setVersion(1)
+              .addNodes(SELF)
+              .addGroups(group(PARTITION, Group.Kind.PARTITION))
+              .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
+              .build());
+  private static final Application QUILLROOM =
+      Application.of(Counter.class, Register.class, Chat.class, Board.class);
+
+  final ManualLoop loop = new ManualLoop();
+  final Lane lane;
+
+  private final Map<Address, Receiver> receivers = new HashMap<>();
+
+  OneNode() {
+    Address edge = Address.edgeLane(ID, 0);
+    lane = new Lane(context(edge), new Hints(100), Budgets.ofHeap());
+    receivers.put(edge, lane);
+    Turns turns = (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get()));
+    Address host = Address.host(ID);
+    receivers.put(
+        host,
+        new Host(
+            context(host),
+            QUILLROOM::type,
+            turns,
+            IdleRelease.after(Duration.ofMinutes(1)),
+            MemoryBudget.of(() -> 64 << 20)));
+    startLeader(PARTITION, Partition::new);
+    startLeader(SHARD, parts -> new Shard(parts, Duration.ofHours(1), () -> 1 << 20));
+  }
+
+  private static Group.Builder group(int id, Group.Kind kind) {
+    return Group.newBuilder().setId(id).setKind(kind).setHome("a").addMembers(ID).setFounded(true);
+  }
+
+  private Context context(Address address) {
+    var meters = new CompositeMeterRegistry();
+    return new Context(
+        SELF, address, loop, outbox(address), new SplittableRandom(1), () -> LAYOUT, meters);
+  }
+
+  private Outbox outbox(Address from) {
+    return (to, message) -> {
+      assertThat(Records.parse(message.getParserForType(), message.toByteString()))
+          .as("a message after its way over a link")
+          .isEqualTo(message);
+      loop.execute(() -> receivers.get(to).receive(from, message));
+    };
+  }
+
+  private void startLeader(int group, Machine.Factory factory) {
+    Address address = Address.replica(ID, group);
+    var table = new MemoryTable();
+    Log log = entry -> loop.execute(() -> apply(address, table.appliedIndex() + 1, entry));
+    Machine machine =
+        factory.create(new Machine.Parts(group, ID, table, log, loop, outbox(address)));
+    receivers.put(address, machine);
+    machine.leaderChanged(ID, 1);
+  }
+
+  private void apply(Address replica, long index, ByteString entry) {
+    ((Machine) receivers.get(replica)).apply(index, entry);
+  }
+
+  @Override
+  public List<String> obstacles() {
+    return List.of();
+  }
+
+  @Override
+  public String metrics() {
+    return "";
+  }
+
+  @Override
+  public Optional<ClusterControls> cluster() {
+    return Optional.empty();
+  }
+
+  @Override
+  public List<Integer> vouch() {
+    return List.of();
+  }
+}

@@ -1,0 +1,181 @@
+package io.tenure.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tenure.wire.Address;
+import io.tenure.wire.Dismissal;
+import io.tenure.wire.Hello;
+import io.tenure.wire.KeepAlive;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Ping;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Several processes say hello under one id. */
+class IncarnationGuardTest {
+  private static final long FIRST = 1;
+  private static final long SECOND = 2;
+
+  private final Transport transport =
+      new Transport(node("self"), new EmbeddedChannel().eventLoop(), _ -> 0);
+  private final Inbox inbox = new Inbox();
+
+  /** The far end of one connection. */
+  private final class Peer {
+    final EmbeddedChannel channel = new EmbeddedChannel(new Connection(transport, null));
+
+    Peer greet(long process) {
+      return say(Hello.newBuilder().setNode(node("peer")).setProcess(process).build());
+    }
+
+    Peer say(Message message) {
+      channel.writeInbound(new Frame(Address.host("self").mailbox(), 0, message));
+      return this;
+    }
+
+    boolean isHeard() {
+      int before = inbox.messages.size();
+      if (channel.isOpen()) {
+        say(Ping.getDefaultInstance());
+      }
+      return inbox.messages.size() > before;
+    }
+
+    List<Message> received() {
+      List<Message> messages = new ArrayList<>();
+      for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+        messages.add(Frame.readFrom(bytes, Frame.MAX_BODY_BYTES).message());
+        bytes.release();
+      }
+      return messages;
+    }
+
+    void answerChallenge() {
+      say(((KeepAlive) received().getLast()).toBuilder().setAnswer(true).build());
+    }
+
+    void letSecondsPass(int seconds) {
+      for (int i = 0; i < seconds; i++) {
+        channel.advanceTimeBy(1, TimeUnit.SECONDS);
+        channel.runPendingTasks();
+      }
+    }
+  }
+
+  @BeforeEach
+  void listen() {
+    transport.register(Address.host("self"), inbox);
+  }
+
+  private Peer established(long process) {
+    Peer peer = new Peer().greet(process);
+    assertThat(peer.isHeard()).isTrue();
+    return peer;
+  }
+
+  private boolean isDismissed(long process) {
+    return new Peer()
+        .greet(process)
+        .received()
+        .contains(Dismissal.newBuilder().setProcess(process).build());
+  }
+
+  @Test
+  void oneProcessHasTwoConnections_bothAreHeard() {
+    Peer older = established(FIRST);
+    established(FIRST);
+
+    assertThat(older.isHeard()).isTrue();
+  }
+
+  @Test
+  void incumbentAnswersTheChallenge_itsRivalIsNeverHeardAndIsDismissed() {
+    Peer incumbent = established(FIRST);
+
+    assertThat(new Peer().greet(SECOND).isHeard()).isFalse();
+    incumbent.answerChallenge();
+
+    assertThat(isDismissed(SECOND)).isTrue();
+    assertThat(incumbent.isHeard()).isTrue();
+  }
+
+  @Test
+  void incumbentStaysSilent_isReplacedAndDismissedIfItComesBack() {
+    Peer incumbent = established(FIRST);
+
+    new Peer().greet(SECOND);
+    incumbent.letSecondsPass(3);
+    established(SECOND).channel.close();
+
+    assertThat(incumbent.isHeard()).isFalse();
+    assertThat(isDismissed(FIRST)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 750})
+  void whereverInTheSecondItsTicksFall_aSilentIncumbentLastsThreeSeconds(int offsetMillis) {
+    Peer incumbent = established(FIRST);
+    incumbent.channel.freezeTime();
+    incumbent.channel.advanceTimeBy(2000 + offsetMillis, TimeUnit.MILLISECONDS);
+    incumbent.channel.runPendingTasks();
+
+    new Peer().greet(SECOND);
+    incumbent.letSecondsPass(2);
+    assertThat(incumbent.channel.isOpen()).isTrue();
+
+    incumbent.letSecondsPass(1);
+    assertThat(incumbent.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void deadProcessesLastWordsComeLate_itsSuccessorIsNotDismissed() {
+    Peer dead = established(FIRST);
+
+    new Peer().greet(SECOND);
+    dead.say(KeepAlive.newBuilder().setAnswer(true).build()).channel.close();
+
+    assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
+  }
+
+  @Test
+  void deadProcessesHelloComesLate_itsSuccessorIsNotDismissed() {
+    established(SECOND).channel.close();
+
+    new Peer().greet(FIRST).channel.close();
+
+    assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
+  }
+
+  @Test
+  void connectionIsOlderThanTheIncumbent_cannotReplaceIt() {
+    var delayed = new Peer();
+    established(SECOND).channel.close();
+
+    assertThat(delayed.greet(FIRST).isHeard()).isFalse();
+    assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
+  }
+
+  @Test
+  void dismissalArrives_countsOnlyIfItNamesThisProcess() {
+    Peer peer = established(FIRST);
+    long own = transport.hello().getProcess();
+
+    peer.say(Dismissal.newBuilder().setProcess(own + 1).build());
+    assertThat(transport.dismissal()).isNotDone();
+
+    peer.say(Dismissal.newBuilder().setProcess(own).build());
+    assertThat(transport.dismissal().getNow("")).contains("another process has the id self");
+  }
+
+  private static NodeInfo node(String id) {
+    return NodeInfo.newBuilder().setId(id).setRegion("a").setAddress("127.0.0.1:1").build();
+  }
+}

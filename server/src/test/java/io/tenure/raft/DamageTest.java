@@ -1,0 +1,216 @@
+package io.tenure.raft;
+
+import static io.tenure.raft.Group.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.store.kv.Folders;
+import io.tenure.wire.RaftMessage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DamageTest extends GroupTestBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logsTailIsTorn_theRestIsKept_andTheTailIsFetchedAgain(boolean tableIsAhead)
+      throws IOException {
+    group.write("a", 5);
+    group.awaitAllSavedOn("b");
+    if (tableIsAhead) {
+      group.flushTable("b");
+    }
+    group.stop("b");
+    try (FileChannel log = FileChannel.open(files("b", "log", ".log").getLast(), WRITE)) {
+      assertThat(log.size()).isGreaterThan(5000);
+      log.truncate(log.size() - 500);
+    }
+
+    group.start("b");
+
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+    assertThat(setAside("b")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "table, .sst",
+    "table, CURRENT",
+    "meta, vote",
+    "checkpoints, __raft_snapshot_meta",
+    "checkpoints, seal"
+  })
+  void fileIsDamaged_theReplicaIsSetAsideAndRebuilt(String folder, String ending)
+      throws IOException {
+    group.write("a", 40);
+    group.awaitAllSavedOn("b");
+    await().until(() -> group.status("b").checkpoints() > 0);
+    group.stop("b");
+    scribbleOn(files("b", folder, ending));
+
+    group.start("b");
+
+    await().until(() -> Files.exists(setAside("b")) && group.status("b").admitted());
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+  }
+
+  @Test
+  void olderFileOfTheLogIsDamaged_theReplicaIsSetAsideAndRebuilt() throws IOException {
+    group.write("a", 20);
+    group.awaitAllSavedOn("b");
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+    await().until(() -> files("b", "log", ".log").size() > 1);
+    group.stop("b");
+    scribbleOn(files("b", "log", ".log").subList(0, 1));
+
+    group.start("b");
+
+    await().until(() -> Files.exists(setAside("b")) && group.status("b").admitted());
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+  }
+
+  @Test
+  void logBeginsBeyondTheCheckpoint_theReplicaIsSetAsideAndRebuilt() throws IOException {
+    group.write("a", 40);
+    await().until(() -> group.status("b").checkpoints() > 0);
+    for (int lines : List.of(9, 1)) {
+      group.write("a", lines);
+      group.awaitAllSavedOn("b");
+    }
+    group.stop("b");
+    List<Path> files = files("b", "log", ".log");
+    for (Path file : files.subList(0, files.size() - 1)) {
+      Files.delete(file);
+    }
+
+    group.start("b");
+
+    await().until(() -> Files.exists(setAside("b")) && group.status("b").admitted());
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+  }
+
+  @Test
+  void entryIsDamagedOnTheWay_itIsRefused_andSentAgain() {
+    AtomicInteger tampered = new AtomicInteger();
+    group.network.tamper(
+        message -> {
+          RaftMessage.Builder raft = ((RaftMessage) message).toBuilder();
+          byte[] body = raft.getCall().getBody().toByteArray();
+          int at = new String(body, ISO_8859_1).indexOf("0 x");
+          if (at < 0 || tampered.incrementAndGet() > 2) {
+            return message;
+          }
+          body[at]++;
+          raft.getCallBuilder().setBody(ByteString.copyFrom(body));
+          return raft.build();
+        });
+
+    group.write("a", 1);
+
+    group.awaitAllSavedOn("b", "c");
+    assertThat(tampered).hasValueGreaterThan(2);
+  }
+
+  @Test
+  void filesAreOfAnOlderFormat_theReplicaSaysSo_andLeavesThem() throws IOException {
+    group.stop("b");
+    Files.writeString(group.folder("b").resolve("meta/vote"), "bf49718e 1 1 a:1\n");
+
+    group.start("b");
+
+    group.awaitWaitingFor("b", "has format 1");
+    assertThat(setAside("b")).doesNotExist();
+  }
+
+  @Test
+  void leadersCheckpointIsDamaged_itFindsOutAsItSendsIt_andAnotherSendsASoundOne()
+      throws IOException {
+    group.stop("c");
+    group.writePastCheckpoints("a", 3);
+    group.awaitAllSavedOn("b");
+    scribbleOn(files("a", "checkpoints", ".sst"));
+
+    group.start("c");
+
+    await().until(() -> Files.exists(setAside("a")));
+    group.awaitAllSavedOn("c", "a");
+  }
+
+  @Test
+  void checkpointIsDamagedOnTheWay_itIsNotInstalled_andIsFetchedAgain() throws IOException {
+    group.stop("c");
+    group.writePastCheckpoints("a", 3);
+    AtomicBoolean tampered = new AtomicBoolean();
+    group.network.tamper(
+        message -> {
+          RaftMessage.Builder raft = ((RaftMessage) message).toBuilder();
+          byte[] body = raft.getReply().getBody().toByteArray();
+          int at = new String(body, ISO_8859_1).indexOf("0 x");
+          if (at < 0 || tampered.getAndSet(true)) {
+            return message;
+          }
+          body[at]++;
+          raft.getReplyBuilder().setBody(ByteString.copyFrom(body));
+          return raft.build();
+        });
+
+    group.start("c");
+
+    group.awaitAllSavedOn("c");
+    assertThat(setAside("c")).exists();
+  }
+
+  @Test
+  void diskRefusesAWrite_theReplicaSaysWhy_keepsItsFiles_andRetries() throws IOException {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    Path obstacle = Files.createDirectory(group.folder("c").resolve("meta/vote.next"));
+    group.network.isolate("a");
+
+    group.awaitWaitingFor("c", "vote.next");
+    group.network.rejoin("a");
+    Folders.delete(obstacle);
+
+    await().until(() -> group.status("c").admitted() && group.status("c").leader().equals("a"));
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("c");
+    assertThat(setAside("c")).doesNotExist();
+  }
+
+  private Path setAside(String node) {
+    return group.folder(node).resolveSibling(group.id + ".damaged");
+  }
+
+  private List<Path> files(String node, String folder, String ending) throws IOException {
+    try (Stream<Path> all = Files.walk(group.folder(node).resolve(folder))) {
+      List<Path> found = all.filter(file -> file.toString().endsWith(ending)).sorted().toList();
+      assertThat(found).isNotEmpty();
+      return found;
+    }
+  }
+
+  private static void scribbleOn(List<Path> files) throws IOException {
+    for (Path file : files) {
+      try (FileChannel channel = FileChannel.open(file, WRITE)) {
+        channel.write(ByteBuffer.wrap(new byte[] {0x7f, 0x7f, 0x7f, 0x7f}));
+      }
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.tenure.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.raft.api.Log;
+import io.tenure.raft.election.ElectionTimer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ElectionTest extends GroupTestBase {
+  @Test
+  void leaderIsLost_anotherLeads_andHandsBackWhenHomeReturns() {
+    group.network.roundTrip("b", "c", 150);
+    group.write("a", 3);
+    group.stop("a");
+
+    group.write(group.awaitLeader("b", "c"), 3);
+    group.start("a");
+
+    group.write(group.awaitLeader("a"), 3);
+    group.awaitAllSavedOn("a", "b", "c");
+  }
+
+  @Test
+  void homeIsLostAndTheFarthestWins_itHandsOverToTheNearer() {
+    group.network.cutOneWay("a", "b");
+    group.write("a", 3);
+    group.stop("a");
+
+    group.awaitLeader("c");
+    group.write(group.awaitLeader("b"), 3);
+  }
+
+  @Test
+  void leaderIsStopping_anotherLeads_andDoesNotHandBack() {
+    group.write("a", 3);
+
+    group.node("a").stopLeading();
+
+    group.awaitLeader("b", "c");
+    Group.await().during(Duration.ofSeconds(3)).until(() -> !group.leads("a"));
+    group.write(group.awaitLeader("b"), 3);
+  }
+
+  @Test
+  void leaderIsLost_theNextKnowsThatItsEntriesArrivedBeforeTheElection() {
+    group.write("a", 1);
+    long sentNanos = System.nanoTime();
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("a");
+    long stoppedNanos = System.nanoTime();
+
+    Log log = group.notebook(group.awaitLeader("b", "c")).parts.log();
+
+    long margin = ElectionTimer.ELECTION_TIMEOUT.toNanos() / 2;
+    assertThat(log.lastArrivalNanos(System.nanoTime())).isBetween(sentNanos, stoppedNanos + margin);
+  }
+
+  @Test
+  void leaderCanSendButNotReceive_theOthersElect() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+
+    group.network.cutOneWay("b", "a");
+    group.network.cutOneWay("c", "a");
+
+    group.write(group.awaitLeader("b", "c"), 1);
+  }
+
+  @Test
+  void answersPauseForLongerThanTheElectionTimeOut_butTheLeaderIsHeard_itStays() {
+    group.write("a", 1);
+    long term = Group.await().until(() -> group.status("a"), it -> it.leader().equals("a")).term();
+
+    group.network.delayOneWay("b", "a", 1600);
+    group.network.delayOneWay("c", "a", 1600);
+    group.write("a", 1);
+
+    assertThat(group.status("a").leader()).isEqualTo("a");
+    assertThat(group.status("a").term()).isEqualTo(term);
+  }
+
+  @Test
+  void queuesGrowLongerThanTheElectionTimeOut_butAnswersKeepComing_theLeaderStays() {
+    long term = Group.await().until(() -> group.status("a"), it -> it.leader().equals("a")).term();
+    for (int millis = 200; millis <= 1400; millis += 200) {
+      group.network.roundTrip("a", "b", millis);
+      group.network.roundTrip("a", "c", millis);
+      int lines = group.saved.size();
+      // A steady stream, as under load.
+      Group.await()
+          .pollInterval(Duration.ofMillis(50))
+          .until(
+              () -> {
+                group.notebook("a").propose("line");
+                group.saved.add("line");
+                return group.notebook("a").lines.size() > lines;
+              });
+    }
+
+    group.awaitAllSavedOn("a");
+    assertThat(group.status("a").term()).isEqualTo(term);
+  }
+
+  @Test
+  void leadersMachineIsStuck_anotherLeads() {
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    group.beforeApplying.put("a", _ -> freed.join());
+    try {
+      group.notebook("a").propose("stuck");
+      group.saved.add("stuck");
+
+      group.write(group.awaitLeader("b", "c"), 1);
+      assertThat(group.notebook("a").lines).isEmpty();
+    } finally {
+      freed.complete(null);
+    }
+    group.awaitAllSavedOn("a");
+  }
+
+  @Test
+  void leadersDiskStallsOnlyForReads_anotherLeads() {
+    CompletableFuture<Void> freed = new CompletableFuture<>();
+    try {
+      group.notebook("a").parts.table().readAside(freed::join);
+
+      group.write(group.awaitLeader("b", "c"), 1);
+    } finally {
+      freed.complete(null);
+    }
+    group.awaitAllSavedOn("a");
+  }
+}

@@ -1,0 +1,204 @@
+package io.tenure.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.store.kv.Folders;
+import io.tenure.store.kv.RocksTable;
+import io.tenure.wire.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/** One group on nodes a, b and c in this JVM, with real disks, and the lines that it has saved. */
+final class Group implements AutoCloseable {
+  private static final AtomicInteger GROUPS = new AtomicInteger();
+  private static final long CHECKPOINT_BYTES = 32 << 10;
+
+  /** JRaft keeps one list of nodes for the JVM, so tests that run side by side need their own. */
+  final int id = GROUPS.incrementAndGet();
+
+  final Network network = new Network();
+  final List<String> saved = new ArrayList<>();
+  final Map<String, Consumer<String>> beforeApplying = new ConcurrentHashMap<>();
+  private final Path root;
+  private final Map<String, Replicas> nodes = new ConcurrentHashMap<>();
+  private final Map<String, Notebook> notebooks = new ConcurrentHashMap<>();
+  private Placement placement = new Placement(id, List.of("a", "b", "c"), false, 1);
+
+  Group(Path root) {
+    this.root = root;
+  }
+
+  static ConditionFactory await() {
+    return Awaitility.await()
+        .dontCatchUncaughtExceptions()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(Duration.ofSeconds(30));
+  }
+
+  /** Starts all three, and waits until a leads and the map says so. */
+  void found() {
+    start("a", "b", "c");
+    awaitLeader("a");
+    await().until(() -> nodes.keySet().stream().allMatch(node -> status(node).admitted()));
+    placement = new Placement(id, placement.members(), true, 1);
+    nodes.keySet().forEach(node -> place(node, placement));
+  }
+
+  void start(String... names) {
+    start(placement, names);
+  }
+
+  void start(Placement placement, String... names) {
+    for (String node : names) {
+      var settings = new Replicas.Settings(root.resolve(node), CHECKPOINT_BYTES, 16 << 20);
+      nodes.put(node, new Replicas(node, settings, network::outbox));
+      network.listen(Address.raft(node), nodes.get(node));
+      place(node, placement);
+    }
+  }
+
+  /** The nodes say nothing as they go, as in a crash. */
+  void stop(String... names) {
+    Stream.of(names).forEach(network::isolate);
+    for (String node : names) {
+      nodes.remove(node).close();
+      notebooks.remove(node);
+      network.rejoin(node);
+    }
+  }
+
+  /** Changes the map, which nodes learn as they start or through {@link #tell}. */
+  void remap(String... members) {
+    placement = new Placement(id, List.of(members), true, placement.revision() + 1);
+  }
+
+  void setLearners(String... learners) {
+    placement =
+        new Placement(id, placement.members(), true, placement.revision(), List.of(learners));
+  }
+
+  void tell(String... names) {
+    Stream.of(names).forEach(node -> place(node, placement));
+  }
+
+  private void place(String node, Placement placement) {
+    network.listen(
+        Address.replica(node, id),
+        nodes
+            .get(node)
+            .ensure(
+                placement,
+                parts -> {
+                  Notebook notebook =
+                      new Notebook(
+                          parts, line -> beforeApplying.getOrDefault(node, _ -> {}).accept(line));
+                  notebooks.put(node, notebook);
+                  return notebook;
+                }));
+  }
+
+  Replicas node(String node) {
+    return nodes.get(node);
+  }
+
+  Notebook notebook(String node) {
+    return notebooks.get(node);
+  }
+
+  ReplicaStatus status(String node) {
+    return nodes.get(node).status().getFirst();
+  }
+
+  boolean leads(String node) {
+    return Optional.ofNullable(notebook(node)).filter(it -> it.leader.equals(node)).isPresent();
+  }
+
+  String awaitLeader(String... among) {
+    return await()
+        .until(() -> Stream.of(among).filter(this::leads).findFirst(), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** Proposes lines of about 1 KB, and waits until they have committed. */
+  void write(String leader, int count) {
+    List<String> lines =
+        IntStream.range(saved.size(), saved.size() + count)
+            .mapToObj(number -> number + " " + "x".repeat(1000))
+            .toList();
+    lines.forEach(notebook(leader)::propose);
+    saved.addAll(lines);
+    awaitAllSavedOn(leader);
+  }
+
+  /** Writes until the leader has made so many more checkpoints. Two truncate the log. */
+  void writePastCheckpoints(String leader, int count) {
+    long wanted = status(leader).checkpoints() + count;
+    await()
+        .pollInterval(Duration.ofMillis(50))
+        .until(
+            () -> {
+              write(leader, 20);
+              return status(leader).checkpoints() >= wanted;
+            });
+  }
+
+  void awaitAllSavedOn(String... names) {
+    for (String node : names) {
+      await()
+          .alias(node + " has every line")
+          .until(() -> notebook(node) != null && notebook(node).lines.size() >= saved.size());
+      assertThat(notebook(node).lines).as("the lines on " + node).isEqualTo(saved);
+    }
+  }
+
+  void awaitWaitingFor(String node, String words) {
+    await().untilAsserted(() -> assertThat(status(node).waitingFor()).contains(words));
+  }
+
+  Path folder(String node) {
+    return root.resolve(node).resolve(Integer.toString(id));
+  }
+
+  /** Otherwise a table that stops forgets what was applied since its last checkpoint. */
+  void flushTable(String node) {
+    ((RocksTable) notebook(node).parts.table()).checkpoint(root.resolve(node + ".flushed"));
+  }
+
+  void wipe(String node) throws IOException {
+    Folders.delete(root.resolve(node));
+  }
+
+  void backUp(String node) throws IOException {
+    Path from = root.resolve(node);
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, root.resolve(node + ".backup").resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  void rollBack(String node) throws IOException {
+    wipe(node);
+    Files.move(root.resolve(node + ".backup"), root.resolve(node));
+  }
+
+  @Override
+  public void close() {
+    stop(nodes.keySet().toArray(String[]::new));
+    network.close();
+  }
+}

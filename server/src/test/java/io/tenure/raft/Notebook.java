@@ -1,0 +1,62 @@
+package io.tenure.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.raft.api.Machine;
+import io.tenure.wire.Address;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A machine that keeps every entry as a numbered line, so that a gap or a repeat shows. */
+final class Notebook implements Machine {
+  private static final byte[] LINES = {'n'};
+
+  final Parts parts;
+  final List<String> lines = new CopyOnWriteArrayList<>();
+  volatile String leader = "";
+  private final Consumer<String> beforeApplying;
+
+  Notebook(Parts parts, Consumer<String> beforeApplying) {
+    this.parts = parts;
+    this.beforeApplying = beforeApplying;
+    parts
+        .table()
+        .scan(
+            LINES,
+            key(0),
+            key(Integer.MAX_VALUE),
+            false,
+            (_, line) -> lines.add(new String(line, UTF_8)));
+  }
+
+  void propose(String line) {
+    parts.loop().execute(() -> parts.log().propose(ByteString.copyFromUtf8(line)));
+  }
+
+  @Override
+  public void apply(long index, ByteString entry) {
+    beforeApplying.accept(entry.toStringUtf8());
+    parts.table().putIn(LINES, key(lines.size()), entry.toByteArray());
+    parts.table().commit(index);
+    lines.add(entry.toStringUtf8());
+  }
+
+  @Override
+  public void leaderChanged(String leader, long term) {
+    this.leader = leader;
+  }
+
+  /** Echoes. */
+  @Override
+  public void receive(Address from, Message message) {
+    parts.outbox().send(from, message);
+  }
+
+  private static byte[] key(int line) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(line).array();
+  }
+}

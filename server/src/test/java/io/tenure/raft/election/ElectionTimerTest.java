@@ -1,0 +1,68 @@
+package io.tenure.raft.election;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The leader's last word came at 0 ms. Replica b has rank 1, and c rank 2. */
+class ElectionTimerTest {
+  private final ElectionTimer b = new ElectionTimer(false, at(0));
+  private final ElectionTimer c = new ElectionTimer(false, at(0));
+
+  @Test
+  void leaderFallsSilent_replicasAskByRank_andAskAgain() {
+    assertThat(b.takeTurn(1, at(1099))).isFalse();
+    assertThat(b.takeTurn(1, at(1100))).isTrue();
+    assertThat(c.takeTurn(2, at(1100))).isFalse();
+    assertThat(c.takeTurn(2, at(1200))).isTrue();
+    assertThat(b.takeTurn(1, at(1250))).isFalse();
+    assertThat(b.takeTurn(1, at(1300))).isTrue();
+  }
+
+  @Test
+  void homeIsLetIn_itAsksAtOnce() {
+    assertThat(new ElectionTimer(true, at(0)).takeTurn(0, at(0))).isTrue();
+  }
+
+  @Test
+  void bothAskAndBothGrant_onlyTheHigherRankStands() {
+    assertThat(b.takeTurn(1, at(1200))).isTrue();
+    assertThat(c.takeTurn(2, at(1200))).isTrue();
+    b.granted(1, 2, at(1275));
+    c.granted(2, 1, at(1275));
+
+    assertThat(b.mayStand(at(1350))).isTrue();
+    assertThat(c.mayStand(at(1350))).isFalse();
+  }
+
+  @Test
+  void higherRankGrantsBeforeItHasAsked_itHoldsBack() {
+    b.granted(1, 2, at(1050));
+
+    assertThat(b.takeTurn(1, at(1100))).isFalse();
+    assertThat(b.takeTurn(1, at(1650))).isTrue();
+  }
+
+  @Test
+  void askerNeverHearsTheAnswer_itCannotHoldOthersBackForEver() {
+    for (int millis = 1000; millis <= 1800; millis += 200) {
+      b.granted(1, 0, at(millis));
+    }
+
+    assertThat(b.takeTurn(1, at(1800))).isTrue();
+  }
+
+  @Test
+  void leaderIsHeardAgain_aLateGrantNoLongerCounts() {
+    assertThat(b.takeTurn(1, at(1100))).isTrue();
+    b.contented(at(1150));
+
+    assertThat(b.mayStand(at(1250))).isFalse();
+  }
+
+  /** Monotonic time may wrap around, and here it does. */
+  private static long at(int millis) {
+    return Long.MAX_VALUE + Duration.ofMillis(millis).minusSeconds(1).toNanos();
+  }
+}

@@ -1,0 +1,245 @@
+package io.tenure.raft.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import io.tenure.raft.FailureLatch;
+import io.tenure.store.kv.DiskException;
+import io.tenure.store.kv.Folders;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log starts with entries 1 to 6, two to a file. Entries 1 and 4 name voters. */
+class RaftLogTest {
+  private static final int SEGMENT_BYTES = 50;
+
+  @TempDir Path folder;
+  private final List<Throwable> failures = new ArrayList<>();
+  private final List<Runnable> background = new ArrayList<>();
+  private RaftLog log;
+  private ConfigurationManager configurations;
+
+  @BeforeEach
+  void fill() {
+    open();
+    log.appendEntries(List.of(voters(1), data(2, 1)));
+    log.appendEntries(List.of(data(3, 1), voters(4)));
+    log.appendEntries(List.of(data(5, 1), data(6, 1)));
+  }
+
+  @AfterEach
+  void close() {
+    log.close();
+  }
+
+  @Test
+  void restarted_everyEntryIsAsItWas() {
+    reopen();
+
+    assertThat(entries())
+        .containsExactly(voters(1), data(2, 1), data(3, 1), voters(4), data(5, 1), data(6, 1));
+    assertThat(configurations.getLastConfiguration().getId().getIndex()).isEqualTo(4);
+  }
+
+  @Test
+  void suffixIsTruncated_itsVotersGoWithIt() {
+    log.truncateSuffix(3);
+    assertThat(log.getEntry(6)).isNull();
+    reopen();
+
+    assertThat(log.getLastLogIndex()).isEqualTo(3);
+    assertThat(log.getEntry(4)).isNull();
+    assertThat(configurations.getLastConfiguration().getId().getIndex()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5})
+  void suffixIsReplacedByOneEntry_noneOfTheOldOnesComesBack(long lastKept) {
+    List<LogEntry> expected = new ArrayList<>(entries().subList(0, (int) lastKept));
+    expected.add(data(lastKept + 1, 2));
+
+    log.truncateSuffix(lastKept);
+    log.appendEntry(expected.getLast());
+
+    assertThat(entries()).isEqualTo(expected);
+    reopen();
+    assertThat(entries()).isEqualTo(expected);
+  }
+
+  @Test
+  void jraftRenumbersTheLastEntryAsItTruncates_aReadUnderWayDoesNotTakeItForAnother() {
+    log.getEntry(6).getId().setIndex(3);
+
+    assertThat(log.getEntry(3)).isEqualTo(data(3, 1));
+  }
+
+  @Test
+  void prefixIsTruncated_filesWhollyWithinItGo_andTheRestStays() {
+    log.truncatePrefix(4);
+    background.forEach(Runnable::run);
+    reopen();
+
+    assertThat(entries()).containsExactly(data(3, 1), voters(4), data(5, 1), data(6, 1));
+    assertThat(configurations.getLastConfiguration().getId().getIndex()).isEqualTo(4);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void closedBeforeThePrefixIsDeleted_theNextStartKeepsItsFiles() {
+    log.truncatePrefix(5);
+    reopen();
+    background.forEach(Runnable::run);
+    reopen();
+
+    assertThat(entries()).hasSize(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8, 100})
+  void prefixReachesTheEndOrBeyond_theLogGoesOnFromThere(long firstKept) {
+    log.truncatePrefix(firstKept);
+    background.forEach(Runnable::run);
+    log.appendEntry(data(firstKept, 2));
+    reopen();
+
+    assertThat(entries()).endsWith(data(firstKept, 2)).doesNotContainNull();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void resetAndRestartedBeforeAnyAppend_itIsEmptyAtThatIndex() {
+    log.reset(4);
+    reopen();
+
+    assertThat(log.getFirstLogIndex()).isEqualTo(4);
+    assertThat(log.getLastLogIndex()).isEqualTo(3);
+    assertThat(configurations.getLastConfiguration().isEmpty()).isTrue();
+  }
+
+  @Test
+  void newestFileIsCutAnywhere_andPaddedWithZeros_theWholeRecordsAreKept() throws IOException {
+    Path newest = file(2);
+    byte[] whole = Files.readAllBytes(newest);
+    for (int keptBytes = 0; keptBytes < whole.length; keptBytes++) {
+      Files.write(
+          newest, Arrays.copyOf(Arrays.copyOf(whole, keptBytes), keptBytes + keptBytes % 20));
+      reopen();
+
+      assertThat(log.getLastLogIndex()).isEqualTo(keptBytes < whole.length / 2 ? 4 : 5);
+    }
+  }
+
+  @Test
+  void anyByteOfARecordInTheNewestFileIsWrong_theLogEndsBeforeIt_forGood() throws IOException {
+    Path newest = file(2);
+    byte[] whole = Files.readAllBytes(newest);
+    for (int at = 0; at < whole.length / 2; at++) {
+      Files.write(newest, flipped(whole, at));
+      reopen();
+      assertThat(log.getLastLogIndex()).isEqualTo(4);
+
+      log.appendEntry(data(5, 2));
+      reopen();
+      assertThat(entries()).endsWith(voters(4), data(5, 2));
+    }
+  }
+
+  @Test
+  void olderFileIsDamagedOrMissing_itWillNotOpen() throws IOException {
+    Path middle = file(1);
+    Files.write(middle, flipped(Files.readAllBytes(middle), 20));
+    assertThatThrownBy(this::reopen).matches(RaftLogTest::isDamage);
+
+    Files.delete(middle);
+    assertThatThrownBy(this::open).matches(RaftLogTest::isDamage);
+  }
+
+  @Test
+  void entryDoesNotMatchItsChecksum_readingItBlowsTheFuse() throws IOException {
+    Files.write(file(1), flipped(Files.readAllBytes(file(1)), 30));
+
+    assertThat(log.getEntry(3)).isNull();
+    assertThat(failures).singleElement().matches(RaftLogTest::isDamage);
+  }
+
+  @Test
+  void diskRefusesAWrite_theFuseBlows_andNothingMoreIsWritten() throws IOException {
+    Path obstacle = Files.createDirectory(folder.resolve("00000000000000000007.log"));
+    log.appendEntry(data(7, 1));
+    Files.delete(obstacle);
+    log.appendEntry(data(7, 1));
+
+    assertThat(failures).singleElement().matches(failure -> !isDamage(failure));
+    reopen();
+    assertThat(log.getLastLogIndex()).isEqualTo(6);
+  }
+
+  private void reopen() {
+    log.close();
+    open();
+  }
+
+  private void open() {
+    FailureLatch latch = new FailureLatch(failures::add);
+    GroupCommit syncs =
+        new GroupCommit(latch, Thread::startVirtualThread, () -> 0, () -> true, Duration.ZERO);
+    log = new RaftLog(folder, SEGMENT_BYTES, latch, background::add, syncs);
+    configurations = new ConfigurationManager();
+    LogStorageOptions options = new LogStorageOptions();
+    options.setConfigurationManager(configurations);
+    log.init(options);
+  }
+
+  private List<LogEntry> entries() {
+    return LongStream.rangeClosed(log.getFirstLogIndex(), log.getLastLogIndex())
+        .mapToObj(log::getEntry)
+        .toList();
+  }
+
+  private Path file(int number) throws IOException {
+    return Folders.list(folder).get(number);
+  }
+
+  private static boolean isDamage(Throwable failure) {
+    return failure instanceof DiskException disk && disk.isDamage();
+  }
+
+  private static byte[] flipped(byte[] bytes, int at) {
+    byte[] copy = bytes.clone();
+    copy[at] ^= (byte) 0x81;
+    return copy;
+  }
+
+  private static LogEntry data(long index, long term) {
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(index, term));
+    entry.setData(ByteBuffer.allocate(20).putLong(index).putLong(term).putInt(-1).flip());
+    return entry;
+  }
+
+  private static LogEntry voters(long index) {
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+    entry.setId(new LogId(index, 1));
+    entry.setPeers(List.of(new PeerId("a", 1)));
+    return entry;
+  }
+}

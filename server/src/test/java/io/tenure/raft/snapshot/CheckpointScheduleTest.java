@@ -1,0 +1,28 @@
+package io.tenure.raft.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CheckpointScheduleTest {
+  @Test
+  void threeGroupsAreEquallyBusy_noTwoOfTheirReplicasCheckpointTogether() {
+    List<Integer> moments = new ArrayList<>();
+    for (int replica = 0; replica < 9; replica++) {
+      CheckpointSchedule schedule = new CheckpointSchedule(90_000, 0);
+      schedule.stagger(4 + replica / 3, replica % 3);
+      for (int entry = 1; entry <= 270; entry++) {
+        schedule.applied(952);
+        if (schedule.begin(0)) {
+          moments.add(entry);
+          schedule.covered();
+          schedule.ended();
+        }
+      }
+    }
+
+    assertThat(moments).hasSize(27).doesNotHaveDuplicates();
+  }
+}

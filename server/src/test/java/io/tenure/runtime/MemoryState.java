@@ -1,0 +1,56 @@
+package io.tenure.runtime;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** An object's whole state in a map. */
+class MemoryState implements TurnState {
+  final NavigableMap<ByteString, ByteString> entries =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  final List<String> events = new ArrayList<>();
+
+  MemoryState copy() {
+    var copy = new MemoryState();
+    copy.entries.putAll(entries);
+    copy.events.addAll(events);
+    return copy;
+  }
+
+  @Override
+  public ByteString get(ByteString key) {
+    return entries.get(key);
+  }
+
+  @Override
+  public List<Map.Entry<ByteString, ByteString>> range(
+      ByteString from, ByteString to, int limit, boolean downwards) {
+    var range = entries.subMap(from, true, to, false);
+    return (downwards ? range.descendingMap() : range)
+        .entrySet().stream().limit(limit).map(Map.Entry::copyOf).toList();
+  }
+
+  @Override
+  public void put(ByteString key, ByteString value) {
+    entries.put(key, value);
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    entries.remove(key);
+  }
+
+  @Override
+  public long emit(ByteString json) {
+    events.add(json.toStringUtf8());
+    return events.size();
+  }
+
+  @Override
+  public long lastEvent() {
+    return events.size();
+  }
+}

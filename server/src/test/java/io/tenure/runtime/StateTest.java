@@ -1,0 +1,192 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableMap;
+import io.tenure.api.DurableObject;
+import io.tenure.api.TypeOf;
+import io.tenure.runtime.fields.FieldKeys;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Cells, maps and logs, from inside a turn. */
+class StateTest {
+  public record Note(String text, int stars) {}
+
+  public static final class Store extends DurableObject {
+    static Consumer<Store> script;
+    static long keep;
+
+    final Cell<String> title = cell("title", name());
+    final Cell<List<Note>> notes = cell("notes", new TypeOf<>() {}, List.of());
+    final DurableMap<Integer> map = map("m", Integer.class);
+    final DurableMap<Integer> neighbour = map("m\0", Integer.class);
+    final DurableLog<Integer> endless = log("l", Integer.class);
+    final DurableLog<Integer> bounded = log("b", Integer.class, keep);
+
+    public void play() {
+      script.accept(this);
+    }
+  }
+
+  private final ObjectType type = TestObject.typeOf(Store.class);
+  private final MemoryState state = new MemoryState();
+
+  /** Each turn has a new instance, so only the state carries over. */
+  private void turn(long keep, Consumer<Store> script) {
+    var failures = new ArrayList<AssertionError>();
+    Store.keep = keep;
+    Store.script =
+        store -> {
+          try {
+            script.accept(store);
+          } catch (AssertionError e) {
+            failures.add(e);
+          }
+        };
+    assertThat(type.newInstance("room/lobby").run("play", TestObject.body(""), state))
+        .isInstanceOf(Outcome.Returned.class);
+    assertThat(failures).isEmpty();
+  }
+
+  private void turn(Consumer<Store> script) {
+    turn(3, script);
+  }
+
+  @Test
+  void cellNeverSet_givesItsInitialValueAndStoresNothing() {
+    turn(s -> assertThat(s.title.get()).isEqualTo("lobby"));
+    assertThat(state.entries).isEmpty();
+  }
+
+  @Test
+  void cellSetToNull_staysNull() {
+    turn(s -> s.title.set(null));
+    turn(s -> assertThat(s.title.get()).isNull());
+  }
+
+  @Test
+  void valueChangedAfterReadingOrWriting_changesNothing() {
+    turn(
+        s -> {
+          s.notes.get().add(new Note("lost", 0));
+          List<Note> notes = s.notes.get();
+          notes.add(new Note("kept", 1));
+          s.notes.set(notes);
+          notes.clear();
+          assertThat(s.notes.get()).containsExactly(new Note("kept", 1));
+        });
+  }
+
+  @Test
+  void valueOfAnOlderClass_isStillRead() {
+    state.put(FieldKeys.cell("notes"), TestObject.body("[{'text':'old','gone':1}]").json());
+    turn(s -> assertThat(s.notes.get()).containsExactly(new Note("old", 0)));
+  }
+
+  @Test
+  void oddKeys_stayApartInUtf8Order() {
+    List<String> keys =
+        List.of("", "\0", "\0\0", "?", "a", "é", "\ud800", "\ud800a😀", "\udc00", "\uffff", "😀");
+    turn(s -> keys.reversed().forEach(key -> s.map.put(key, keys.indexOf(key))));
+    turn(s -> s.neighbour.put("", -1));
+    turn(
+        s -> {
+          assertThat(s.map.all().keySet()).containsExactlyElementsOf(keys);
+          keys.forEach(key -> assertThat(s.map.get(key)).isEqualTo(keys.indexOf(key)));
+          assertThat(s.map.after("").first(1).keySet()).containsExactly("\0");
+          assertThat(s.neighbour.all().values()).containsExactly(-1);
+        });
+  }
+
+  @Test
+  void narrowedRange_givesJustItsEntriesInAscendingOrder() {
+    turn(s -> List.of("a", "b", "b1", "b2", "b😀", "c").forEach(key -> s.map.put(key, 0)));
+    turn(
+        s -> {
+          assertThat(s.map.withPrefix("b").all().keySet()).containsExactly("b", "b1", "b2", "b😀");
+          assertThat(s.map.from("b").before("b2").all().keySet()).containsExactly("b", "b1");
+          assertThat(s.map.withPrefix("b").from("a").after("b").first(2).keySet())
+              .containsExactly("b1", "b2");
+          assertThat(s.map.before("c").last(2).keySet()).containsExactly("b2", "b😀");
+          assertThat(s.map.from("c").before("a").all()).isEmpty();
+          assertThat(s.map.last(0)).isEmpty();
+        });
+  }
+
+  @Test
+  void removedKey_isGone() {
+    turn(s -> List.of("a", "b").forEach(key -> s.map.put(key, 1)));
+    turn(s -> s.map.remove("a"));
+    turn(
+        s -> {
+          assertThat(s.map.get("a")).isNull();
+          assertThat(s.map.containsKey("a")).isFalse();
+          assertThat(s.map.containsKey("b")).isTrue();
+        });
+  }
+
+  @Test
+  void logPastOneByteOfIndex_keepsItsOrder() {
+    turn(s -> append(s.endless, 300));
+    turn(
+        s -> {
+          assertThat(s.endless.size()).isEqualTo(300);
+          assertThat(s.endless.range(254, 258)).containsExactly(254, 255, 256, 257);
+          assertThat(s.endless.range(-5, 2)).containsExactly(0, 1);
+          assertThat(s.endless.last(2)).containsExactly(298, 299);
+          assertThat(s.endless.get(300)).isNull();
+        });
+  }
+
+  @Test
+  void boundedLog_dropsItsOldestButKeepsIndexes() {
+    turn(s -> append(s.bounded, 5));
+    turn(
+        s -> {
+          assertThat(s.bounded.last(10)).containsExactly(2, 3, 4);
+          assertThat(s.bounded.get(1)).isNull();
+          assertThat(s.bounded.get(2)).isEqualTo(2);
+        });
+    assertThat(state.entries.tailMap(StateKeys.LAZY)).hasSize(3);
+  }
+
+  @Test
+  void logWhoseBoundChanges_showsOnlyWhatItHasAndCatchesUp() {
+    turn(100, s -> append(s.bounded, 100));
+    turn(2, s -> assertThat(s.bounded.last(10)).containsExactly(98, 99));
+    turn(2, s -> append(s.bounded, 10));
+    assertThat(state.entries.tailMap(StateKeys.LAZY)).hasSize(2);
+    turn(100, s -> assertThat(s.bounded.last(10)).containsExactly(108, 109));
+    turn(100, s -> assertThat(s.bounded.get(107)).isNull());
+  }
+
+  @Test
+  void storedKeys_keepTheirFormat() {
+    turn(
+        s -> {
+          append(s.endless, 2);
+          s.map.put("k", 1);
+          s.title.set("t");
+        });
+    assertThat(
+            state.entries.keySet().stream()
+                .map(ByteString::toByteArray)
+                .map(HexFormat.of()::formatHex))
+        .containsExactly("017469746c65", "026c", "40016d6b", "80016c00", "80016c0101");
+  }
+
+  private static void append(DurableLog<Integer> log, int count) {
+    for (int i = 0; i < count; i++) {
+      long next = log.size();
+      assertThat(log.append((int) next)).isEqualTo(next);
+    }
+  }
+}

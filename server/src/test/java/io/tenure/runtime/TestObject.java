@@ -1,0 +1,65 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+
+/** One object and its state. Arguments and results are JSON with ' for ", to be easy to read. */
+public final class TestObject {
+  final ObjectType.Instance instance;
+  MemoryState state = new MemoryState();
+
+  TestObject(ObjectType type) {
+    instance = type.newInstance("room/lobby");
+  }
+
+  static TestObject of(Class<?> type) {
+    return new TestObject(typeOf(type));
+  }
+
+  static ObjectType typeOf(Class<?> type) {
+    Application application = Application.of(type);
+    return application.type(application.typeNames().iterator().next()).orElseThrow();
+  }
+
+  static Arguments body(String json) {
+    return new Arguments(ByteString.copyFromUtf8(json.replace('\'', '"')), false);
+  }
+
+  public static Outcome returned(String json) {
+    return new Outcome.Returned(body(json).json());
+  }
+
+  /** Keeps the turn's writes only if it returned, as the host does. */
+  Outcome run(String method, Arguments arguments) {
+    MemoryState draft = state.copy();
+    Outcome outcome = instance.run(method, arguments, draft);
+    if (outcome instanceof Outcome.Returned) {
+      state = draft;
+    }
+    return outcome;
+  }
+
+  Outcome run(String method, String json) {
+    return run(method, body(json));
+  }
+
+  Outcome run(String method) {
+    return run(method, "");
+  }
+
+  Outcome query(String method, String json) {
+    return run(method, new Arguments(body(json).json(), true));
+  }
+
+  /** The result of a call that must return. */
+  String call(String method, String json) {
+    Outcome outcome = run(method, json);
+    assertThat(outcome).isInstanceOf(Outcome.Returned.class);
+    return ((Outcome.Returned) outcome).json().toStringUtf8().replace('"', '\'');
+  }
+
+  String call(String method) {
+    return call(method, "");
+  }
+}

@@ -1,0 +1,168 @@
+package io.tenure.runtime.scheduling;
+
+import static io.tenure.runtime.scheduling.SideLanes.ASSURED_THREADS;
+import static io.tenure.runtime.scheduling.SideLanes.FIRST_SPELL_NANOS;
+import static io.tenure.runtime.scheduling.SideLanes.LONGEST_SPELL_NANOS;
+import static io.tenure.runtime.scheduling.SideLanes.MAX_LANE_THREADS;
+import static io.tenure.runtime.scheduling.SideLanes.MAX_SHARED_THREADS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.loop.Loop;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TestObject;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SideLanesTest {
+  private static final Outcome DONE = TestObject.returned("null");
+
+  private static final class ManualLoop implements Loop {
+    private final Timers timers = new Timers();
+    private long now;
+
+    void pass(long nanos) {
+      now += nanos;
+      for (Runnable due = timers.pollDue(now); due != null; due = timers.pollDue(now)) {
+        due.run();
+      }
+    }
+
+    @Override
+    public long nanoTime() {
+      return now;
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      after(0, task);
+    }
+
+    @Override
+    public void after(long delayNanos, Runnable task) {
+      timers.add(now, delayNanos, task);
+    }
+  }
+
+  private final ManualLoop loop = new ManualLoop();
+  private final List<TurnExecution> running = new ArrayList<>();
+  private final List<Object> answers = new ArrayList<>();
+  private final SideLanes lanes = new SideLanes(loop, running::add);
+
+  private TurnExecution turn(String kind) {
+    return new TurnExecution(kind, () -> DONE, answers::add, () -> answers.add("abandoned"));
+  }
+
+  private void stallOnce(String kind) {
+    TurnExecution turn = turn(kind);
+    lanes.adopt(turn, /* stalled= */ true);
+    lanes.ended(turn, DONE);
+    answers.clear();
+  }
+
+  private void stallTwice(String kind) {
+    stallOnce(kind);
+    stallOnce(kind);
+  }
+
+  private boolean goesAside(String kind) {
+    boolean aside = lanes.divert(turn(kind));
+    if (aside) {
+      lanes.ended(running.removeLast(), DONE);
+    }
+    return aside;
+  }
+
+  private void flood(String kind) {
+    stallTwice(kind);
+    for (int i = 0; i < MAX_LANE_THREADS + 1; i++) {
+      TurnExecution turn = turn(kind);
+      assertThat(lanes.divert(turn)).isTrue();
+      lanes.foundSlow(turn);
+    }
+  }
+
+  @Test
+  void kindThatStallsOnlyNowAndThen_staysOnTheLoop() {
+    for (int i = 0; i < 3; i++) {
+      stallOnce("unlucky");
+      assertThat(goesAside("unlucky")).isFalse();
+      loop.pass(2 * FIRST_SPELL_NANOS);
+    }
+  }
+
+  @Test
+  void kindWhoseTurnsOnlyLackACore_staysOnTheLoop() {
+    for (int i = 0; i < 3; i++) {
+      lanes.adopt(turn("starved"), /* stalled= */ false);
+      assertThat(goesAside("starved")).isFalse();
+    }
+  }
+
+  @Test
+  void kindThatStallsAgain_goesAsideForSpellsThatGrowAndAreForgotten() {
+    stallTwice("slow");
+    assertThat(goesAside("slow")).isTrue();
+    assertThat(goesAside("other")).isFalse();
+    loop.pass(FIRST_SPELL_NANOS);
+    assertThat(goesAside("slow")).isFalse();
+
+    stallOnce("slow");
+    loop.pass(FIRST_SPELL_NANOS);
+    assertThat(goesAside("slow")).isTrue();
+
+    loop.pass(LONGEST_SPELL_NANOS);
+    stallTwice("slow");
+    loop.pass(FIRST_SPELL_NANOS);
+    assertThat(goesAside("slow")).isFalse();
+  }
+
+  @Test
+  void burstOfTurns_startsOnlyAsEarlierOnesEndOrAreFoundSlow() {
+    stallTwice("slow");
+    for (int i = 0; i < 10; i++) {
+      lanes.divert(turn("slow"));
+    }
+    assertThat(running).hasSize(SideLanes.MAX_FRESH_TURNS);
+    lanes.foundSlow(running.get(0));
+    lanes.ended(running.get(1), DONE);
+    assertThat(running).hasSize(SideLanes.MAX_FRESH_TURNS + 2);
+  }
+
+  @Test
+  void fullLane_makesTurnsWaitEvenAfterItsSpell() {
+    flood("slow");
+    loop.pass(LONGEST_SPELL_NANOS);
+    assertThat(lanes.divert(turn("slow"))).isTrue();
+    assertThat(running).hasSize(MAX_LANE_THREADS);
+    lanes.ended(running.getFirst(), DONE);
+    assertThat(running).hasSize(MAX_LANE_THREADS + 1);
+  }
+
+  @Test
+  void sharedThreadsAllTaken_leaveAnotherKindItsOwn() {
+    for (int i = 0; i < MAX_SHARED_THREADS / MAX_LANE_THREADS; i++) {
+      flood("bad " + i);
+    }
+    flood("good");
+    assertThat(running).hasSize(MAX_SHARED_THREADS + ASSURED_THREADS);
+  }
+
+  @Test
+  void laneOfAbandonedTurns_failsTheWaitingAndAnswersEachOnce() {
+    flood("stuck");
+    running.forEach(lanes::abandon);
+    assertThat(answers).hasSize(MAX_LANE_THREADS + 1).last().isInstanceOf(Outcome.Failed.class);
+
+    answers.clear();
+    lanes.ended(running.getFirst(), DONE);
+    assertThat(answers).isEmpty();
+    assertThat(goesAside("stuck")).isTrue();
+    assertThat(answers).containsExactly(DONE);
+  }
+}

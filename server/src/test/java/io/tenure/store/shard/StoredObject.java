@@ -1,0 +1,33 @@
+package io.tenure.store.shard;
+
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Lease;
+import io.tenure.wire.Load;
+import io.tenure.wire.Page;
+
+/** One object's state in real storage, for tests of the host's cache of it. */
+public final class StoredObject {
+  private static final String OBJECT = "test/object";
+
+  private final MemoryTable table = new MemoryTable();
+  private final Contents contents = new Contents(table);
+  private final Lease.Builder lease = Lease.newBuilder();
+
+  public void write(Commit commit) {
+    contents.write(OBJECT, commit, lease);
+    table.commit(table.appliedIndex() + 1);
+  }
+
+  public Page load(Load load) {
+    return contents.load(OBJECT, lease.build(), load);
+  }
+
+  Page inLease() {
+    return StateRows.inLease(lease.build());
+  }
+
+  int rows() {
+    return table.size();
+  }
+}
