@@ -3,7 +3,7 @@ package io.tenure.api;
 import java.util.function.UnaryOperator;
 
 /** One durable value, which may be null. It is read and written whole, so keep it small. */
-public interface Cell<T> {
+public interface Cell<T> extends Versioned<T, Cell<T>> {
   /** A copy of the value last set, or of the initial one. */
   T get();
 

@@ -9,7 +9,7 @@ import java.util.List;
  * <p>Indexes count from 0 and never shift: a bounded log that drops its oldest entries just starts
  * at a later index. Entries may not be null.
  */
-public interface DurableLog<E> {
+public interface DurableLog<E> extends Versioned<E, DurableLog<E>> {
   /** Adds an entry, and returns its index. */
   long append(E entry);
 

@@ -4,7 +4,7 @@ package io.tenure.api;
  * A durable map, ordered by its keys' UTF-8 bytes. Entries are stored one by one, so a write costs
  * the same however large the map is. Neither keys nor values may be null.
  */
-public interface DurableMap<V> extends Range<V> {
+public interface DurableMap<V> extends Range<V>, Versioned<V, DurableMap<V>> {
   /** A copy of the key's value, or null if it has none. */
   V get(String key);
 

@@ -28,8 +28,8 @@ import java.util.Objects;
  *   <li><b>A turn may be run more than once</b>, for instance when it reads state that has to be
  *       fetched first. Only one run counts, but what the others did to the outside world stays
  *       done.
- *   <li><b>Values are stored as JSON</b>, and each read gives a new copy. Changing the copy changes
- *       nothing until it is written back. Records make good values.
+ *   <li><b>Each read gives a new copy</b> of the value that was written. Changing the copy changes
+ *       nothing until it is written back. When a value's type changes, see {@link Versioned}.
  * </ul>
  *
  * <p>Declare state in field initialisers or in the constructor, which takes no arguments and may

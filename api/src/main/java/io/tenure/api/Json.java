@@ -1,7 +1,9 @@
 package io.tenure.api;
 
+import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 
@@ -30,7 +32,7 @@ public final class Json {
     return read(text, Json.class);
   }
 
-  /** The JSON that would be stored for this record, list, map, string or number. */
+  /** The JSON that a caller would get for this record, list, map, string or number. */
   public static Json of(Object value) {
     return parse(JsonMapping.VALUES.writeValueAsString(value));
   }
@@ -62,8 +64,10 @@ public final class Json {
   }
 
   private static <T> T read(String text, Class<T> type) {
-    try {
-      return JsonMapping.VALUES.readValue(text, type);
+    try (JsonParser in =
+        new ExactNumberParser(
+            JsonMapping.VALUES.createParser(text), /* mayRoundFractions= */ true)) {
+      return JsonMapping.VALUES.readValue(in, type);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(e.getOriginalMessage(), e);
     }

@@ -13,7 +13,8 @@ import java.lang.reflect.Type;
 public abstract class TypeOf<T> {
   protected TypeOf() {}
 
-  final Type type() {
+  /** The type that was named. */
+  public final Type type() {
     if (getClass().getGenericSuperclass() instanceof ParameterizedType typeOf) {
       return typeOf.getActualTypeArguments()[0];
     }

@@ -2,10 +2,12 @@ package io.tenure.runtime;
 
 import io.tenure.api.DurableObject;
 import io.tenure.api.spi.JsonMapping;
-import io.tenure.runtime.binding.Codec;
+import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.JarScan;
 import io.tenure.runtime.sandbox.OwnThreads;
+import io.tenure.runtime.values.DeclaredTypes;
+import io.tenure.runtime.values.ValueCodec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,7 +58,8 @@ public final class Application {
     if (classes.isEmpty() && !jars.isEmpty()) {
       throw new ApplicationException("no public class in " + jars + " extends DurableObject");
     }
-    Codec.warmUp();
+    JsonEncoder.warmUp();
+    ValueCodec.warmUp();
     return new Application(classes, loader);
   }
 
@@ -90,6 +93,7 @@ public final class Application {
   public static void forgetOldClasses() {
     JsonMapping.VALUES.clearCaches();
     JsonMapping.ARGUMENTS.clearCaches();
+    DeclaredTypes.forgetClasses();
   }
 
   private static Class<?> classNamed(String name, JarLoader loader) {

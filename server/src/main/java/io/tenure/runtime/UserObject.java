@@ -4,14 +4,10 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.spi.ObjectContext;
-import io.tenure.runtime.binding.Codec;
+import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.binding.UserMethod;
-import io.tenure.runtime.fields.FieldKeys;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.fields.GuardedState;
-import io.tenure.runtime.fields.StoredCell;
-import io.tenure.runtime.fields.StoredLog;
-import io.tenure.runtime.fields.StoredMap;
 import io.tenure.runtime.loading.JarLoader;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
@@ -101,35 +97,22 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public <T> Cell<T> cell(String field, Type valueType, T initial) {
-    Fields fields = declare(field);
-    Codec codec = fields.codec(valueType);
-    return new StoredCell<>(
-        this, fields.share(FieldKeys.cell(field)), codec, fields.share(codec.encode(initial)));
+    return declare(field).cell(this, field, valueType, initial);
   }
 
   @Override
   public <V> DurableMap<V> map(String field, Type valueType) {
-    Fields fields = declare(field);
-    return new StoredMap<>(this, fields.share(FieldKeys.mapPrefix(field)), fields.codec(valueType));
+    return declare(field).map(this, field, valueType);
   }
 
   @Override
   public <E> DurableLog<E> log(String field, Type entryType, long keep) {
-    if (keep < 1) {
-      throw new Violation("a log must keep at least one entry");
-    }
-    Fields fields = declare(field);
-    return new StoredLog<>(
-        this,
-        fields.share(FieldKeys.logExtent(field)),
-        fields.share(FieldKeys.logPrefix(field)),
-        fields.codec(entryType),
-        keep);
+    return declare(field).log(this, field, entryType, keep);
   }
 
   @Override
   public long emit(Object data) {
-    return state().emit(Codec.EVENTS.encode(data));
+    return state().emit(JsonEncoder.EVENTS.encode(data));
   }
 
   @Override
@@ -137,13 +120,19 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     return state().lastEvent();
   }
 
-  private Fields declare(String field) {
+  /** The maker of this object's fields, which may be used only while it is constructed. */
+  public Fields fieldsBeingDeclared() {
     if (declared == null) {
       throw new Violation("cells, maps and logs must be declared while the object is constructed");
     }
+    return type.fields();
+  }
+
+  private Fields declare(String field) {
+    Fields fields = fieldsBeingDeclared();
     if (!declared.add(field)) {
       throw new Violation("two fields are named '" + Limits.shorten(field) + "'");
     }
-    return type.fields();
+    return fields;
   }
 }

@@ -24,11 +24,12 @@ final class UserType implements ObjectType {
   private final Map<String, UserMethod> methods = new HashMap<>();
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
-  private final Fields fields = new Fields();
+  private final Fields fields;
 
   UserType(String name, Class<?> type) {
     this.type = type;
     this.constructor = constructorOf(type);
+    this.fields = new Fields(type);
     for (Method method : Signatures.callableMethods(type)) {
       methods.put(method.getName(), new UserMethod(name, type, method));
     }

@@ -5,4 +5,9 @@ public final class Violation extends RuntimeException {
   public Violation(String rule) {
     super(rule);
   }
+
+  /** The cause goes to the log, and not to the client. */
+  public Violation(String rule, Throwable cause) {
+    super(rule, cause);
+  }
 }

@@ -166,7 +166,7 @@ class FailureTest {
       construct         | threw IllegalStateException
       fromAnotherThread | threw CompletionException
       declareLate       | failed: cells, maps and logs must be declared while the object is constructed
-      bigValue          | failed: a stored value is larger than 2 MiB
+      bigValue          | failed: the cell 'cell' cannot store this String: it is larger than 2 MiB
       bigEvent          | failed: an event is larger than 2 MiB
       bigKey            | failed: a map's key is longer than 4096 bytes
       bigResult         | failed: the result is larger than 16 MiB

@@ -8,7 +8,6 @@ import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.TypeOf;
-import io.tenure.runtime.fields.FieldKeys;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -83,12 +82,6 @@ class StateTest {
           notes.clear();
           assertThat(s.notes.get()).containsExactly(new Note("kept", 1));
         });
-  }
-
-  @Test
-  void valueOfAnOlderClass_isStillRead() {
-    state.put(FieldKeys.cell("notes"), TestObject.body("[{'text':'old','gone':1}]").json());
-    turn(s -> assertThat(s.notes.get()).containsExactly(new Note("old", 0)));
   }
 
   @Test
@@ -180,7 +173,7 @@ class StateTest {
             state.entries.keySet().stream()
                 .map(ByteString::toByteArray)
                 .map(HexFormat.of()::formatHex))
-        .containsExactly("017469746c65", "026c", "40016d6b", "80016c00", "80016c0101");
+        .containsExactly("017469746c65", "026c", "036d", "40016d6b", "80016c00", "80016c0101");
   }
 
   private static void append(DurableLog<Integer> log, int count) {

@@ -1,65 +1,96 @@
 package io.tenure.api.spi;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.sql.Timestamp;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.introspect.VisibilityChecker;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
+import tools.jackson.databind.util.ClassUtil;
 
-/** How Java values become JSON and come back. Any thread may use these. */
+/**
+ * How arguments, results and events map to JSON. Nothing is guessed, converted or left out: what
+ * does not fit is an error. For numbers that takes an {@link ExactNumberParser} too. Any thread may
+ * use these.
+ */
 public final class JsonMapping {
+  private static final int MAX_DEPTH = 1_000;
+
   /**
-   * For what an object itself wrote, perhaps in an older version of its class: members may have
-   * come or gone. Its limits lie well beyond the arguments', so that what was let in can be read
-   * back from inside a larger value.
+   * For results, events and {@link io.tenure.api.Json}. Its limits lie well beyond the arguments',
+   * so that what was let in can be sent out again inside a larger value. When it reads, members may
+   * be absent or unknown.
    */
   public static final JsonMapper VALUES =
       mapper(
               StreamReadConstraints.builder()
-                  .maxNestingDepth(1_000)
+                  .maxNestingDepth(MAX_DEPTH)
                   .maxNumberLength(Integer.MAX_VALUE)
                   .maxNameLength(Integer.MAX_VALUE))
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          // Otherwise a class with only private fields would be saved, silently, as {}.
-          .enable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .annotationIntrospector(new AllFields())
           .build();
 
-  /** For what a caller sent, one argument at a time: nothing is guessed or converted. */
+  /** For what a caller sent, one argument at a time. */
   public static final JsonMapper ARGUMENTS =
-      mapper(StreamReadConstraints.builder().maxNestingDepth(500).maxNumberLength(10_000))
+      mapper(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH / 2).maxNumberLength(10_000))
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .annotationIntrospector(new RequiredUnlessOptional())
-          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-          .withCoercionConfig(
-              LogicalType.Textual,
-              text ->
-                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
-                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
-                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .build();
 
   private JsonMapping() {}
 
+  /** Makes private fields members too, unless some of the class's fields are the JDK's. */
+  private static class AllFields extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public VisibilityChecker findAutoDetectVisibility(
+        MapperConfig<?> config, AnnotatedClass type, VisibilityChecker standard) {
+      Class<?> base = type.getRawType();
+      while (base != null && !ClassUtil.isJDKClass(base)) {
+        base = base.getSuperclass();
+      }
+      return super.findAutoDetectVisibility(
+          config,
+          type,
+          base == Object.class
+              ? standard.withFieldVisibility(JsonAutoDetect.Visibility.ANY)
+              : standard);
+    }
+  }
+
   /** Holds a record's members to the same rule as a method's parameters. */
-  private static final class RequiredUnlessOptional extends JacksonAnnotationIntrospector {
+  private static final class RequiredUnlessOptional extends AllFields {
     private static final long serialVersionUID = 1;
 
     @Override
@@ -68,14 +99,64 @@ public final class JsonMapping {
     }
   }
 
+  /** Jackson would write it as a Date, without its nanoseconds. */
+  private static final class TimestampWriter extends ValueSerializer<Timestamp> {
+    @Override
+    public void serialize(Timestamp time, JsonGenerator out, SerializationContext context) {
+      out.writeString(time.toInstant().toString());
+    }
+  }
+
   private static JsonMapper.Builder mapper(StreamReadConstraints.Builder limits) {
-    return JsonMapper.builder(
-            JsonFactory.builder()
-                .streamReadConstraints(limits.build())
-                .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-                // Turns run on a few long-lived threads.
-                .recyclerPool(JsonRecyclerPools.threadLocalPool())
-                .build())
-        .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY);
+    JsonMapper.Builder builder =
+        JsonMapper.builder(
+                JsonFactory.builder()
+                    .streamReadConstraints(limits.build())
+                    .streamWriteConstraints(
+                        StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                    .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+                    // Turns run on a few long-lived threads.
+                    .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                    .build())
+            .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
+            .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
+            .addModule(SealedTypes.module())
+            .addModule(
+                new SimpleModule("exact values")
+                    .setSerializerModifier(new LossGuard())
+                    .addSerializer(Timestamp.class, new TimestampWriter())
+                    .addAbstractTypeMapping(Set.class, LinkedHashSet.class));
+    keepTimeZones(builder);
+    convertNothing(builder);
+    return builder;
+  }
+
+  private static void keepTimeZones(JsonMapper.Builder builder) {
+    builder
+        .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
+        .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+        .disable(DateTimeFeature.NORMALIZE_DESERIALIZED_ZONE_ID)
+        .disable(DateTimeFeature.WRITE_DATES_WITH_CONTEXT_TIME_ZONE);
+    // A lenient reader drops the time from a date, and the offset from a time.
+    for (Class<?> local : List.of(LocalDate.class, LocalTime.class, LocalDateTime.class)) {
+      builder.withConfigOverride(
+          local, type -> type.setFormat(JsonFormat.Value.forLeniency(false)));
+    }
+  }
+
+  private static void convertNothing(JsonMapper.Builder builder) {
+    builder
+        .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+        .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+        .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+        .withCoercionConfig(
+            LogicalType.Textual,
+            text ->
+                text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                    .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                    .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail));
   }
 }

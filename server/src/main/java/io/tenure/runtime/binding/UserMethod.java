@@ -28,7 +28,7 @@ public final class UserMethod {
   private final Failures failures;
 
   /** Made within the first turn, because making it may run the user's code. */
-  private volatile Codec results;
+  private volatile JsonEncoder results;
 
   public UserMethod(String typeName, Class<?> type, Method method) {
     TypeFactory types = JsonMapping.VALUES.getTypeFactory();
@@ -53,12 +53,12 @@ public final class UserMethod {
 
   public ByteString invoke(Object target, Object[] values) throws Throwable {
     Object result = (Object) handle.invokeExact(target, values);
-    Codec codec = results;
-    if (codec == null) {
-      codec = Codec.forResults(resultType);
-      results = codec;
+    JsonEncoder encoder = results;
+    if (encoder == null) {
+      encoder = JsonEncoder.forResults(resultType);
+      results = encoder;
     }
-    return codec.encode(result);
+    return encoder.encode(result);
   }
 
   public boolean readOnly() {

@@ -1,7 +1,10 @@
 package io.tenure.runtime.binding;
 
 import io.tenure.api.Json;
+import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.Violation;
 import java.math.BigInteger;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +15,7 @@ import tools.jackson.core.exc.InputCoercionException;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.exc.InvalidDefinitionException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.util.ClassUtil;
@@ -95,29 +99,25 @@ final class UserParameter {
       reader = typed;
     }
     try {
-      if (slipsPastJackson(in)) {
+      if (isFloatingPoint() && !in.currentToken().isNumeric()) {
         throw wrongType();
       }
-      return typed.readValue(in);
+      return typed.readValue(new ExactNumberParser(in, /* mayRoundFractions= */ true));
     } catch (UnrecognizedPropertyException e) {
       throw new ArgumentMismatch("argument '" + pathOf(e) + "' is unknown");
     } catch (MismatchedInputException e) {
       throw wrongType(e, e.getTargetType());
     } catch (InputCoercionException e) {
       throw wrongType(e, e.getTargetType());
+    } catch (InvalidDefinitionException e) {
+      String reason = "JSON cannot be read as " + e.getType().getRawClass().getSimpleName();
+      throw new Violation("argument '" + Limits.shorten(pathOf(e)) + "': " + reason, e);
     }
   }
 
-  /** Jackson would take 200 for a byte, and "NaN" or 1e999 for a double. */
-  private boolean slipsPastJackson(JsonParser in) {
-    if (boxedClass == Byte.class) {
-      return in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getIntValue() > Byte.MAX_VALUE;
-    }
-    if (boxedClass == Double.class || boxedClass == Float.class) {
-      double largest = boxedClass == Float.class ? Float.MAX_VALUE : Double.MAX_VALUE;
-      return !in.currentToken().isNumeric() || Math.abs(in.getDoubleValue()) > largest;
-    }
-    return false;
+  /** Jackson would take the string "NaN" for one. */
+  private boolean isFloatingPoint() {
+    return boxedClass == Double.class || boxedClass == Float.class;
   }
 
   private ArgumentMismatch wrongType() {
@@ -150,7 +150,8 @@ final class UserParameter {
     } else if (Map.class.isAssignableFrom(type)) {
       return "an object";
     }
-    return "a valid " + type.getSimpleName();
+    boolean hasVariants = type.isSealed() && !type.isEnum() && !ClassUtil.isJDKClass(type);
+    return "a valid " + type.getSimpleName() + (hasVariants ? ", with its variant in '@type'" : "");
   }
 
   private static boolean isWrittenAsString(Class<?> type) {

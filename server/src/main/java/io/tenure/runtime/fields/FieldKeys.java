@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
  * <pre>
  * 01 name                     a cell's value
  * 02 name                     a log's extent
+ * 03 name                     shows that a map has been written
  * 40 length name key          a map's entry
  * 80 length name width index  a log's entry
  * </pre>
@@ -22,7 +23,7 @@ import java.io.ByteArrayOutputStream;
  * up, which is loaded only when read. Text is UTF-8, with a lone surrogate encoded like any other
  * code point: Java's own encoder would turn them all into one key, "?".
  */
-public final class FieldKeys {
+final class FieldKeys {
   /** Sorts after any text, because UTF-8 never has this byte. */
   static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
@@ -30,19 +31,19 @@ public final class FieldKeys {
 
   private FieldKeys() {}
 
-  public static ByteString cell(String name) {
-    return bytes(0x01).concat(fieldName(name));
+  static ByteString head(FieldKind kind, String name) {
+    return bytes(kind.headByte).concat(fieldName(name));
   }
 
-  public static ByteString logExtent(String name) {
-    return bytes(0x02).concat(fieldName(name));
+  static String fieldNameOf(ByteString headKey) {
+    return decodeWithSurrogates(headKey.substring(1));
   }
 
-  public static ByteString mapPrefix(String name) {
+  static ByteString mapPrefix(String name) {
     return prefix(0x40, fieldName(name));
   }
 
-  public static ByteString logPrefix(String name) {
+  static ByteString logPrefix(String name) {
     return prefix(0x80, fieldName(name));
   }
 

@@ -1,33 +1,91 @@
 package io.tenure.runtime.fields;
 
 import com.google.protobuf.ByteString;
-import io.tenure.runtime.binding.Codec;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableMap;
+import io.tenure.api.Versioned;
+import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.UserObject;
+import io.tenure.runtime.Violation;
+import io.tenure.runtime.values.DeclaredTypes;
+import io.tenure.runtime.values.UnfitValue;
+import io.tenure.runtime.values.ValueCodec;
+import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** What all objects of a type can share of their fields: codecs, keys and initial values. */
+/** Makes the fields of one type's objects, and lets them share codecs, keys and initial values. */
 public final class Fields {
   /** Field names and initial values may depend on the object's name, and so be endless. */
   private static final int MAX_SHARED = 1_024;
 
   private static final int MAX_SHARED_BYTES = 1_024;
 
-  private final Map<Type, Codec> codecs = new ConcurrentHashMap<>();
+  private final DeclaredTypes types;
+  private final Map<Type, FieldCodec> codecs = new ConcurrentHashMap<>();
+  private final Set<Type> storable = ConcurrentHashMap.newKeySet();
   private final Map<ByteString, ByteString> shared = new ConcurrentHashMap<>();
 
-  public Codec codec(Type type) {
-    Codec codec = codecs.get(type);
+  /**
+   * Checks the cells, maps and logs that the class's Java fields show. Any others are checked when
+   * an object declares them.
+   *
+   * @throws ApplicationException if one of them has a type that can never be stored
+   */
+  public Fields(Class<?> objectClass) {
+    types = new DeclaredTypes(objectClass.getClassLoader());
+    for (Class<?> each = objectClass; each != null; each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (Versioned.class.isAssignableFrom(field.getType())) {
+          try {
+            types.checkStorable(DeclaredTypes.typeArgumentOf(field, objectClass));
+          } catch (UnfitValue e) {
+            throw new ApplicationException(
+                "%s.%s cannot be stored: %s"
+                    .formatted(objectClass.getName(), field.getName(), e.getMessage()));
+          }
+        }
+      }
+    }
+  }
+
+  public <T> Cell<T> cell(UserObject object, String name, Type type, T initial) {
+    return new StoredCell<>(object, head(FieldKind.CELL, name), codec(name, type), initial, this);
+  }
+
+  public <V> DurableMap<V> map(UserObject object, String name, Type type) {
+    return new StoredMap<>(
+        object, head(FieldKind.MAP, name), codec(name, type), share(FieldKeys.mapPrefix(name)));
+  }
+
+  public <E> DurableLog<E> log(UserObject object, String name, Type type, long keep) {
+    if (keep < 1) {
+      throw new Violation("a log must keep at least one entry");
+    }
+    return new StoredLog<>(
+        object,
+        head(FieldKind.LOG, name),
+        codec(name, type),
+        share(FieldKeys.logPrefix(name)),
+        keep);
+  }
+
+  /** A migration's old type need not be storable, since early releases stored more as JSON. */
+  FieldCodec codecForReading(Type type) {
+    FieldCodec codec = codecs.get(type);
     if (codec == null) {
-      // Not computeIfAbsent, which would hold a lock while the user's static initialisers run.
-      codec = Codec.forValues(type);
+      codec = new FieldCodec(new ValueCodec(types, type));
       codecs.put(type, codec);
     }
     return codec;
   }
 
   /** Returns equal bytes, if possible those that other objects hold already. */
-  public ByteString share(ByteString bytes) {
+  ByteString share(ByteString bytes) {
     ByteString known = shared.get(bytes);
     if (known != null) {
       return known;
@@ -36,5 +94,21 @@ public final class Fields {
       shared.put(bytes, bytes);
     }
     return bytes;
+  }
+
+  private FieldCodec codec(String name, Type type) {
+    if (!storable.contains(type)) {
+      try {
+        types.checkStorable(type);
+      } catch (UnfitValue e) {
+        throw new Violation(Limits.shorten("'" + name + "' cannot be stored: " + e.getMessage()));
+      }
+      storable.add(type);
+    }
+    return codecForReading(type);
+  }
+
+  private ByteString head(FieldKind kind, String name) {
+    return share(FieldKeys.head(kind, name));
   }
 }

@@ -100,7 +100,8 @@ public final class GuardedState implements TurnState {
     }
   }
 
-  private <T extends Throwable> T remember(T thrown) {
+  /** Fails the turn, whatever the object's code does with the exception. */
+  <T extends Throwable> T remember(T thrown) {
     if (fault == null) {
       fault = thrown;
     }

@@ -3,16 +3,13 @@ package io.tenure.runtime.fields;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableLog;
 import io.tenure.runtime.UserObject;
-import io.tenure.runtime.binding.Codec;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /** A log is a key for each entry and one for its extent, which is all that an append reads. */
-public record StoredLog<E>(
-    UserObject object, ByteString extentKey, ByteString prefix, Codec codec, long keep)
-    implements DurableLog<E> {
-
+final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements DurableLog<E> {
   /** A new version of the class may keep far fewer entries; their removal is spread out. */
   private static final int MAX_DROPS_PER_APPEND = 16;
 
@@ -32,19 +29,27 @@ public record StoredLog<E>(
     }
   }
 
+  private final ByteString prefix;
+  private final long keep;
+
+  StoredLog(UserObject object, ByteString headKey, FieldCodec codec, ByteString prefix, long keep) {
+    super(object, headKey, codec);
+    this.prefix = prefix;
+    this.keep = keep;
+  }
+
   @Override
   public long append(E entry) {
-    ByteString json =
-        codec.encode(Objects.requireNonNull(entry, "a log's entries may not be null"));
-    GuardedState state = object.state();
+    ByteString stored = encode(Objects.requireNonNull(entry, "a log's entries may not be null"));
+    GuardedState state = state();
     Extent extent = extent();
     long end = extent.end() + 1;
     long start = Math.clamp(end - keep, extent.start(), extent.start() + MAX_DROPS_PER_APPEND);
     for (long index = extent.start(); index < start; index++) {
       state.delete(key(index));
     }
-    state.put(key(extent.end()), json);
-    state.put(extentKey, new Extent(start, end).encode());
+    state.put(key(extent.end()), stored);
+    state.put(headKey, new Extent(start, end).encode());
     return extent.end();
   }
 
@@ -58,7 +63,7 @@ public record StoredLog<E>(
     Extent extent = extent();
     return index < firstKept(extent) || index >= extent.end()
         ? null
-        : codec.decode(object.state().get(key(index)));
+        : decode(state().get(key(index)));
   }
 
   @Override
@@ -67,10 +72,13 @@ public record StoredLog<E>(
     long start = Math.max(from, firstKept(extent));
     long end = Math.min(to, extent.end());
     int count = start < end ? Math.toIntExact(end - start) : 0;
-    return codec.decodeValues(
-        count == 0
-            ? List.of()
-            : object.state().range(key(start), key(end), count, /* downwards= */ false));
+    List<E> entries = new ArrayList<>();
+    if (count > 0) {
+      for (var entry : state().range(key(start), key(end), count, /* downwards= */ false)) {
+        entries.add(decode(entry.getValue()));
+      }
+    }
+    return entries;
   }
 
   private long firstKept(Extent extent) {
@@ -78,7 +86,7 @@ public record StoredLog<E>(
   }
 
   private Extent extent() {
-    return Extent.decode(object.state().get(extentKey));
+    return Extent.decode(state().get(headKey));
   }
 
   private ByteString key(long index) {

@@ -4,33 +4,46 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Range;
 import io.tenure.runtime.UserObject;
-import io.tenure.runtime.binding.Codec;
 import java.util.Objects;
 import java.util.SequencedMap;
 
-/** A map is the keys with one prefix. Its writes read nothing, so they never wait for storage. */
-public record StoredMap<V>(UserObject object, ByteString prefix, Codec codec)
-    implements DurableMap<V> {
+/** A map is the keys with one prefix. A write reads no entry, so it does not wait for storage. */
+final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V> {
+  private static final ByteString WRITTEN = ByteString.copyFrom(new byte[1]);
+
+  final ByteString prefix;
+  private boolean hasHead;
+
+  StoredMap(UserObject object, ByteString headKey, FieldCodec codec, ByteString prefix) {
+    super(object, headKey, codec);
+    this.prefix = prefix;
+  }
+
   @Override
   public V get(String key) {
-    ByteString stored = object.state().get(storedKey(key));
-    return stored == null ? null : codec.decode(stored);
+    ByteString stored = state().get(storedKey(key));
+    return stored == null ? null : decode(stored);
   }
 
   @Override
   public boolean containsKey(String key) {
-    return object.state().get(storedKey(key)) != null;
+    return state().get(storedKey(key)) != null;
   }
 
   @Override
   public void put(String key, V value) {
     Objects.requireNonNull(value, "a map's values may not be null");
-    object.state().put(storedKey(key), codec.encode(value));
+    GuardedState state = state();
+    state.put(storedKey(key), encode(value));
+    if (!hasHead && state.get(headKey) == null) {
+      state.put(headKey, WRITTEN);
+    }
+    hasHead = true;
   }
 
   @Override
   public void remove(String key) {
-    object.state().delete(storedKey(key));
+    state().delete(storedKey(key));
   }
 
   @Override

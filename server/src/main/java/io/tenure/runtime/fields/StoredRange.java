@@ -3,7 +3,6 @@ package io.tenure.runtime.fields;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Range;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,14 +57,13 @@ record StoredRange<V>(StoredMap<V> map, ByteString lower, ByteString upper) impl
     }
     return limit == 0 || ORDER.compare(lower, upper) >= 0
         ? List.of()
-        : map.object().state().range(lower, upper, limit, downwards);
+        : map.state().range(lower, upper, limit, downwards);
   }
 
   private SequencedMap<String, V> decode(List<Map.Entry<ByteString, ByteString>> stored) {
     LinkedHashMap<String, V> entries = LinkedHashMap.newLinkedHashMap(stored.size());
-    Iterator<V> values = map.codec().<V>decodeValues(stored).iterator();
     for (var entry : stored) {
-      entries.put(FieldKeys.mapKey(map.prefix(), entry.getKey()), values.next());
+      entries.put(FieldKeys.mapKey(map.prefix, entry.getKey()), map.decode(entry.getValue()));
     }
     return entries;
   }

@@ -7,6 +7,9 @@ import java.lang.management.ThreadInfo;
 
 /** A thread that runs the user's code: the loop's, or one to the side of it. */
 public final class TurnThread extends Thread {
+  /** Leaves room to read the most deeply nested value that can be stored, from deep in a turn. */
+  private static final long STACK_BYTES = 4 << 20;
+
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
@@ -28,7 +31,7 @@ public final class TurnThread extends Thread {
   }
 
   TurnThread(String name, Runnable work) {
-    super(name);
+    super(null, null, name, STACK_BYTES);
     this.work = work;
     setDaemon(true);
   }

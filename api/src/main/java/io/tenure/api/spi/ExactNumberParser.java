@@ -1,0 +1,99 @@
+package io.tenure.api.spi;
+
+import java.math.BigDecimal;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.InputCoercionException;
+import tools.jackson.core.util.JsonParserDelegate;
+
+/**
+ * Refuses the numbers that Jackson would change without a word: 200 as a byte, 1e999 or 1e-999 as a
+ * double, 16777217 as a float. Where the Java type is open, as in {@code Map<String, Object>}, a
+ * fraction that no double prints as becomes a BigDecimal.
+ */
+public final class ExactNumberParser extends JsonParserDelegate {
+  private final boolean mayRoundFractions;
+
+  /**
+   * @param mayRoundFractions whether a float or a double may take the nearest value to a fraction
+   *     that has more digits than it can hold
+   */
+  public ExactNumberParser(JsonParser parser, boolean mayRoundFractions) {
+    super(parser);
+    this.mayRoundFractions = mayRoundFractions;
+  }
+
+  /** Applies the rules of {@code original} to tokens that were copied from it. */
+  static JsonParser like(JsonParser original, JsonParser copy) {
+    return original instanceof ExactNumberParser exact
+        ? new ExactNumberParser(copy, exact.mayRoundFractions)
+        : copy;
+  }
+
+  @Override
+  public byte getByteValue() {
+    int value = getIntValue();
+    if (value != (byte) value) {
+      throw doesNotFit(Byte.class);
+    }
+    return (byte) value;
+  }
+
+  @Override
+  public float getFloatValue() {
+    float value = Float.parseFloat(getString());
+    if (!fits(value, Float.toString(value))) {
+      throw doesNotFit(Float.class);
+    }
+    return value;
+  }
+
+  @Override
+  public double getDoubleValue() {
+    double value = Double.parseDouble(getString());
+    if (!fits(value, Double.toString(value))) {
+      throw doesNotFit(Double.class);
+    }
+    return value;
+  }
+
+  @Override
+  public NumberTypeFP getNumberTypeFP() {
+    return needsDecimal() ? NumberTypeFP.BIG_DECIMAL : super.getNumberTypeFP();
+  }
+
+  @Override
+  public Number getNumberValue() {
+    return needsDecimal() ? getDecimalValue() : super.getNumberValue();
+  }
+
+  private boolean needsDecimal() {
+    if (!hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+      return false;
+    }
+    double value = Double.parseDouble(getString());
+    return !isSameNumber(value, Double.toString(value));
+  }
+
+  private boolean fits(double value, String printed) {
+    boolean mayRound = mayRoundFractions && hasToken(JsonToken.VALUE_NUMBER_FLOAT);
+    return (mayRound && value != 0 && Double.isFinite(value)) || isSameNumber(value, printed);
+  }
+
+  /** Whether the token is this value, either exactly or in the shortest form that identifies it. */
+  private boolean isSameNumber(double value, String printed) {
+    try {
+      var given = new BigDecimal(getString());
+      return given.compareTo(new BigDecimal(printed)) == 0
+          || given.compareTo(new BigDecimal(value)) == 0;
+    } catch (NumberFormatException _) {
+      // The value is infinite, or the exponent is beyond even BigDecimal.
+      return false;
+    }
+  }
+
+  private InputCoercionException doesNotFit(Class<?> type) {
+    return new InputCoercionException(
+        this, "the number does not fit a " + type.getSimpleName(), currentToken(), type);
+  }
+}

@@ -1,0 +1,125 @@
+package io.tenure.api.spi;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DatabindException;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.bean.BeanSerializerBase;
+import tools.jackson.databind.ser.impl.UnknownSerializer;
+import tools.jackson.databind.ser.jdk.JDKKeySerializers;
+import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
+import tools.jackson.databind.util.ClassUtil;
+
+/** Refuses to write the values of which Jackson would show only a part. */
+final class LossGuard extends ValueSerializerModifier {
+  private static final long serialVersionUID = 1;
+
+  @Override
+  public ValueSerializer<?> modifySerializer(
+      SerializationConfig config, BeanDescription.Supplier bean, ValueSerializer<?> standard) {
+    Class<?> type = bean.getBeanClass();
+    boolean isBean = standard instanceof BeanSerializerBase;
+    if (!isBean && standard != null && !(standard instanceof UnknownSerializer)) {
+      return standard;
+    } else if (ClassUtil.isJDKClass(type) && bean.getType().isConcrete() && type != Object.class) {
+      return new Refusal(type, "is a class of the JDK that has no form in JSON");
+    } else if (!isBean && (type.isHidden() || type.isAnonymousClass())) {
+      return new Refusal(type, "is a lambda or an anonymous class without members");
+    }
+    var names = new HashSet<String>();
+    for (Field field : userFields(type)) {
+      if (!names.add(field.getName())) {
+        return new Refusal(type, "has two fields named " + field.getName());
+      }
+    }
+    return standard;
+  }
+
+  @Override
+  public ValueSerializer<?> modifyCollectionSerializer(
+      SerializationConfig config,
+      CollectionType type,
+      BeanDescription.Supplier bean,
+      ValueSerializer<?> standard) {
+    return unlessExtended(type.getRawClass(), standard);
+  }
+
+  @Override
+  public ValueSerializer<?> modifyMapSerializer(
+      SerializationConfig config,
+      MapType type,
+      BeanDescription.Supplier bean,
+      ValueSerializer<?> standard) {
+    return unlessExtended(type.getRawClass(), standard);
+  }
+
+  /** Jackson's last resort for a key is toString, which need not show the whole of it. */
+  @Override
+  public ValueSerializer<?> modifyKeySerializer(
+      SerializationConfig config,
+      JavaType type,
+      BeanDescription.Supplier bean,
+      ValueSerializer<?> standard) {
+    boolean isComposite =
+        !ClassUtil.isJDKClass(type.getRawClass())
+            || (type.isContainerType() && !type.hasRawClass(byte[].class))
+            || type.isReferenceType();
+    return isComposite && !type.isEnumImplType() && standard instanceof JDKKeySerializers.Default
+        ? new Refusal(type.getRawClass(), "cannot be a key in JSON unless it has a @JsonKey method")
+        : standard;
+  }
+
+  /** A subclass of ArrayList or HashMap is written as its elements, without what it adds. */
+  private static ValueSerializer<?> unlessExtended(Class<?> type, ValueSerializer<?> standard) {
+    Class<?> base = type;
+    while (base != null && !ClassUtil.isJDKClass(base)) {
+      base = base.getSuperclass();
+    }
+    List<Field> added = userFields(type);
+    boolean holdsElementsItself =
+        base != null && base != Object.class && !Modifier.isAbstract(base.getModifiers());
+    return holdsElementsItself && !added.isEmpty() && ClassUtil.isJacksonStdImpl(standard)
+        ? new Refusal(
+            type, "is a collection, so JSON has no place for " + added.getFirst().getName())
+        : standard;
+  }
+
+  private static List<Field> userFields(Class<?> type) {
+    var fields = new ArrayList<Field>();
+    for (Class<?> each = type;
+        each != null && !ClassUtil.isJDKClass(each);
+        each = each.getSuperclass()) {
+      Arrays.stream(each.getDeclaredFields())
+          .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
+          .filter(field -> !field.isSynthetic())
+          .forEach(fields::add);
+    }
+    return fields;
+  }
+
+  /** Fails only once there is a value, so that the error has the path to it. */
+  private static final class Refusal extends ValueSerializer<Object> {
+    private final String reason;
+
+    Refusal(Class<?> type, String why) {
+      this.reason =
+          (type.getSimpleName().isEmpty() ? type.getName() : type.getSimpleName()) + " " + why;
+    }
+
+    @Override
+    public void serialize(Object value, JsonGenerator out, SerializationContext context) {
+      throw DatabindException.from(out, reason);
+    }
+  }
+}

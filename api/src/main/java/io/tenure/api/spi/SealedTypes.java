@@ -1,0 +1,195 @@
+package io.tenure.api.spi;
+
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JacksonModule;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.deser.AbstractDeserializer;
+import tools.jackson.databind.deser.BeanDeserializerBuilder;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.introspect.VirtualAnnotatedMember;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.BeanPropertyWriter;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.VirtualBeanPropertyWriter;
+import tools.jackson.databind.util.SimpleBeanPropertyDefinition;
+import tools.jackson.databind.util.TokenBuffer;
+
+/**
+ * Lets sealed types travel as JSON without annotations. Each variant has a member {@code "@type"}
+ * with its simple name, wherever it appears. Jackson's own polymorphism goes by the declared type,
+ * and so would leave the name out of an event, or of a list whose element type was erased. A type
+ * that has {@code @JsonTypeInfo} is left to Jackson.
+ */
+final class SealedTypes {
+  private static final String MEMBER = "@type";
+
+  private SealedTypes() {}
+
+  static JacksonModule module() {
+    return new SimpleModule("sealed types")
+        .setSerializerModifier(new Writing())
+        .setDeserializerModifier(new Reading());
+  }
+
+  private static boolean needsName(MapperConfig<?> config, AnnotatedClass type) {
+    return isVariant(type.getRawType())
+        && config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, type) == null;
+  }
+
+  private static boolean isVariant(Class<?> type) {
+    return Stream.concat(Stream.of(type.getSuperclass()), Arrays.stream(type.getInterfaces()))
+        .filter(Objects::nonNull)
+        .anyMatch(Class::isSealed);
+  }
+
+  private static Stream<Class<?>> variantsOf(Class<?> type) {
+    if (type.isEnum() || !Modifier.isAbstract(type.getModifiers())) {
+      return Stream.of(type);
+    }
+    return type.isSealed()
+        ? Arrays.stream(type.getPermittedSubclasses()).flatMap(SealedTypes::variantsOf)
+        : Stream.empty();
+  }
+
+  private static final class Writing extends ValueSerializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public List<BeanPropertyWriter> orderProperties(
+        SerializationConfig config,
+        BeanDescription.Supplier bean,
+        List<BeanPropertyWriter> members) {
+      if (!needsName(config, bean.getClassInfo())) {
+        return members;
+      }
+      JavaType text = config.constructType(String.class);
+      var member =
+          new VirtualAnnotatedMember(bean.getClassInfo(), bean.getBeanClass(), MEMBER, text);
+      var all = new ArrayList<>(members);
+      all.addFirst(
+          new NameWriter(
+              SimpleBeanPropertyDefinition.construct(config, member), bean.getClassInfo(), text));
+      return all;
+    }
+  }
+
+  private static final class NameWriter extends VirtualBeanPropertyWriter {
+    NameWriter(BeanPropertyDefinition definition, AnnotatedClass owner, JavaType type) {
+      super(definition, owner.getAnnotations(), type);
+    }
+
+    @Override
+    protected Object value(Object bean, JsonGenerator out, SerializationContext context) {
+      return bean.getClass().getSimpleName();
+    }
+
+    @Override
+    public VirtualBeanPropertyWriter withConfig(
+        MapperConfig<?> config,
+        AnnotatedClass owner,
+        BeanPropertyDefinition property,
+        JavaType type) {
+      return this;
+    }
+  }
+
+  private static final class Reading extends ValueDeserializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public BeanDeserializerBuilder updateBuilder(
+        DeserializationConfig config,
+        BeanDescription.Supplier bean,
+        BeanDeserializerBuilder builder) {
+      if (needsName(config, bean.getClassInfo())) {
+        builder.addIgnorable(MEMBER);
+      }
+      return builder;
+    }
+
+    @Override
+    public ValueDeserializer<?> modifyDeserializer(
+        DeserializationConfig config,
+        BeanDescription.Supplier bean,
+        ValueDeserializer<?> standard) {
+      boolean isOurs =
+          standard instanceof AbstractDeserializer
+              && bean.getBeanClass().isSealed()
+              && config
+                      .getAnnotationIntrospector()
+                      .findPolymorphicTypeInfo(config, bean.getClassInfo())
+                  == null;
+      return isOurs ? new VariantReader(bean.getType()) : standard;
+    }
+  }
+
+  private static final class VariantReader extends ValueDeserializer<Object> {
+    private final JavaType sealed;
+    private final List<Class<?>> variants;
+
+    VariantReader(JavaType sealed) {
+      this.sealed = sealed;
+      this.variants = variantsOf(sealed.getRawClass()).distinct().toList();
+    }
+
+    @Override
+    public Object deserialize(JsonParser in, DeserializationContext context) {
+      if (in.hasToken(JsonToken.VALUE_STRING)) {
+        return context.readValue(in, theOnly(enumsWith(in.getString()), context));
+      }
+      TokenBuffer tokens = context.bufferAsCopyOfValue(in);
+      String name = nameIn(tokens.asParserOnFirstToken(context));
+      JavaType variant =
+          theOnly(variants.stream().filter(each -> each.getSimpleName().equals(name)), context);
+      return context.readValue(
+          ExactNumberParser.like(in, tokens.asParserOnFirstToken(context)), variant);
+    }
+
+    private Stream<Class<?>> enumsWith(String constant) {
+      return variants.stream()
+          .filter(Class::isEnum)
+          .filter(
+              type ->
+                  Arrays.stream(type.getEnumConstants())
+                      .anyMatch(each -> each.toString().equals(constant)));
+    }
+
+    private JavaType theOnly(Stream<Class<?>> candidates, DeserializationContext context) {
+      List<Class<?>> matches = candidates.toList();
+      if (matches.size() != 1) {
+        return context.reportInputMismatch(sealed, "'%s' must name one variant", MEMBER);
+      }
+      return context.constructSpecializedType(sealed, matches.getFirst());
+    }
+
+    /** Null if the value is not an object with that member. */
+    private static String nameIn(JsonParser in) {
+      if (in.hasToken(JsonToken.START_OBJECT)) {
+        for (String member = in.nextName(); member != null; member = in.nextName()) {
+          if (in.nextToken() == JsonToken.VALUE_STRING && member.equals(MEMBER)) {
+            return in.getString();
+          }
+          in.skipChildren();
+        }
+      }
+      return null;
+    }
+  }
+}

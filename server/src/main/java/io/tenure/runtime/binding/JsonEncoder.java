@@ -1,0 +1,105 @@
+package io.tenure.runtime.binding;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.api.Json;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.Violation;
+import io.tenure.runtime.values.UnfitValue;
+import java.io.OutputStream;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ObjectWriter;
+
+/** Writes results or events as JSON of a bounded size. Making one may run the user's code. */
+public final class JsonEncoder {
+  public static final JsonEncoder EVENTS =
+      new JsonEncoder(Object.class, "an event", Limits.VALUE_BYTES);
+
+  private final ObjectWriter writer;
+  private final String what;
+  private final int limitBytes;
+
+  private JsonEncoder(Type type, String what, int limitBytes) {
+    this.writer = JsonMapping.VALUES.writerFor(JsonMapping.VALUES.constructType(type));
+    this.what = what;
+    this.limitBytes = limitBytes;
+  }
+
+  /** A result shows all of its class, not just what was declared. */
+  static JsonEncoder forResults(JavaType type) {
+    boolean exact = type.isContainerType() || type.isReferenceType() || type.isFinal();
+    return new JsonEncoder(
+        exact && !type.hasRawClass(void.class) ? type : Object.class,
+        "the result",
+        Limits.RESULT_BYTES);
+  }
+
+  /** Loads Jackson's classes now, so that the first turn is not taken for a slow one. */
+  public static void warmUp() {
+    record Sample(long number, List<String> texts, Json any) {}
+    ByteString json = EVENTS.encode(new Sample(1, List.of("text"), Json.parse("{}")));
+    JsonMapping.ARGUMENTS.readValue(json.toByteArray(), Sample.class);
+  }
+
+  public ByteString encode(Object value) {
+    if (value instanceof Long number) {
+      return ByteString.copyFromUtf8(number.toString());
+    }
+    var out = new Output();
+    try {
+      writer.writeValue(out, value);
+    } catch (JacksonException e) {
+      if (e.getCause() != null && !(e.getCause() instanceof JacksonException)) {
+        // The user's own code threw, or the limit was passed.
+        throw e;
+      }
+      String reason =
+          e instanceof StreamConstraintsException
+              ? "it contains itself, or is nested too deeply"
+              : e.getOriginalMessage();
+      throw new Violation(
+          Limits.shorten(
+              "%s, a %s, cannot be sent as JSON: %s"
+                  .formatted(
+                      what,
+                      value.getClass().getSimpleName(),
+                      UnfitValue.of(reason, e).getMessage())));
+    }
+    return out.toByteString();
+  }
+
+  /** Fails as soon as the limit is passed, rather than once the heap is full. */
+  private final class Output extends OutputStream {
+    private byte[] bytes = {};
+    private int size;
+
+    @Override
+    public void write(int oneByte) {
+      write(new byte[] {(byte) oneByte}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] more, int offset, int length) {
+      if (length > limitBytes - size) {
+        throw new Violation(what + " is larger than " + (limitBytes >> 20) + " MiB");
+      }
+      if (length > bytes.length - size) {
+        // A small value arrives in one piece, and so gets an array of just its size.
+        bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * size));
+      }
+      System.arraycopy(more, offset, bytes, size, length);
+      size += length;
+    }
+
+    ByteString toByteString() {
+      return UnsafeByteOperations.unsafeWrap(
+          size == bytes.length ? bytes : Arrays.copyOf(bytes, size));
+    }
+  }
+}

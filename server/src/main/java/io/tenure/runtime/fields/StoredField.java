@@ -1,0 +1,114 @@
+package io.tenure.runtime.fields;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.TypeOf;
+import io.tenure.api.Versioned;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.UserObject;
+import io.tenure.runtime.Violation;
+import io.tenure.runtime.values.UnfitValue;
+import java.lang.reflect.Type;
+import java.util.function.Function;
+
+/**
+ * What cells, maps and logs have in common: a name, a type of value, and migrations.
+ *
+ * <p>A value that cannot be written or read fails the whole turn, even if the object's code catches
+ * the exception. Otherwise it might take an unreadable value for a missing one, and overwrite it.
+ */
+abstract class StoredField<T, F> implements Versioned<T, F> {
+  /** The key that shows that a field of this kind and name has been written. */
+  final ByteString headKey;
+
+  private final UserObject object;
+  private FieldCodec codec;
+  private boolean isKindChecked;
+
+  StoredField(UserObject object, ByteString headKey, FieldCodec codec) {
+    this.object = object;
+    this.headKey = headKey;
+    this.codec = codec;
+  }
+
+  @Override
+  public <O> F migrate(int version, Class<O> oldType, Function<? super O, ? extends T> conversion) {
+    return migrateFrom(version, oldType, conversion);
+  }
+
+  @Override
+  public <O> F migrate(
+      int version, TypeOf<O> oldType, Function<? super O, ? extends T> conversion) {
+    return migrateFrom(version, oldType.type(), conversion);
+  }
+
+  @SuppressWarnings("unchecked") // Each subclass is the F that it names.
+  private F migrateFrom(int version, Type oldType, Function<?, ? extends T> conversion) {
+    FieldCodec old = object.fieldsBeingDeclared().codecForReading(oldType);
+    try {
+      codec = codec.withMigration(version, old, (Function<Object, ?>) conversion);
+    } catch (IllegalArgumentException e) {
+      throw new Violation(describe() + " " + e.getMessage());
+    }
+    return (F) this;
+  }
+
+  /** The running turn's state, once it is known to hold no other kind of field by this name. */
+  final GuardedState state() {
+    GuardedState state = object.state();
+    if (!isKindChecked) {
+      checkKind(state);
+      isKindChecked = true;
+    }
+    return state;
+  }
+
+  final ByteString encode(T value) {
+    try {
+      return codec.encode(value);
+    } catch (UnfitValue e) {
+      throw refusal("cannot store this", e);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The codec is that of T.
+  final T decode(ByteString stored) {
+    try {
+      return (T) codec.decode(stored);
+    } catch (UnfitValue e) {
+      throw refusal("needs a migration, or the code that wrote it, to be read as", e);
+    }
+  }
+
+  /** For a value that the present code has just encoded, before any migration was declared. */
+  @SuppressWarnings("unchecked")
+  final T decodeInitial(ByteString initial) {
+    return (T) codec.current().decode(initial);
+  }
+
+  /** Each kind has keys of its own, so a map that was a cell would otherwise just look empty. */
+  private void checkKind(GuardedState state) {
+    FieldKind own = FieldKind.of(headKey);
+    for (FieldKind other : FieldKind.ALL) {
+      if (other != own
+          && state.get(other.headKeyLike(headKey)) != null
+          && other.hasData(state, name())
+          && !own.hasData(state, name())) {
+        throw state.remember(new Violation(describe() + " is stored as a " + other));
+      }
+    }
+  }
+
+  private Violation refusal(String what, UnfitValue cause) {
+    String detail =
+        "%s %s %s: %s".formatted(describe(), what, codec.current().typeName(), cause.getMessage());
+    return object.state().remember(new Violation(Limits.shorten(detail), cause.getCause()));
+  }
+
+  private String name() {
+    return FieldKeys.fieldNameOf(headKey);
+  }
+
+  private String describe() {
+    return "the " + FieldKind.of(headKey) + " '" + Limits.shorten(name()) + "'";
+  }
+}

@@ -1,0 +1,73 @@
+package io.tenure.runtime.values;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Reads what a {@link ByteSink} wrote. Storage has checksums, so the bytes are trusted. */
+final class ByteSource {
+  private final byte[] bytes;
+  private int position;
+
+  ByteSource(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  int position() {
+    return position;
+  }
+
+  int readByte() {
+    return bytes[position++] & 0xff;
+  }
+
+  long readUnsigned() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7f) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+  }
+
+  int readCount() {
+    return Math.toIntExact(readUnsigned());
+  }
+
+  long readSigned() {
+    long zigzag = readUnsigned();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  long readFixed(int byteCount) {
+    long bits = 0;
+    for (int i = 0; i < byteCount; i++) {
+      bits |= (long) readByte() << (Byte.SIZE * i);
+    }
+    return bits;
+  }
+
+  byte[] readBytes() {
+    int length = readCount();
+    position += length;
+    return Arrays.copyOfRange(bytes, position - length, position);
+  }
+
+  String readText() {
+    int length = readCount();
+    position += length;
+    return new String(bytes, position - length, length, UTF_8);
+  }
+
+  /** Moves past the next text if it is this one, and says whether it was. */
+  boolean skipText(byte[] expected) {
+    int start = position;
+    int length = readCount();
+    boolean matches =
+        Arrays.equals(bytes, position, position + length, expected, 0, expected.length);
+    position = matches ? position + length : start;
+    return matches;
+  }
+}

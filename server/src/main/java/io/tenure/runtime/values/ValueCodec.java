@@ -1,0 +1,110 @@
+package io.tenure.runtime.values;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.api.Json;
+import io.tenure.runtime.Limits;
+import java.lang.reflect.Type;
+import java.util.List;
+
+/**
+ * Stores the values of one declared type.
+ *
+ * <p>A stored value starts with a marker byte and its version, which counts the migrations of its
+ * field from 1. A tagged value follows. Anything without the marker is JSON text, of version 1.
+ * Early releases stored all values so, and a field of type {@link Json} still does.
+ */
+public final class ValueCodec {
+  public static final int FIRST_VERSION = 1;
+
+  /** Without references a value may be larger than it is in storage. */
+  static final int MAX_CONTENTS_BYTES = 4 * Limits.VALUE_BYTES;
+
+  /** No JSON text starts with this byte. */
+  private static final int MARKER = 0x01;
+
+  private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
+
+  private final DeclaredType type;
+  private final boolean isJson;
+
+  public ValueCodec(DeclaredTypes types, Type type) {
+    this.type = types.of(type);
+    this.isJson = this.type.boxed == Json.class;
+  }
+
+  /** Loads the classes that a first use needs, so that no turn is taken for a slow one. */
+  public static void warmUp() {
+    record Sample(long number, List<String> texts, Json any) {}
+    var codec = new ValueCodec(new DeclaredTypes(Sample.class.getClassLoader()), Sample.class);
+    codec.decode(codec.encode(new Sample(1, List.of("text"), Json.parse("{}")), FIRST_VERSION));
+  }
+
+  public static int versionOf(ByteString stored) {
+    // Versions are below 128, and so take one byte.
+    return stored.byteAt(0) == MARKER ? stored.byteAt(1) : FIRST_VERSION;
+  }
+
+  /**
+   * Returns bytes from which {@link #decode} gives the same value.
+   *
+   * @param version from 1 to 127
+   * @throws UnfitValue if there are none
+   */
+  public ByteString encode(Object value, int version) {
+    if (isJson && version == FIRST_VERSION) {
+      return encodeJson((Json) value);
+    }
+    try {
+      var out = new ByteSink(Limits.VALUE_BYTES);
+      out.writeByte(MARKER);
+      out.writeByte(version);
+      var writer = new ValueWriter(out);
+      writer.write(value, type);
+      byte[] bytes = out.toByteArray();
+      if (writer.needsReadBack() || (value == null && type.generic.isPrimitive())) {
+        read(bytes);
+      }
+      return UnsafeByteOperations.unsafeWrap(bytes);
+    } catch (ByteSink.Full _) {
+      throw tooLarge();
+    }
+  }
+
+  /**
+   * Makes a new copy of a stored value, whatever its version.
+   *
+   * @throws UnfitValue if the type would change or lose any part of it
+   */
+  public Object decode(ByteString stored) {
+    if (stored.byteAt(0) == MARKER) {
+      return read(stored.toByteArray());
+    } else if (isJson) {
+      return stored.equals(JSON_NULL) ? null : JsonTexts.trusted(stored.toStringUtf8());
+    }
+    return StoredJson.read(stored.toStringUtf8(), type);
+  }
+
+  /** The name of the declared class. */
+  public String typeName() {
+    return type.toString();
+  }
+
+  private Object read(byte[] bytes) {
+    var in = new ByteSource(bytes);
+    in.readFixed(2);
+    return new ValueReader(in).read(type);
+  }
+
+  private static ByteString encodeJson(Json value) {
+    ByteString text = value == null ? JSON_NULL : ByteString.copyFromUtf8(value.toString());
+    if (text.size() > Limits.VALUE_BYTES) {
+      throw tooLarge();
+    }
+    return text;
+  }
+
+  private static UnfitValue tooLarge() {
+    return new UnfitValue("it is larger than " + (Limits.VALUE_BYTES >> 20) + " MiB");
+  }
+}

@@ -1,0 +1,130 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.DurableObject;
+import io.tenure.runtime.values.Description;
+import io.tenure.runtime.values.TypeGenerator;
+import io.tenure.runtime.values.TypeGenerator.Change;
+import io.tenure.runtime.values.TypeGenerator.Generated;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Compiles random types with awkward values, and sends them through storage, through JSON, and
+ * through random changes of the type. {@code -Dtenure.types=N} tries more of them.
+ */
+class GeneratedValuesTest {
+  private static final int TYPES = Integer.getInteger("tenure.types", 120);
+  private static final int DEPTH = 3;
+
+  private static final String OBJECT =
+      """
+      public static class Subject%1$d extends DurableObject {
+        %2$s
+        public static Object seen;
+        private final Cell<%3$s> cell = cell("cell", %3$s.class);
+        public static %3$s sample() { return %4$s; }
+        public void store() { cell.set(sample()); }
+        public void load() { seen = cell.get(); }
+        public void rewrite() { cell.set(cell.get()); }
+        public %3$s send() { emit(sample()); return sample(); }
+        public void take(%3$s value) { seen = value; }
+      }
+      """;
+
+  @TempDir Path folder;
+
+  @Test
+  void storedValue_comesBackAsWritten() throws Exception {
+    ClassLoader jar = compile(seed -> new TypeGenerator(seed, false, Change.NONE), true);
+    for (int seed = 0; seed < TYPES; seed++) {
+      var subject = new Subject(jar, seed);
+      subject.object.call("store");
+      subject.object.call("load");
+      assertThat(Description.of(subject.seen())).as("seed %d", seed).isEqualTo(Description.of(subject.sample()));
+    }
+  }
+
+  @Test
+  void resultOrEvent_sentBackAsAnArgument_isTheSameValue() throws Exception {
+    ClassLoader jar = compile(seed -> new TypeGenerator(seed, true, Change.NONE), true);
+    for (int seed = 0; seed < TYPES; seed++) {
+      var subject = new Subject(jar, seed);
+      Outcome sent = subject.object.run("send");
+      assertThat(sent).as("seed %d", seed).isInstanceOf(Outcome.Returned.class);
+      String json = ((Outcome.Returned) sent).json().toStringUtf8();
+      assertThat(subject.object.state.events).containsExactly(json);
+
+      var arguments = new Arguments(ByteString.copyFromUtf8("{\"value\":" + json + "}"), false);
+      assertThat(subject.object.run("take", arguments)).as("seed %d: %s", seed, json).isInstanceOf(Outcome.Returned.class);
+      assertThat(Description.of(subject.seen())).as("seed %d: %s", seed, json).isEqualTo(Description.of(subject.sample()));
+    }
+  }
+
+  @Test
+  void changedType_readsAllThatIsStoredOrRefuses() throws Exception {
+    List<Change> changes = List.of(Change.values()).subList(1, Change.values().length);
+    IntFunction<Change> changeOf = seed -> changes.get(seed % changes.size());
+    ClassLoader first = compile(seed -> new TypeGenerator(seed, false, Change.NONE), true);
+    ClassLoader next = compile(seed -> new TypeGenerator(seed, false, changeOf.apply(seed)), false);
+    Map<Change, Integer> refusals = new EnumMap<>(Change.class);
+    for (int seed = 0; seed < TYPES; seed++) {
+      var writer = new Subject(first, seed);
+      var reader = new Subject(next, seed);
+      writer.object.call("store");
+      reader.object.state = writer.object.state;
+      if (reader.object.run("load") instanceof Outcome.Failed(String detail)) {
+        assertThat(detail).as("seed %d", seed).containsPattern("needs a migration.* T\\d+\\.m\\d");
+        assertThat(reader.object.run("rewrite")).isInstanceOf(Outcome.Failed.class);
+        refusals.merge(changeOf.apply(seed), 1, Integer::sum);
+      } else {
+        reader.object.call("rewrite");
+        reader.object.call("load");
+        assertThat(Description.ofAnyIntegerWidth(reader.seen()))
+            .as("seed %d", seed)
+            .containsAll(Description.ofAnyIntegerWidth(writer.sample()));
+      }
+    }
+    assertThat(refusals).doesNotContainKey(Change.ADD_MEMBER).hasSize(changes.size() - 1);
+  }
+
+  private ClassLoader compile(IntFunction<TypeGenerator> generators, boolean withValues) throws IOException {
+    var source = new StringBuilder(TypeGenerator.PRELUDE);
+    for (int seed = 0; seed < TYPES; seed++) {
+      TypeGenerator generator = generators.apply(seed);
+      Generated root = generator.root(DEPTH);
+      String sample = withValues ? root.values().get() : "null";
+      source.append(OBJECT.formatted(seed, generator.declarations(), root.name(), sample));
+    }
+    Path classes = Jars.classes(folder, "App", source.toString(), "-parameters", "-nowarn");
+    return new URLClassLoader(new URL[] {classes.toUri().toURL()}, DurableObject.class.getClassLoader());
+  }
+
+  private static final class Subject {
+    final Class<?> type;
+    final TestObject object;
+
+    Subject(ClassLoader jar, int seed) throws ClassNotFoundException {
+      type = jar.loadClass("App$Subject" + seed);
+      object = TestObject.of(type);
+    }
+
+    Object sample() throws ReflectiveOperationException {
+      return type.getMethod("sample").invoke(null);
+    }
+
+    Object seen() throws ReflectiveOperationException {
+      return type.getField("seen").get(null);
+    }
+  }
+}
