@@ -53,6 +53,7 @@ final class Calls {
   private final Seat seat;
   private final Fuse fuse;
   private final Slack slack;
+  private final LogMatching matching;
   private final AtomicLong nextId;
   private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
@@ -60,7 +61,8 @@ final class Calls {
   /**
    * @param firstId random, so that a reply to an earlier start matches no call of this one
    */
-  Calls(Seat seat, Fuse fuse, Slack slack, long firstId) {
+  Calls(Seat seat, Fuse fuse, Slack slack, LogMatching matching, long firstId) {
+    this.matching = matching;
     this.slack = slack;
     this.seat = seat;
     this.fuse = fuse;
@@ -118,6 +120,9 @@ final class Calls {
           reply.hasError()
               ? ErrorResponse.parseFrom(reply.getError())
               : call.response.parseFrom(reply.getBody());
+      if (reply.hasConflict() && response instanceof AppendEntriesResponse refusal) {
+        response = matching.narrow(refusal, reply.getConflict());
+      }
       boolean counts =
           !call.isPreVote
               || (response instanceof RequestVoteResponse vote

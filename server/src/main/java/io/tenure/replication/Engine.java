@@ -28,6 +28,7 @@ final class Engine implements AutoCloseable {
   final Fuse fuse;
   final Calls calls;
   final RaftNode raft;
+  final LogMatching matching;
   final Syncs syncs;
   final CheckpointSchedule schedule;
   final Slack slack = new Slack();
@@ -38,8 +39,9 @@ final class Engine implements AutoCloseable {
   Engine(Seat seat, Fuse fuse, long firstCallId) {
     this.seat = seat;
     this.fuse = fuse;
-    this.calls = new Calls(seat, fuse, slack, firstCallId);
     this.raft = new RaftNode(seat.shared().node(), seat.group(), this::term);
+    this.matching = new LogMatching(raft::termAt);
+    this.calls = new Calls(seat, fuse, slack, matching, firstCallId);
     this.syncs =
         new Syncs(
             fuse,

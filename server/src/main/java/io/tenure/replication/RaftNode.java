@@ -1,5 +1,6 @@
 package io.tenure.replication;
 
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotExecutorImpl;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
@@ -113,6 +114,16 @@ final class RaftNode {
   /** Raft's own entries count too. */
   long lastApplied() {
     return applying.getLastAppliedIndex();
+  }
+
+  /** 0 if the log does not hold that entry. */
+  long termAt(long index) {
+    return log.getTerm(index);
+  }
+
+  /** The last entry that the newest checkpoint stands for, or 0 if there is none. */
+  long checkpointIndex() {
+    return Internals.<SnapshotExecutorImpl>field(node, "snapshotExecutor").getLastSnapshotIndex();
   }
 
   boolean isFollower() {

@@ -33,6 +33,15 @@ record Responder(Seat seat, Fuse fuse, String peer, long callId) implements RpcC
     seat.send(peer, reply(callId, said));
   }
 
+  /** Refuses an append, and says where the two logs may meet. */
+  void sendMismatch(Message refusal, RaftMessage.Conflict conflict) {
+    if (!fuse.isBlown()) {
+      RaftMessage.Builder message = reply(callId, refusal);
+      message.getReplyBuilder().setConflict(conflict);
+      seat.send(peer, message);
+    }
+  }
+
   @Override
   public String getRemoteAddress() {
     return peer;

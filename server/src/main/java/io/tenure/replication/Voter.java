@@ -1,5 +1,6 @@
 package io.tenure.replication;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -106,8 +107,18 @@ final class Voter {
     if (request.getTerm() == engine.term()) {
       stagger.contented(now());
     }
-    if (response != null) {
-      responder.sendResponse(response);
+    if (!LogMatching.isMismatch(response)) {
+      if (response != null) {
+        responder.sendResponse(response);
+      }
+      return;
+    }
+    long checkpointIndex = engine.raft.checkpointIndex();
+    if (request.getPrevLogIndex() > 0 && request.getPrevLogIndex() < checkpointIndex) {
+      append(engine.matching.after(checkpointIndex, request), responder);
+    } else {
+      long lastIndex = ((AppendEntriesResponse) response).getLastLogIndex();
+      responder.sendMismatch(response, engine.matching.conflictWith(request, lastIndex));
     }
   }
 

@@ -1,0 +1,82 @@
+package io.tenure.replication;
+
+import static io.tenure.replication.Group.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.tenure.wire.Address;
+import io.tenure.wire.RaftMessage;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class DivergentLogTest extends GroupTestBase {
+  /** So few and so short that no checkpoint is made, which would hide the search. */
+  private static final int TAIL_ENTRIES = 150;
+
+  @Test
+  void oldLeaderReturnsWithALongUncommittedTail_itIsFoundInAFewRefusals() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    group.network.isolate("a");
+    for (int i = 0; i < TAIL_ENTRIES; i++) {
+      group.notebook("a").propose("lost");
+    }
+    String leader = group.awaitLeader("b", "c");
+    for (int i = 0; i < TAIL_ENTRIES; i++) {
+      group.saved.add("kept");
+      group.notebook(leader).propose("kept");
+    }
+    group.awaitAllSavedOn("b", "c");
+    // A new leader starts its search from the end of its log.
+    group.stop(leader);
+    group.start(leader);
+    AtomicInteger refusals = new AtomicInteger();
+    group.network.tamper(
+        message -> {
+          refusals.addAndGet(LogMatching.isMismatch(response(message)) ? 1 : 0);
+          return message;
+        });
+
+    group.network.rejoin("a");
+
+    group.awaitAllSavedOn("a");
+    assertThat(refusals).hasValueBetween(1, 20);
+  }
+
+  @Test
+  void appendBuildsOnAnEntryThatTheFollowerHasCompacted_itIsAccepted() {
+    AtomicReference<RaftMessage> append = new AtomicReference<>();
+    group.write("a", 1);
+    group.network.tamper(
+        message -> {
+          if (message instanceof RaftMessage raft && raft.getCall().getBody().size() > 1000) {
+            append.compareAndSet(null, raft);
+          }
+          return message;
+        });
+    group.write("a", 1);
+    group.writePastCheckpoints("a", 4);
+    group.awaitAllSavedOn("c");
+    await().until(() -> group.status("c").checkpoints() >= 2);
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    group.network.listen(Address.raft("echo"), (_, message) -> reply.complete(message));
+
+    group.network.outbox(Address.raft("echo")).send(Address.raft("c"), append.get());
+
+    await().until(reply::isDone);
+    assertThat(response(reply.join()).getSuccess()).isTrue();
+  }
+
+  private static AppendEntriesResponse response(Message message) {
+    try {
+      return AppendEntriesResponse.parser()
+          .parsePartialFrom(((RaftMessage) message).getReply().getBody());
+    } catch (InvalidProtocolBufferException _) {
+      return AppendEntriesResponse.getDefaultInstance();
+    }
+  }
+}
