@@ -52,9 +52,8 @@ The horizon follows a *key clock* that is kept in the log. Getting that right to
 3. So could one that had merely stood still while wall clocks were behind: `torture` saw results expire after 36 s
    of a 40 s window. Now each step is short, and no longer than the monotonic time since the last.
 
-The price is that lost time is never made up. After an outage of a day, a shard keeps results for a day and an
-hour, for good. That costs disk and nothing else, but it should get a remedy: letting the clock gain 1% would cure
-it, at the risk that a wall clock which stays wrong for days starts to refuse fresh keys.
+The price is that lost time is never made up: after an outage of a day, the key clock is a day behind for good, and every
+fresh UUIDv7 seems to come from the future. [Four wrong answers](wrong-answers.md) says how such keys are now filed.
 
 ## What else is recorded
 

@@ -54,11 +54,18 @@ final class Feed {
     }
   }
 
+  /**
+   * The owner has named its last event since this seat asked to join. So a subscriber that claims a
+   * later one has it from some other history, such as another cluster's, and has to reload.
+   */
   void add(Seat seat) {
-    seat.next = seat.after.orElse(latest) + 1;
+    long after = seat.after.orElse(latest);
+    seat.next = Math.min(after, latest) + 1;
     seats.add(seat);
-    seat.subscriber.joined(seat.next - 1);
-    if (seat.next <= latest) {
+    seat.subscriber.joined(after);
+    if (after > latest) {
+      seat.subscriber.reset(latest);
+    } else if (after < latest) {
       behind.add(seat);
     }
   }

@@ -91,10 +91,26 @@ final class Journey extends Pending implements Hosts.Listener {
     if (home != 0) {
       router.guesses.score(object(), home, /* wasGuessed= */ false);
       settle(home);
+    } else if (asksForUnknownRegion()) {
+      // The region matters only for a new name, and one replica's miss does not prove it new.
+      router.homes.confirm(object(), () -> !isFinished(), this::settleOrRefuseRegion);
     } else {
       // Only a host can tell whether the call is sound, and whether it writes.
       String here = router.context.self().getRegion();
       sendToCandidate(router.context.layout().shardForNew(object(), here), 0);
+    }
+  }
+
+  private boolean asksForUnknownRegion() {
+    return !invocation.home().isEmpty()
+        && !router.context.layout().regions().contains(invocation.home());
+  }
+
+  private void settleOrRefuseRegion(int home) {
+    if (home != 0) {
+      settle(home);
+    } else {
+      fail(Code.BAD_REQUEST, "Tenure-Home must be one of " + router.context.layout().regions());
     }
   }
 

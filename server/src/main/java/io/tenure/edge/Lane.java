@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** The edge role on one thread. Call it only from its loop. */
@@ -98,11 +97,6 @@ public final class Lane implements Receiver {
     return rooms
         .computeIfAbsent(object, _ -> new Room(object, router, asker, () -> rooms.remove(object)))
         .join(subscriber, home, after);
-  }
-
-  /** The regions that a new object may be asked to live in; none until the node has a map. */
-  public Set<String> regions() {
-    return context.layout().regions();
   }
 
   /** How long a request may be left unread, for the sake of reading several at once. */

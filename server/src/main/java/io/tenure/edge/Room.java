@@ -81,16 +81,22 @@ final class Room implements Hosts.Listener {
   private void askOwner() {
     asking = true;
     List<Seat> joiners = List.copyOf(joining);
+    String home = joiners.isEmpty() ? "" : joiners.getFirst().home;
     Subscribe subscribe =
         subscription != null
             ? null
             : Subscribe.newBuilder().setReplaces(lastSubscriptionId).build();
     new Journey(
             router,
-            Invocation.join(object, joiners.isEmpty() ? "" : joiners.getFirst().home),
+            Invocation.join(object, home),
             subscribe,
             (result, reply, shard) -> {
-              List<Seat> waiting = joiners.stream().filter(joining::remove).toList();
+              // A region that does not exist is the mistake only of those who asked for it.
+              List<Seat> waiting =
+                  joiners.stream()
+                      .filter(seat -> result.code() != Code.BAD_REQUEST || seat.home.equals(home))
+                      .filter(joining::remove)
+                      .toList();
               if (result.code() == Code.OK) {
                 ownerAnswered(
                     waiting,

@@ -9,7 +9,10 @@ public interface Subscriber {
 
   void event(Event event);
 
-  /** Events up to this number are no longer kept. */
+  /**
+   * Events follow from the next number, and the subscriber has to reload the state. Either the
+   * events that it asked for are no longer kept, or it asked to start beyond the last.
+   */
   void reset(long number);
 
   /** The object is served where this edge cannot reach it. This is repeated until it leaves. */

@@ -69,14 +69,6 @@ final class Inputs {
     return key;
   }
 
-  /** Empty if none was given. */
-  static String home(String region, Set<String> regions) throws Refusal {
-    if (region != null && !regions.isEmpty() && !regions.contains(region)) {
-      throw Refusal.badRequest("Tenure-Home must be one of " + regions);
-    }
-    return region == null ? "" : region;
-  }
-
   static boolean isQuorumRead(String header) throws Refusal {
     if (header != null && !header.equalsIgnoreCase("quorum") && !header.equalsIgnoreCase("lease")) {
       throw Refusal.badRequest("Tenure-Read must be 'quorum' or 'lease'");

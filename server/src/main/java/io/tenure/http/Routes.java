@@ -102,10 +102,11 @@ final class Routes {
     }
     HttpHeaders headers = request.headers();
     String object = Inputs.object(segments[0], segments[1]);
-    String home = Inputs.home(headers.get(HOME), edge().regions());
+    String home = headers.get(HOME, "");
+    Lane edge = edge();
     if (segments.length == 2) {
       var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
-      socket.seated(lane.join(object, home, Inputs.after(query), socket));
+      socket.seated(edge.join(object, home, Inputs.after(query), socket));
       return;
     }
     allow(request, POST, GET, HEAD);
@@ -120,7 +121,7 @@ final class Routes {
             isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)));
-    lane.call(client.share, invocation, result -> client.respond(Responses.of(result)));
+    edge.call(client.share, invocation, result -> client.respond(Responses.of(result)));
   }
 
   private static ByteString bodyOf(FullHttpRequest request) {

@@ -9,13 +9,21 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Moves a shard's key clock along with the wall clock, in small steps, each no longer than the
+ * Decides when a shard's leader moves the key clock, by which idempotency keys expire and
+ * quarantines end. The clock follows the wall clock in small steps, each no longer than the
  * monotonic time since the last. Time that it has missed is never made up, so whatever wall clocks
  * do, no result is dropped before its window has passed.
+ *
+ * <p>The window is a setting of each store, and the leader's is the one in force. A leader whose
+ * window differs from the one in the log says so at once, with a step of its own.
  */
 final class KeyClockKeeper {
   private static final int STEPS_PER_WINDOW = 120;
   private static final long MIN_STEP_MILLIS = 250;
+
+  /** Quarantines are timed by this clock too, so a long window must not make it coarse. */
+  private static final long MAX_STEP_MILLIS = 30_000;
+
   private static final long PROPOSE_AGAIN_NANOS = MILLISECONDS.toNanos(MIN_STEP_MILLIS);
 
   private final Loop loop;
@@ -31,13 +39,20 @@ final class KeyClockKeeper {
     this.proposedNanos = loop.nanoTime() - PROPOSE_AGAIN_NANOS;
   }
 
-  /** The most that the clock moves at once, and so the most that its next reading can be ahead. */
-  static long longestStepMillis(long windowMillis) {
-    return 4 * stepMillis(windowMillis);
+  /** The window that is in force in the log. */
+  static long windowMillis(KeyClock clock) {
+    return clock.getWindowMillis() != 0
+        ? clock.getWindowMillis()
+        : clock.getNowMillis() - clock.getHorizonMillis();
+  }
+
+  /** The most that the clock's next reading can be, whichever leader takes that step. */
+  static long latestNextMillis(KeyClock clock) {
+    return clock.getNowMillis() + 4 * stepMillis(windowMillis(clock));
   }
 
   private static long stepMillis(long windowMillis) {
-    return Math.max(MIN_STEP_MILLIS, windowMillis / STEPS_PER_WINDOW);
+    return Math.clamp(windowMillis / STEPS_PER_WINDOW, MIN_STEP_MILLIS, MAX_STEP_MILLIS);
   }
 
   /** To be called at the start, and after every entry. */
@@ -52,12 +67,18 @@ final class KeyClockKeeper {
   /** The step that the leader should propose now, if one is due. */
   Optional<KeyClock> due(KeyClock clock) {
     long elapsedMillis = NANOSECONDS.toMillis(loop.nanoTime() - observedNanos);
-    long furthestMillis = observedMillis + Math.min(elapsedMillis, longestStepMillis(windowMillis));
+    long furthestMillis = Math.min(observedMillis + elapsedMillis, latestNextMillis(clock));
     long nowMillis =
         observedMillis == 0 ? loop.wallMillis() : Math.min(loop.wallMillis(), furthestMillis);
+    boolean goesBack =
+        nowMillis < observedMillis - windowMillis / 2 && !KeyRecords.hasForgotten(clock);
+    if (!goesBack) {
+      nowMillis = Math.max(nowMillis, observedMillis);
+    }
     boolean isDue =
-        nowMillis >= observedMillis + stepMillis(windowMillis)
-            || (nowMillis < observedMillis - windowMillis / 2 && !KeyRecords.hasForgotten(clock));
+        goesBack
+            || nowMillis >= observedMillis + stepMillis(windowMillis)
+            || clock.getWindowMillis() != windowMillis;
     if (!isDue || loop.nanoTime() - proposedNanos < PROPOSE_AGAIN_NANOS) {
       return Optional.empty();
     }
@@ -67,6 +88,7 @@ final class KeyClockKeeper {
         KeyClock.newBuilder()
             .setNowMillis(nowMillis)
             .setHorizonMillis(Math.max(0, nowMillis - windowMillis))
+            .setWindowMillis(windowMillis)
             .build());
   }
 }

@@ -10,8 +10,18 @@ import io.tenure.wire.Lease;
 import java.nio.ByteBuffer;
 
 /**
- * What each idempotency key got. Results are dropped as the horizon passes them. A key that carries
- * its time is then refused by that time alone; any other leaves a mark by which to refuse it.
+ * What each idempotency key got. Results are filed by time, and dropped as the horizon passes them.
+ * A key is never applied again after that, and there are three ways to know it:
+ *
+ * <ul>
+ *   <li>A UUIDv7 is filed under the time that it carries, and is later refused by that time alone.
+ *   <li>An opaque key is filed under the key clock's time, and leaves a mark for good.
+ *   <li>A UUIDv7 that is more than a window ahead of the key clock is filed like an opaque key, or
+ *       its sender could have the result kept for ever. Its mark lies where the result would have
+ *       been, and so goes when the key's own time is enough to refuse it.
+ * </ul>
+ *
+ * <p>No key is refused for being early, since nobody can tell whose clock is wrong.
  */
 final class KeyRecords {
   private final Table table;
@@ -29,60 +39,84 @@ final class KeyRecords {
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
   void add(String object, KeyRecord record, Lease.Builder lease) {
     String key = record.getKey();
-    long millis = Keys.timeOf(key);
-    if (millis == Keys.NO_TIME) {
-      millis = clock.getNowMillis() == 0 ? record.getRecordedMillis() : latestNowMillis();
-      table.put(Rows.keyMark(object, key), ByteBuffer.allocate(Long.BYTES).putLong(millis).array());
+    long keyMillis = Keys.timeOf(key);
+    long presentMillis =
+        clock.getNowMillis() == 0
+            ? record.getRecordedMillis()
+            : KeyClockKeeper.latestNextMillis(clock);
+    if (keyMillis == Keys.NO_TIME) {
       lease.setHasOpaqueKeys(true);
-    } else {
-      lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), millis));
+      byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(presentMillis).array();
+      table.put(Rows.keyMark(object, key), mark);
+      file(Rows.markedKeyResult(presentMillis, object, key), presentMillis, record);
+      return;
     }
+    lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), keyMillis));
+    byte[] row = Rows.keyResult(keyMillis, object, key);
+    if (keyMillis > presentMillis + KeyClockKeeper.windowMillis(clock)) {
+      table.put(row, KeyRecord.newBuilder().setFiledMillis(presentMillis).build().toByteArray());
+      file(Rows.markedKeyResult(presentMillis, object, key), presentMillis, record);
+    } else {
+      file(row, keyMillis, record);
+    }
+  }
+
+  private void file(byte[] row, long millis, KeyRecord record) {
     if (clock.getFirstKeyMillis() == 0 || millis + 1 < clock.getFirstKeyMillis()) {
       save(clock.toBuilder().setFirstKeyMillis(millis + 1));
     }
     if (millis >= clock.getHorizonMillis()) {
-      byte[] result = record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray();
-      table.put(Rows.keyResult(millis, object, key), result);
+      table.put(row, record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray());
     }
-  }
-
-  private long latestNowMillis() {
-    long windowMillis = clock.getNowMillis() - clock.getHorizonMillis();
-    return clock.getNowMillis() + KeyClockKeeper.longestStepMillis(windowMillis);
   }
 
   FoundKey find(String object, String key) {
-    long millis = Keys.timeOf(key);
-    if (millis == Keys.NO_TIME) {
+    long keyMillis = Keys.timeOf(key);
+    if (keyMillis == Keys.NO_TIME) {
       byte[] mark = table.get(Rows.keyMark(object, key));
-      if (mark == null) {
-        return FoundKey.getDefaultInstance();
-      }
-      millis = ByteBuffer.wrap(mark).getLong();
+      return mark == null
+          ? FoundKey.getDefaultInstance()
+          : findMarked(ByteBuffer.wrap(mark).getLong(), object, key);
     }
+    FoundKey found = read(Rows.keyResult(keyMillis, object, key), keyMillis);
+    long filedMillis = found.getRecord().getFiledMillis();
+    return filedMillis == 0 ? found : findMarked(filedMillis, object, key);
+  }
+
+  private FoundKey findMarked(long filedMillis, String object, String key) {
+    return read(Rows.markedKeyResult(filedMillis, object, key), filedMillis);
+  }
+
+  private FoundKey read(byte[] row, long millis) {
     if (millis < clock.getHorizonMillis()) {
       return FoundKey.newBuilder().setExpired(true).build();
     }
-    byte[] result = table.get(Rows.keyResult(millis, object, key));
+    byte[] result = table.get(row);
     return result == null
         ? FoundKey.getDefaultInstance()
         : FoundKey.newBuilder().setRecord(Records.parse(KeyRecord.parser(), result)).build();
   }
 
   /**
-   * Until something has been forgotten the horizon may also go back. That undoes the harm of a
-   * first leader whose wall clock was far ahead, which would otherwise refuse every key until that
-   * time.
+   * Takes a leader's step. Once something has been forgotten, neither the time nor the horizon goes
+   * back, but each moves on by itself: after the window was raised, the horizon waits and the time
+   * does not.
+   *
+   * <p>Until then both may go back. That undoes the harm of a first leader whose wall clock was far
+   * ahead, which would otherwise refuse every key until that time.
    */
-  void move(KeyClock next) {
+  void move(KeyClock step) {
+    KeyClock.Builder next = step.toBuilder().setFirstKeyMillis(clock.getFirstKeyMillis());
+    if (hasForgotten(clock)) {
+      next.setNowMillis(Math.max(step.getNowMillis(), clock.getNowMillis()));
+      next.setHorizonMillis(Math.max(step.getHorizonMillis(), clock.getHorizonMillis()));
+    }
     if (next.getHorizonMillis() > clock.getHorizonMillis()) {
       table.deleteRange(
           Rows.firstKeyResultAt(clock.getHorizonMillis()),
           Rows.firstKeyResultAt(next.getHorizonMillis()));
-    } else if (hasForgotten(clock)) {
-      return;
     }
-    save(next.toBuilder().setFirstKeyMillis(clock.getFirstKeyMillis()));
+    save(next);
   }
 
   static boolean hasForgotten(KeyClock clock) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.kv.Table;
 import io.tenure.wire.Hashes;
-import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -51,25 +50,40 @@ final class Rows {
     return start('k', object, keyBytes.length).put(keyBytes).array();
   }
 
-  /** Results sort by time first, so that one range deletion expires them for all objects. */
+  /**
+   * The result of a UUIDv7, under the time that it carries. Results sort by time first, so that one
+   * range deletion expires them for all objects.
+   */
   static byte[] keyResult(long millis, String object, String key) {
-    byte[] shortKey = shortened(key);
+    return result(millis, shortened(key), object);
+  }
+
+  /** The result of a key that is not filed under a time of its own, and so is spelled out. */
+  static byte[] markedKeyResult(long filedMillis, String object, String key) {
+    return result(filedMillis, spelledOut(key), object);
+  }
+
+  private static byte[] result(long millis, byte[] key, String object) {
     byte[] name = object.getBytes(UTF_8);
-    return ByteBuffer.allocate(1 + Long.BYTES + shortKey.length + name.length)
+    return ByteBuffer.allocate(1 + Long.BYTES + key.length + name.length)
         .put((byte) 'r')
         .putLong(millis)
-        .put(shortKey)
+        .put(key)
         .put(name)
         .array();
   }
 
   /** Of a UUIDv7 as it is usually written, only the ten bytes after its time. */
   private static byte[] shortened(String key) {
-    if (Keys.timeOf(key) == Keys.NO_TIME || !key.equals(key.toLowerCase(Locale.ROOT))) {
-      return start('"', key, 0).array();
+    if (!key.equals(key.toLowerCase(Locale.ROOT))) {
+      return spelledOut(key);
     }
     // These start with the version, 7, and so never with a quotation mark.
     return HexFormat.of().parseHex(key.substring(UUID_VERSION_AT).replace("-", ""));
+  }
+
+  private static byte[] spelledOut(String key) {
+    return start('"', key, 0).array();
   }
 
   static byte[] firstKeyResultAt(long millis) {

@@ -75,6 +75,13 @@ class GuessTest {
   }
 
   @Test
+  void clientNamesARegionThatIsGone_anObjectThatExistsIsFoundAllTheSame() {
+    create("c", 0, 1);
+
+    assertThat(write(0, "gone")).containsExactly("lookup", "call");
+  }
+
+  @Test
   void mostGuessesAreWrong_theEdgeAsksUntilMostWouldBeRight() {
     create("c", 0, 60);
     create("a", 60, 90);
