@@ -9,6 +9,7 @@ import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.jraft.RaftNode;
 import io.tenure.raft.jraft.Tuning;
 import io.tenure.raft.log.GroupCommit;
+import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.LogRecords;
 import io.tenure.raft.log.RaftLog;
 import io.tenure.raft.log.Slack;
@@ -38,6 +39,7 @@ public final class Engine implements AutoCloseable {
   public final FailureLatch latch;
   public final RaftCalls calls;
   public final RaftNode raft;
+  final LogMatching matching;
   final GroupCommit syncs;
   public final CheckpointSchedule schedule;
   final Slack slack = new Slack();
@@ -48,8 +50,9 @@ public final class Engine implements AutoCloseable {
   Engine(ReplicaContext context, FailureLatch latch, long firstCallId) {
     this.context = context;
     this.latch = latch;
-    this.calls = new RaftCalls(context, latch, slack, firstCallId);
     this.raft = new RaftNode(context.shared().node(), context.group(), this::term);
+    this.matching = new LogMatching(raft::termAt);
+    this.calls = new RaftCalls(context, latch, slack, matching, firstCallId);
     this.syncs =
         new GroupCommit(
             latch,
