@@ -127,6 +127,7 @@ paths:
                         alive: {type: boolean}
                         silentSeconds: {type: integer}
                         obstacle: {type: [string, "null"], description: Why it is not ready.}
+                        application: {type: [string, "null"], description: A digest of the jars that a host serves.}
                         cores: {type: number, description: Its CPU use.}
                         callsPerSecond: {type: integer, description: From an edge's clients.}
                         objects: {type: integer, description: In a host's memory.}

@@ -43,6 +43,7 @@ final class Problems {
     var problems = new Problems(nodes, groups);
     problems.findInGroups();
     problems.findInNodes();
+    DifferingJars.among(nodes).ifPresent(problems.found::add);
     return problems.found;
   }
 
@@ -109,7 +110,7 @@ final class Problems {
     }
   }
 
-  private static String some(List<String> names) {
+  static String some(List<String> names) {
     String first = names.stream().limit(MOST_NAMED).collect(joining(", "));
     return names.size() > MOST_NAMED
         ? first + " and " + (names.size() - MOST_NAMED) + " more"

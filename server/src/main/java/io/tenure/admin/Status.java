@@ -16,6 +16,7 @@ public record Status(
    *
    * @param state serving, draining, drained or removed
    * @param obstacle why it is not ready, or null
+   * @param application a digest of the jars that it serves as a host, or null
    * @param shards those that it serves as a host
    * @param hindrances why its duties cannot be taken off it, if they should be
    */
@@ -28,6 +29,7 @@ public record Status(
       boolean alive,
       long silentSeconds,
       String obstacle,
+      String application,
       double cores,
       int callsPerSecond,
       int objects,

@@ -64,6 +64,7 @@ final class Survey {
         sighting.getAlive(),
         sighting.getAlive() ? 0 : sighting.getSilentMillis() / 1000,
         nullIfEmpty(vitals.getObstacle()),
+        nullIfEmpty(vitals.getApplication()),
         vitals.getCpuPercent() / 100.0,
         vitals.getCallsPerSecond(),
         vitals.getObjects(),

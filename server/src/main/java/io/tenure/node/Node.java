@@ -67,7 +67,8 @@ final class Node implements NodeControls {
             wiring,
             folder,
             new Seeds(options.seeds, transport, links),
-            new VitalsMeter(meters, this::troubles));
+            new VitalsMeter(
+                meters, this::troubles, application.map(Application::digest).orElse("")));
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */

@@ -21,12 +21,14 @@ final class VitalsMeter {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final MeterRegistry meters;
   private final Supplier<List<String>> obstacles;
+  private final String application;
   private Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
   private long sampledNanos = System.nanoTime();
   private long cpuNanos = system.getProcessCpuTime();
   private double calls;
 
-  VitalsMeter(MeterRegistry meters, Supplier<List<String>> obstacles) {
+  VitalsMeter(MeterRegistry meters, Supplier<List<String>> obstacles, String application) {
+    this.application = application;
     this.meters = meters;
     this.obstacles = obstacles;
   }
@@ -51,6 +53,7 @@ final class VitalsMeter {
     return Vitals.newBuilder()
         .setCpuPercent((int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
+        .setApplication(application)
         .setObjects((int) objects)
         .setObstacle(obstacle.substring(0, Math.min(obstacle.length(), LONGEST_OBSTACLE)))
         .build();

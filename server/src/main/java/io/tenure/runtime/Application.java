@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import io.tenure.api.DurableObject;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.binding.JsonEncoder;
+import io.tenure.runtime.loading.JarDigest;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.JarScan;
 import io.tenure.runtime.sandbox.OwnThreads;
@@ -30,7 +31,10 @@ public final class Application {
   /** Null if the classes did not come from jars. */
   private JarLoader loader;
 
-  private Application(List<Class<?>> classes, JarLoader loader) {
+  private final String digest;
+
+  private Application(List<Class<?>> classes, JarLoader loader, String digest) {
+    this.digest = digest;
     this.loader = loader;
     for (Class<?> type : classes) {
       String name = typeName(type);
@@ -60,12 +64,17 @@ public final class Application {
     }
     JsonEncoder.warmUp();
     ValueCodec.warmUp();
-    return new Application(classes, loader);
+    return new Application(classes, loader, JarDigest.of(jars));
   }
 
   /** Serves classes that are loaded already, and whose loops therefore cannot be stopped. */
   public static Application of(Class<?>... classes) {
-    return new Application(List.of(classes), null);
+    return new Application(List.of(classes), null, "");
+  }
+
+  /** Differs between hosts whose jars differ. Empty if the classes did not come from jars. */
+  public String digest() {
+    return digest;
   }
 
   public Optional<ObjectType> type(String name) {

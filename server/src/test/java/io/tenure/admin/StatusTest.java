@@ -45,6 +45,18 @@ class StatusTest {
     assertThat(text(status)).contains("No coordinator answers").doesNotContain("silent");
   }
 
+  @Test
+  void hostsServeDifferentJars_saysWhichServeWhich() {
+    Overview.Builder overview = Overview.newBuilder().setMap(map());
+    for (NodeInfo node : overview.getMap().getNodesList()) {
+      String digest = node.getId().equals("d-7") ? "0ld" : "new";
+      var sighting = overview.addSightingsBuilder().setNode(node.getId()).setAlive(true);
+      sighting.getVitalsBuilder().setApplication(node.getRoles(0) == Role.HOST ? digest : "");
+    }
+    assertThat(text(new Survey(overview.build()).status()))
+        .contains("The hosts' jars differ: 0ld on d-7; new on d-0, e-0");
+  }
+
   private static String text(Status status) {
     return new StatusText(status, /* all= */ false).text();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,20 @@ class ApplicationTest {
     assertThatThrownBy(() -> Application.load(List.of(jars)))
         .isInstanceOf(ApplicationException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void digest_followsTheCodeAndNotItsPacking() throws IOException {
+    var digests = new ArrayList<String>();
+    for (int result : List.of(1, 1, 2)) {
+      Path jar =
+          Jars.compile(
+              folder,
+              "App",
+              "public static class A extends DurableObject { int n = " + result + "; }");
+      digests.add(Application.load(List.of(jar)).digest());
+    }
+    assertThat(digests.get(0)).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
   }
 
   @Test

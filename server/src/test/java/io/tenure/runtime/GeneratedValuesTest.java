@@ -18,6 +18,9 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Compiles random types with awkward values, and sends them through storage, through JSON, and
@@ -26,21 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 class GeneratedValuesTest {
   private static final int TYPES = Integer.getInteger("tenure.types", 120);
   private static final int DEPTH = 3;
-
-  private static final String OBJECT =
-      """
-      public static class Subject%1$d extends DurableObject {
-        %2$s
-        public static Object seen;
-        private final Cell<%3$s> cell = cell("cell", %3$s.class);
-        public static %3$s sample() { return %4$s; }
-        public void store() { cell.set(sample()); }
-        public void load() { seen = cell.get(); }
-        public void rewrite() { cell.set(cell.get()); }
-        public %3$s send() { emit(sample()); return sample(); }
-        public void take(%3$s value) { seen = value; }
-      }
-      """;
 
   @TempDir Path folder;
 
@@ -51,7 +39,9 @@ class GeneratedValuesTest {
       var subject = new Subject(jar, seed);
       subject.object.call("store");
       subject.object.call("load");
-      assertThat(Description.of(subject.seen())).as("seed %d", seed).isEqualTo(Description.of(subject.sample()));
+      assertThat(Description.of(subject.seen()))
+          .as("seed %d", seed)
+          .isEqualTo(Description.of(subject.sample()));
     }
   }
 
@@ -66,8 +56,12 @@ class GeneratedValuesTest {
       assertThat(subject.object.state.events).containsExactly(json);
 
       var arguments = new Arguments(ByteString.copyFromUtf8("{\"value\":" + json + "}"), false);
-      assertThat(subject.object.run("take", arguments)).as("seed %d: %s", seed, json).isInstanceOf(Outcome.Returned.class);
-      assertThat(Description.of(subject.seen())).as("seed %d: %s", seed, json).isEqualTo(Description.of(subject.sample()));
+      assertThat(subject.object.run("take", arguments))
+          .as("seed %d: %s", seed, json)
+          .isInstanceOf(Outcome.Returned.class);
+      assertThat(Description.of(subject.seen()))
+          .as("seed %d: %s", seed, json)
+          .isEqualTo(Description.of(subject.sample()));
     }
   }
 
@@ -98,16 +92,65 @@ class GeneratedValuesTest {
     assertThat(refusals).doesNotContainKey(Change.ADD_MEMBER).hasSize(changes.size() - 1);
   }
 
-  private ClassLoader compile(IntFunction<TypeGenerator> generators, boolean withValues) throws IOException {
+  @Test
+  void jsonThatAnEarlyReleaseCouldReadBack_isStillRead() throws Exception {
+    JsonMapper early =
+        JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+    ClassLoader jar = compile(seed -> new TypeGenerator(seed, true, Change.NONE), true);
+    int readable = 0;
+    for (int seed = 0; seed < TYPES; seed++) {
+      var subject = new Subject(jar, seed);
+      Object sample = subject.sample();
+      byte[] json = early.writeValueAsBytes(sample);
+      if (comesBack(early, json, sample)) {
+        readable++;
+        subject.object.state.put(ByteString.copyFromUtf8("\1cell"), ByteString.copyFrom(json));
+        subject.object.call("load");
+        assertThat(Description.of(subject.seen()))
+            .as("seed %d", seed)
+            .isEqualTo(Description.of(sample));
+      }
+    }
+    assertThat(readable).isGreaterThan(TYPES / 5);
+  }
+
+  private static boolean comesBack(JsonMapper mapper, byte[] json, Object value) {
+    try {
+      return Description.of(mapper.readValue(json, value.getClass())).equals(Description.of(value));
+    } catch (JacksonException _) {
+      return false;
+    }
+  }
+
+  private ClassLoader compile(IntFunction<TypeGenerator> generators, boolean withValues)
+      throws IOException {
     var source = new StringBuilder(TypeGenerator.PRELUDE);
     for (int seed = 0; seed < TYPES; seed++) {
       TypeGenerator generator = generators.apply(seed);
       Generated root = generator.root(DEPTH);
       String sample = withValues ? root.values().get() : "null";
-      source.append(OBJECT.formatted(seed, generator.declarations(), root.name(), sample));
+      source.append(objectSource(seed, generator.declarations(), root.name(), sample));
     }
     Path classes = Jars.classes(folder, "App", source.toString(), "-parameters", "-nowarn");
-    return new URLClassLoader(new URL[] {classes.toUri().toURL()}, DurableObject.class.getClassLoader());
+    return new URLClassLoader(
+        new URL[] {classes.toUri().toURL()}, DurableObject.class.getClassLoader());
+  }
+
+  private static String objectSource(int seed, String declarations, String type, String sample) {
+    return """
+      public static class Subject%1$d extends DurableObject {
+        %2$s
+        public static Object seen;
+        private final Cell<%3$s> cell = cell("cell", %3$s.class);
+        public static %3$s sample() { return %4$s; }
+        public void store() { cell.set(sample()); }
+        public void load() { seen = cell.get(); }
+        public void rewrite() { cell.set(cell.get()); }
+        public %3$s send() { emit(sample()); return sample(); }
+        public void take(%3$s value) { seen = value; }
+      }
+      """
+        .formatted(seed, declarations, type, sample);
   }
 
   private static final class Subject {

@@ -1,6 +1,10 @@
 package io.tenure.runtime;
 
+import com.google.protobuf.ByteString;
+import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
+import io.tenure.quillroom.Board;
+import io.tenure.quillroom.Chat;
 import io.tenure.quillroom.Counter;
 import io.tenure.runtime.scheduling.HostLoop;
 import java.lang.management.ManagementFactory;
@@ -10,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -19,7 +25,7 @@ import java.util.stream.LongStream;
 
 /**
  * The measurements in journal/running-object-code.md. Not a test: run it with the tests' class path
- * and one of turn, memory, loop, virtual, checks or spinners.
+ * and one of turn, quillroom, memory, loop, virtual, checks or spinners.
  */
 final class TurnCosts {
   private static final int ROUNDS = 7;
@@ -51,6 +57,7 @@ final class TurnCosts {
     try (var loop = new HostLoop("host")) {
       switch (arguments[0]) {
         case "turn" -> repeat("Counter.add", 300_000, new TestObject(COUNTER), "add", ADD_ONE);
+        case "quillroom" -> quillroom();
         case "memory" -> memory();
         case "loop" -> schedule(loop);
         case "virtual" ->
@@ -65,6 +72,51 @@ final class TurnCosts {
         case "spinners" -> spinners(loop, Integer.parseInt(arguments[1]));
         default -> throw new IllegalArgumentException(arguments[0]);
       }
+    }
+  }
+
+  /** Whole turns, from the arguments' JSON to the result's, of each type's usual calls. */
+  private static void quillroom() throws Exception {
+    repeat("Counter.add", 300_000, new TestObject(COUNTER), "add", ADD_ONE);
+    var chat = TestObject.of(Chat.class);
+    chat.state = stateWithoutEvents();
+    String post = "{'text':'%s','author':'ada'}".formatted("a line of chat ".repeat(6));
+    repeat("Chat.post", 100_000, chat, "post", TestObject.body(post));
+    repeat("Chat.history of 50", 50_000, chat, "history", TestObject.body(""));
+    var board = TestObject.of(Board.class);
+    board.state = stateWithoutEvents();
+    String put =
+        "{'id':'s%d','shape':{'kind':'rect','x':10.5,'y':20,'w':100,'h':50,'fill':'#abc'}}";
+    IntStream.range(0, 100)
+        .forEach(i -> board.instance.run("put", TestObject.body(put.formatted(i)), board.state));
+    repeat("Board.put", 100_000, board, "put", TestObject.body(put.formatted(0)));
+    repeat("Board.snapshot of 100", 50_000, board, "snapshot", TestObject.body(""));
+    var tally = TestObject.of(Tally.class);
+    repeat("a plain class with a map of 100", 50_000, tally, "vote", TestObject.body(""));
+  }
+
+  private static MemoryState stateWithoutEvents() {
+    return new MemoryState() {
+      @Override
+      public long emit(ByteString json) {
+        return 1;
+      }
+    };
+  }
+
+  /** Has the dearest kind of value: one that is read back before it is stored. */
+  public static final class Tally extends DurableObject {
+    public static final class Votes {
+      public int total;
+      public Map<String, Long> byChoice = new HashMap<>();
+    }
+
+    private final Cell<Votes> votes = cell("votes", new Votes());
+
+    public void vote() {
+      Votes next = votes.get();
+      next.byChoice.merge("choice " + next.total++ % 100, 1L, Long::sum);
+      votes.set(next);
     }
   }
 

@@ -27,6 +27,7 @@ import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -55,7 +56,7 @@ public final class JsonMapping {
                   .maxNestingDepth(MAX_DEPTH)
                   .maxNumberLength(Integer.MAX_VALUE)
                   .maxNameLength(Integer.MAX_VALUE))
-          .annotationIntrospector(new AllFields())
+          .annotationIntrospector(new Introspector())
           .build();
 
   /** For what a caller sent, one argument at a time. */
@@ -69,10 +70,19 @@ public final class JsonMapping {
 
   private JsonMapping() {}
 
-  /** Makes private fields members too, unless some of the class's fields are the JDK's. */
-  private static class AllFields extends JacksonAnnotationIntrospector {
+  private static class Introspector extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
 
+    /** A pattern that the author chose stays lenient, because a strict reader refuses "yyyy". */
+    @Override
+    public JsonFormat.Value findFormat(MapperConfig<?> config, Annotated member) {
+      JsonFormat.Value format = super.findFormat(config, member);
+      return format != null && format.hasPattern() && !format.hasLenient()
+          ? format.withLenient(true)
+          : format;
+    }
+
+    /** Makes private fields members too, unless some of the class's fields are the JDK's. */
     @Override
     public VisibilityChecker findAutoDetectVisibility(
         MapperConfig<?> config, AnnotatedClass type, VisibilityChecker standard) {
@@ -90,7 +100,7 @@ public final class JsonMapping {
   }
 
   /** Holds a record's members to the same rule as a method's parameters. */
-  private static final class RequiredUnlessOptional extends AllFields {
+  private static final class RequiredUnlessOptional extends Introspector {
     private static final long serialVersionUID = 1;
 
     @Override

@@ -34,7 +34,8 @@ final class LossGuard extends ValueSerializerModifier {
       return standard;
     } else if (ClassUtil.isJDKClass(type) && bean.getType().isConcrete() && type != Object.class) {
       return new Refusal(type, "is a class of the JDK that has no form in JSON");
-    } else if (!isBean && (type.isHidden() || type.isAnonymousClass())) {
+    } else if ((type.isHidden() || type.isAnonymousClass())
+        && bean.get().findProperties().isEmpty()) {
       return new Refusal(type, "is a lambda or an anonymous class without members");
     }
     var names = new HashSet<String>();

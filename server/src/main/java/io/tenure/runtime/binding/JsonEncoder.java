@@ -26,7 +26,8 @@ public final class JsonEncoder {
   private final int limitBytes;
 
   private JsonEncoder(Type type, String what, int limitBytes) {
-    this.writer = JsonMapping.VALUES.writerFor(JsonMapping.VALUES.constructType(type));
+    // Not writerFor, which would write a list's elements as their declared type, whatever they are.
+    this.writer = JsonMapping.VALUES.writer().forType(JsonMapping.VALUES.constructType(type));
     this.what = what;
     this.limitBytes = limitBytes;
   }

@@ -87,6 +87,9 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
 
   /** Each kind has keys of its own, so a map that was a cell would otherwise just look empty. */
   private void checkKind(GuardedState state) {
+    if (state.get(headKey) != null) {
+      return;
+    }
     FieldKind own = FieldKind.of(headKey);
     for (FieldKind other : FieldKind.ALL) {
       if (other != own

@@ -51,8 +51,8 @@ final class Scalars {
 
   static Object read(int tag, ByteSource in) {
     return switch (tag) {
-      case Tag.FALSE -> Boolean.FALSE;
-      case Tag.TRUE -> Boolean.TRUE;
+      case Tag.FALSE -> false;
+      case Tag.TRUE -> true;
       case Tag.BYTE -> Byte.valueOf((byte) in.readSigned());
       case Tag.SHORT -> Short.valueOf((short) in.readSigned());
       case Tag.INT -> Integer.valueOf((int) in.readSigned());

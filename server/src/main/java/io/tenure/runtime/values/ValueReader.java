@@ -19,8 +19,10 @@ import java.util.Optional;
  * whole number that moves to another integer type which can hold it.
  */
 final class ValueReader {
-  /** Stands for a member of a record that the stored value lacks. */
-  private static final Object ABSENT = new Object();
+  /** Stands for a member that the stored value lacks. */
+  private enum Member {
+    ABSENT
+  }
 
   private final ByteSource in;
 
@@ -152,7 +154,7 @@ final class ValueReader {
     }
     DeclaredType[] types = declared.members(struct);
     var values = new Object[types.length];
-    Arrays.fill(values, ABSENT);
+    Arrays.fill(values, Member.ABSENT);
     int count = in.readCount();
     for (int i = 0; i < count; i++) {
       int index =
@@ -180,7 +182,7 @@ final class ValueReader {
   private static Object newPlainObject(Struct struct, Object[] values) {
     Object object = struct.newInstance();
     for (int i = 0; i < values.length; i++) {
-      if (values[i] != ABSENT) {
+      if (values[i] != Member.ABSENT) {
         struct.members[i].set(object, values[i]);
       }
     }
@@ -194,7 +196,7 @@ final class ValueReader {
   private static Object newRecord(Struct struct, DeclaredType[] types, Object[] values) {
     byte[][] contents = struct.runsUserCode ? new byte[values.length][] : null;
     for (int i = 0; i < values.length; i++) {
-      if (values[i] == ABSENT) {
+      if (values[i] == Member.ABSENT) {
         values[i] = defaultOf(types[i].generic.getRawClass());
       } else if (contents != null && values[i] != null) {
         contents[i] = ValueWriter.contentsOf(values[i], types[i]);

@@ -42,10 +42,13 @@ public final class Description {
       case Byte _, Short _, Integer _, Long _, BigInteger _ when ignoreIntegerWidth ->
           lines.add(path + " is the integer " + value);
       case Enum<?> constant -> lines.add(path + " is the constant " + constant.name());
-      case Date date -> lines.add(path + " is a " + date.getClass().getName() + date.getTime() + date);
+      case Date date ->
+          lines.add(path + " is a " + date.getClass().getName() + date.getTime() + date);
       case Optional<?> optional -> add(path + "?", optional.orElse(null));
-      case Map.Entry<?, ?> entry -> add(path + ".key", entry.getKey()).add(path + ".value", entry.getValue());
-      case Map<?, ?> map -> addAll(path, map instanceof SortedMap ? "sorted map" : "map", map.entrySet());
+      case Map.Entry<?, ?> entry ->
+          add(path + ".key", entry.getKey()).add(path + ".value", entry.getValue());
+      case Map<?, ?> map ->
+          addAll(path, map instanceof SortedMap ? "sorted map" : "map", map.entrySet());
       case Set<?> set -> addAll(path, set instanceof SortedSet ? "sorted set" : "set", set);
       case Collection<?> list -> addAll(path, "list", list);
       default -> addObject(path, value);

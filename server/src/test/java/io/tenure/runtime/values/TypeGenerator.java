@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Writes the Java source of a random type, and of random values of it. With the same seed and a
- * {@link Change}, it writes the same type with that one change in it, as a later version would have.
+ * {@link Change}, it writes the same type with that one change in it, as a later version would
+ * have.
  */
 public final class TypeGenerator {
   public enum Change {
@@ -124,17 +125,25 @@ public final class TypeGenerator {
       case 4 -> enumType();
       case 5 -> sealed(depth - 1);
       case 6 -> wrap(any(depth - 1), "List<%s>", this::several);
-      case 7 -> wrap(any(depth - 1), "Set<%s>", type -> "new LinkedHashSet<>(" + atMostOne(type) + ")");
+      case 7 ->
+          wrap(any(depth - 1), "Set<%s>", type -> "new LinkedHashSet<>(" + atMostOne(type) + ")");
       case 8 -> map(forJson ? JSON_KEYS.get(types.nextInt(3)) : any(depth - 1), any(depth - 1));
-      case 9 -> wrap(leaf(types.nextInt(LEAVES.size())), "Optional<%s>", type -> "Optional.ofNullable(" + orNull(type) + ")");
+      case 9 ->
+          wrap(
+              leaf(types.nextInt(LEAVES.size())),
+              "Optional<%s>",
+              type -> "Optional.ofNullable(" + orNull(type) + ")");
       case 10 -> generic(any(depth - 1));
       case 11 -> open(any(depth - 1));
       case 12 -> plainClass(depth - 1, true);
-      case 13 -> wrap(enumType(), "Map<%s, Long>", type -> "new EnumMap<>(Map.of(" + type.values.get() + ", 1L))");
+      case 13 ->
+          wrap(
+              enumType(),
+              "Map<%s, Long>",
+              type -> "new EnumMap<>(Map.of(" + type.values.get() + ", 1L))");
       default ->
           new Generated(
-              "Set<String>",
-              () -> "new TreeSet<>(List.of(\"b\", \"a\", \"C\")).descendingSet()");
+              "Set<String>", () -> "new TreeSet<>(List.of(\"b\", \"a\", \"C\")).descendingSet()");
     };
   }
 
@@ -161,7 +170,8 @@ public final class TypeGenerator {
         "Map<%s, %s>".formatted(keys.name, entries.name),
         () ->
             "App.map(%s, %s)"
-                .formatted(forJson ? "list(" + keys.values.get() + ")" : several(keys), several(entries)));
+                .formatted(
+                    forJson ? "list(" + keys.values.get() + ")" : several(keys), several(entries)));
   }
 
   private Generated generic(Generated inner) {
@@ -193,7 +203,8 @@ public final class TypeGenerator {
   private Generated record(int depth, String clause) {
     String name = newName() + (!clause.isEmpty() && isDue(Change.RENAME_VARIANT) ? "Renamed" : "");
     List<Member> members = members(depth);
-    declarations.append("public record %s(%s) %s {}\n".formatted(name, parameters(members), clause));
+    declarations.append(
+        "public record %s(%s) %s {}\n".formatted(name, parameters(members), clause));
     return new Generated(name, () -> construction(name, members));
   }
 
@@ -201,8 +212,10 @@ public final class TypeGenerator {
   private Generated plainClass(int depth, boolean holdsSubclass) {
     String name = newName();
     List<Member> members = members(depth);
-    String fields = members.stream().map(m -> "private %s %s;".formatted(m.type, m.name)).collect(joining());
-    String assignments = members.stream().map(m -> "this.%1$s = %1$s;".formatted(m.name)).collect(joining());
+    String fields =
+        members.stream().map(m -> "private %s %s;".formatted(m.type, m.name)).collect(joining());
+    String assignments =
+        members.stream().map(m -> "this.%1$s = %1$s;".formatted(m.name)).collect(joining());
     declarations.append(
         """
         public static class %1$sBase { protected long inherited = 1; transient Thread cache; }
@@ -230,7 +243,11 @@ public final class TypeGenerator {
       } else {
         Generated type = any(depth);
         // JSON has one null, which stands for an empty Optional.
-        member = new Member(type.name, name, type.name.startsWith("Optional") ? type.values : () -> orNull(type));
+        member =
+            new Member(
+                type.name,
+                name,
+                type.name.startsWith("Optional") ? type.values : () -> orNull(type));
       }
       if (!isDue(Change.REMOVE_MEMBER)) {
         members.add(member);
@@ -248,7 +265,8 @@ public final class TypeGenerator {
 
   private static String construction(String name, List<Member> members) {
     return "new %s(%s)"
-        .formatted(name, members.stream().map(member -> member.values.get()).collect(joining(", ")));
+        .formatted(
+            name, members.stream().map(member -> member.values.get()).collect(joining(", ")));
   }
 
   private String several(Generated type) {

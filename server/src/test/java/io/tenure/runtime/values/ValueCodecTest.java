@@ -167,6 +167,7 @@ class ValueCodecTest {
 
   private static final DeclaredTypes TYPES = new DeclaredTypes(Holder.class.getClassLoader());
 
+  @SuppressWarnings("UnnecessaryStringBuilder")
   static Stream<Holder> storable() {
     var annotated = new Annotated();
     annotated.hidden = "changed";
@@ -213,7 +214,7 @@ class ValueCodecTest {
             BitSet.valueOf(new long[] {5}),
             new AtomicLong(5),
             new AtomicReference<>("a"),
-            new StringBuilder("a"),
+            new StringBuilder().repeat("a", 2),
             Json.parse("[\"\\ud800\", 1e999]"),
             JsonMapping.VALUES.createObjectNode().put("a", 1L).put("b", 0.1))
         .map(Holder::new);
@@ -294,7 +295,9 @@ class ValueCodecTest {
 
   @Test
   void orderedCollections_goOnOrderingAsBefore() {
-    for (var order : List.of(ByLength.INSTANCE, String.CASE_INSENSITIVE_ORDER, Comparator.<String>reverseOrder())) {
+    for (var order :
+        List.of(
+            ByLength.INSTANCE, String.CASE_INSENSITIVE_ORDER, Comparator.<String>reverseOrder())) {
       assertThat(copy(new TreeMap<String, Long>(order)).comparator()).isSameAs(order);
     }
     var recent = new LinkedHashMap<String, Integer>(4, 1, /* accessOrder= */ true);
@@ -316,14 +319,16 @@ class ValueCodecTest {
   @Test
   void declaredGenerics_reachEmptyEnumMapsAndErasedArrays() {
     Type days = new TypeOf<EnumMap<DayOfWeek, Long>>() {}.type();
-    assertThat(decode(encode(new EnumMap<>(DayOfWeek.class), days), days)).isInstanceOf(EnumMap.class);
+    assertThat(decode(encode(new EnumMap<>(DayOfWeek.class), days), days))
+        .isInstanceOf(EnumMap.class);
     Type stack = new TypeOf<Stack<String>>() {}.type();
     assertThat(decode(encode(new Stack<String>(), stack), stack)).isInstanceOf(Stack.class);
   }
 
   @Test
   void calendar_keepsItsZone() {
-    var calendar = GregorianCalendar.from(ZonedDateTime.parse("2027-01-01T00:00+09:00[Asia/Tokyo]"));
+    var calendar =
+        GregorianCalendar.from(ZonedDateTime.parse("2027-01-01T00:00+09:00[Asia/Tokyo]"));
     calendar.setGregorianChange(new GregorianCalendar().getGregorianChange());
     assertThat(copy(calendar)).isEqualTo(calendar);
   }
@@ -333,8 +338,15 @@ class ValueCodecTest {
     var value = new Holder(List.of("é", -2L, 0.5, DayOfWeek.MONDAY, new Date(1), new TreeMap<>()));
     assertThat(HexFormat.of().formatHex(encode(value, Holder.class).toByteArray()))
         .isEqualTo(
-            "0101" + "0f0107636f6e74656e74" + "110006" + "0a02c3a9" + "0603" + "09000000000000e03f"
-                + "12136a6176612e74696d652e4461794f665765656b0e064d4f4e444159" + "0d190602" + "11050000");
+            "0101"
+                + "0f0107636f6e74656e74"
+                + "110006"
+                + "0a02c3a9"
+                + "0603"
+                + "09000000000000e03f"
+                + "12136a6176612e74696d652e4461794f665765656b0e064d4f4e444159"
+                + "0d190602"
+                + "11050000");
   }
 
   @SuppressWarnings("unchecked")

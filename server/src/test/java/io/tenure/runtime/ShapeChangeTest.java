@@ -1,0 +1,212 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.api.Cell;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableMap;
+import io.tenure.api.DurableObject;
+import io.tenure.api.TypeOf;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Versions of one type that take turns with the same state, as in an upgrade or a rollback. */
+class ShapeChangeTest {
+  record Euros(double amount) {}
+
+  record Cents(long amount) {}
+
+  record Money(long amount, String currency) {}
+
+  public static final class First extends DurableObject {
+    private final DurableMap<Euros> prices = map("prices", Euros.class);
+
+    public void put(String id) {
+      prices.put(id, new Euros(9.99));
+    }
+
+    public Euros get(String id) {
+      return prices.get(id);
+    }
+  }
+
+  public static final class Careless extends DurableObject {
+    private final DurableMap<Cents> prices = map("prices", Cents.class);
+
+    public void resetIfUnreadable(String id) {
+      try {
+        prices.get(id);
+      } catch (RuntimeException _) {
+        prices.put(id, new Cents(0));
+      }
+    }
+  }
+
+  public static final class Second extends DurableObject {
+    private final DurableMap<Cents> prices =
+        map("prices", Cents.class)
+            .migrate(1, Euros.class, old -> new Cents(Math.round(old.amount() * 100)));
+
+    public void raise(String id) {
+      prices.put(id, new Cents(prices.get(id).amount() + 1));
+    }
+
+    public Map<String, Cents> all() {
+      return prices.all();
+    }
+  }
+
+  public static final class Third extends DurableObject {
+    private final DurableMap<Money> prices =
+        map("prices", Money.class)
+            .migrate(1, Euros.class, old -> new Money(Math.round(old.amount() * 100), "EUR"))
+            .migrate(2, Cents.class, old -> new Money(old.amount(), "EUR"));
+
+    public Map<String, Money> all() {
+      return prices.all();
+    }
+  }
+
+  public static final class AsCell extends DurableObject {
+    private final Cell<Long> value = cell("x", 5L);
+
+    public void write() {
+      value.set(1L);
+    }
+
+    public long read() {
+      return value.get();
+    }
+  }
+
+  public static final class Rescaled extends DurableObject {
+    private final Cell<Long> value = cell("x", 5L).migrate(1, Long.class, old -> old * 100);
+
+    public long rewrite() {
+      return value.update(same -> same);
+    }
+  }
+
+  public static final class AsMap extends DurableObject {
+    private final DurableMap<Long> values = map("x", Long.class);
+
+    public void write() {
+      values.put("k", 1L);
+    }
+
+    public int read() {
+      return values.all().size();
+    }
+
+    public void empty() {
+      values.remove("k");
+    }
+  }
+
+  public static final class AsLog extends DurableObject {
+    private final DurableLog<Long> values = log("x", Long.class);
+
+    public void write() {
+      values.append(1L);
+    }
+
+    public long read() {
+      return values.size();
+    }
+  }
+
+  record Game(Map<String, List<Player>> teams) {}
+
+  record Player(Random dice) {}
+
+  public static final class Unstorable extends DurableObject {
+    final Cell<Game> game = cell("game", Game.class);
+  }
+
+  public static final class HiddenUnstorable extends DurableObject {
+    final Object games = log("games", new TypeOf<List<Game>>() {});
+
+    public void go() {}
+  }
+
+  private MemoryState state = new MemoryState();
+
+  private String run(Class<?> version, String method, String arguments) {
+    var object = TestObject.of(version);
+    object.state = state;
+    Outcome outcome = object.run(method, arguments);
+    state = object.state;
+    return outcome instanceof Outcome.Returned(var json)
+        ? json.toStringUtf8().replace('"', '\'')
+        : ((Outcome.Failed) outcome).detail();
+  }
+
+  @Test
+  void changedShapeWithoutAMigration_failsTheTurnEvenIfItsCodeCarriesOn() {
+    run(First.class, "put", "{'id':'a'}");
+    assertThat(run(Careless.class, "resetIfUnreadable", "{'id':'a'}"))
+        .contains("the map 'prices' needs a migration", "Cents.amount", "Double");
+    assertThat(run(First.class, "get", "{'id':'a'}")).isEqualTo("{'amount':9.99}");
+  }
+
+  @Test
+  void migrations_convertEachValueFromItsOwnVersion() {
+    run(First.class, "put", "{'id':'a'}");
+    run(First.class, "put", "{'id':'b'}");
+    run(Second.class, "raise", "{'id':'b'}");
+    assertThat(run(Second.class, "all", "")).isEqualTo("{'a':{'amount':999},'b':{'amount':1000}}");
+    assertThat(run(Third.class, "all", ""))
+        .isEqualTo("{'a':{'amount':999,'currency':'EUR'},'b':{'amount':1000,'currency':'EUR'}}");
+  }
+
+  @Test
+  void migrationThatKeepsTheType_runsOnceAndShutsOutOlderCode() {
+    run(AsCell.class, "write", "");
+    assertThat(run(Rescaled.class, "rewrite", "")).isEqualTo("100");
+    assertThat(run(Rescaled.class, "rewrite", "")).isEqualTo("100");
+    assertThat(run(AsCell.class, "read", "")).contains("version 2 is stored");
+  }
+
+  @Test
+  void initialValue_isNotMigrated() {
+    assertThat(run(Rescaled.class, "rewrite", "")).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {AsCell.class, AsMap.class, AsLog.class})
+  void fieldOfAnotherKind_isNeitherReadNorWritten(Class<?> writer) {
+    run(writer, "write", "");
+    for (Class<?> other : List.of(AsCell.class, AsMap.class, AsLog.class)) {
+      if (other != writer) {
+        assertThat(run(other, "read", "")).contains("'x' is stored as a");
+        assertThat(run(other, "write", "")).contains("'x' is stored as a");
+      }
+    }
+    assertThat(run(writer, "read", "")).isEqualTo("1");
+  }
+
+  @Test
+  void mapThatWasEmptied_givesUpItsName() {
+    run(AsMap.class, "write", "");
+    run(AsMap.class, "empty", "");
+    assertThat(run(AsCell.class, "read", "")).isEqualTo("5");
+  }
+
+  @Test
+  void typeThatCanNeverBeStored_isRefusedAtStartUp() {
+    assertThatThrownBy(() -> Application.of(Unstorable.class))
+        .isInstanceOf(ApplicationException.class)
+        .hasMessageContaining("Unstorable.game cannot be stored: Game.teams > Player.dice: Random");
+  }
+
+  @Test
+  void suchATypeThatNoJavaFieldShows_isRefusedWhenItIsDeclared() {
+    assertThat(run(HiddenUnstorable.class, "go", ""))
+        .contains("'games' cannot be stored", "Player.dice");
+  }
+}
