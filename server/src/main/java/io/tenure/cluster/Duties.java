@@ -21,11 +21,15 @@ public final class Duties {
     }
   }
 
-  /** All that may vote: during a move, the member that is leaving still does. */
+  /** All that may vote: during a move, any that has been a member since it began. */
   public static List<String> votersOf(Group group) {
     List<String> voters = new ArrayList<>(group.getMembersList());
-    if (!group.getLeaving().isEmpty() && !voters.contains(group.getLeaving())) {
-      voters.add(group.getLeaving());
+    if (!group.getLeaving().isEmpty()) {
+      ReplicaNumbers.of(group).keySet().stream()
+          .filter(
+              node -> node.equals(group.getLeaving()) || !group.getLearnersList().contains(node))
+          .filter(node -> !group.getMembersList().contains(node))
+          .forEach(voters::add);
     }
     return voters;
   }

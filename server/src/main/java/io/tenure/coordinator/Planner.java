@@ -1,6 +1,7 @@
 package io.tenure.coordinator;
 
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Distances;
@@ -59,6 +60,7 @@ public final class Planner {
   ClusterMap plan(ClusterMap present, Census census) {
     ClusterMap.Builder map = present.toBuilder();
     noteNodes(map, census);
+    map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
     var workforce =
         new Workforce(new Layout(map.build()), census, policy, stalls.shunned(census.nowNanos()));
@@ -76,6 +78,7 @@ public final class Planner {
       new Leveller(workforce, moves, sound).level(map);
     }
     learners.place(map, census);
+    map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     new Refuges(workforce).name(map);
     new Staffing(workforce).assignHosts(map);
 
@@ -127,7 +130,7 @@ public final class Planner {
     Set<Integer> sound = new HashSet<>();
     for (Group.Builder group : map.getGroupsBuilderList()) {
       if (isAsMapped.getOrDefault(group.getId(), false)) {
-        group.setFounded(true).clearLeaving().clearArriving();
+        ReplicaNumbers.update(group.setFounded(true).clearLeaving().clearArriving());
         if (group.getMembersList().stream().allMatch(workforce::isAlive)) {
           sound.add(group.getId());
         }

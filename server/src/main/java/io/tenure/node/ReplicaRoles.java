@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
 import io.tenure.net.Transport;
 import io.tenure.raft.Placement;
@@ -14,7 +15,6 @@ import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Report;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,14 +29,12 @@ final class ReplicaRoles {
   private static final long LEASE_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
   private final NodeOptions options;
-  private final Path folder;
   private final Transport transport;
   private final Replicas replicas;
   private volatile long leaseBytesPerShard;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
     this.options = options;
-    this.folder = folder;
     this.transport = wiring.transport;
     var settings =
         new Replicas.Settings(folder, options.store.checkpointBytes, options.store.cacheBytes);
@@ -67,6 +65,7 @@ final class ReplicaRoles {
     leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
     for (Group group : map.getGroupsList()) {
       int id = group.getId();
+      replicas.retire(id, number -> ReplicaNumbers.isRetired(group, options.id, number));
       if (holds(group)) {
         var placement =
             new Placement(
@@ -74,20 +73,16 @@ final class ReplicaRoles {
                 group.getMembersList(),
                 group.getFounded(),
                 group.getRevision(),
-                group.getLearnersList());
+                group.getLearnersList(),
+                ReplicaNumbers.of(group));
         transport.register(
             Address.replica(options.id, id), replicas.ensure(placement, machinesFor(group, map)));
-      } else if (group.getLeaving().isEmpty()
-          && Files.exists(folder.resolve(Integer.toString(id)))) {
-        replicas.remove(id);
       }
     }
   }
 
   private boolean holds(Group group) {
-    return group.getMembersList().contains(options.id)
-        || group.getLeaving().equals(options.id)
-        || group.getLearnersList().contains(options.id);
+    return ReplicaNumbers.of(group).containsKey(options.id);
   }
 
   private Machine.Factory machinesFor(Group group, ClusterMap map) {

@@ -158,10 +158,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
 
   @Override
   public void onLeaderStart(long term) {
-    // A leader that is voting itself out is in no quorum, so a restart gate might not ask it.
-    if (raft.isAmongNewestVoters()) {
-      proposals.open(term);
-    }
+    proposals.open(term);
     leaderChanged(context.shared().node(), term);
   }
 

@@ -50,9 +50,9 @@ public final class Engine implements AutoCloseable {
   Engine(ReplicaContext context, FailureLatch latch, long firstCallId) {
     this.context = context;
     this.latch = latch;
-    this.raft = new RaftNode(context.shared().node(), context.group(), this::term);
+    this.raft = new RaftNode(context.self(), context.group(), this::term);
     this.matching = new LogMatching(raft::termAt);
-    this.calls = new RaftCalls(context, latch, slack, matching, firstCallId);
+    this.calls = new RaftCalls(context, latch, slack, matching, raft, firstCallId);
     this.syncs =
         new GroupCommit(
             latch,
@@ -66,7 +66,7 @@ public final class Engine implements AutoCloseable {
   }
 
   /** Close the engine even if this throws. */
-  void start(List<String> members) throws IOException, InterruptedException {
+  void start(List<ReplicaId> members) throws IOException, InterruptedException {
     Path checkpoints = context.folder().resolve("checkpoints");
     Folders.create(checkpoints);
     // The last process may have died between renaming a checkpoint and syncing this folder.
@@ -80,7 +80,7 @@ public final class Engine implements AutoCloseable {
             latch,
             context.shared().background(),
             syncs);
-    schedule.stagger(context.group(), members.indexOf(context.shared().node()));
+    schedule.stagger(context.group(), members.indexOf(context.self()));
     applier = new Applier(context, latch, raft, schedule, log.getFirstLogIndex());
 
     Tuning tuning = new Tuning(calls);

@@ -1,14 +1,11 @@
 package io.tenure.raft;
 
 import io.tenure.raft.election.CheckQuorum;
-import io.tenure.raft.election.RestartGate;
+import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.wire.RaftMessage.Answer;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -21,45 +18,31 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
-  private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long FIT_BEFORE_GOING_HOME_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A hand-over that fails shuts the log for a second, so it must not be tried often. */
   private static final long RETRY_HAND_OVER_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A peer's last answer, and since when it has been fit to lead without a break, if it is. */
-  private record Peer(Answer answer, long heardNanos, boolean fit, long fitSinceNanos) {}
-
   private final Engine engine;
-  private final String self;
+  private final ReplicaId self;
   private final long term;
-  private final Map<String, Peer> peers = new HashMap<>();
+  private final PeerAnswers peers;
   private final CheckQuorum checkQuorum;
   private final LearnerReplication learners;
   private long idleUntilNanos;
   private long stuckSinceNanos;
+  private long confirmedRevision;
 
   /** What the voters are being changed to. Null if they are not. */
-  private volatile Placement changingTo;
-
-  /**
-   * What had been applied one to two seconds ago. A peer that has applied as much is keeping up.
-   */
-  private long oldMark;
-
-  private long newMark;
-  private long markedNanos;
+  private volatile List<ReplicaId> changingTo;
 
   LeaderDuties(Engine engine, long nowNanos) {
     this.engine = engine;
-    this.self = engine.context.shared().node();
+    this.self = engine.context.self();
     this.term = engine.term();
-    this.checkQuorum = new CheckQuorum(self, nowNanos);
+    this.peers = new PeerAnswers(self, term, engine.raft.lastApplied(), nowNanos);
+    this.checkQuorum = new CheckQuorum(self.node(), nowNanos);
     this.learners = new LearnerReplication(engine);
-    oldMark = engine.raft.lastApplied();
-    newMark = oldMark;
-    markedNanos = nowNanos;
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
   }
@@ -68,15 +51,16 @@ final class LeaderDuties {
     return term;
   }
 
-  /** The placement that the voters may come to match. */
-  Placement aim(Placement latest) {
-    return Objects.requireNonNullElse(changingTo, latest);
+  /**
+   * The latest revision of the map whose members were the committed voters, such that no leader
+   * will ever go by an older one. The coordinator deletes replicas on the strength of this.
+   */
+  long confirmedRevision() {
+    return confirmedRevision;
   }
 
-  void heard(String peer, Answer answer, long nowNanos) {
-    boolean fit = answer.getFitToLead() && answer.getAppliedIndex() >= oldMark;
-    long since = fresh(peer, nowNanos).filter(Peer::fit).map(Peer::fitSinceNanos).orElse(nowNanos);
-    peers.put(peer, new Peer(answer, nowNanos, fit, since));
+  void heard(ReplicaId peer, Answer answer, long nowNanos) {
+    peers.heard(peer, answer, nowNanos);
   }
 
   /** However late the reply is, the peer is there. */
@@ -84,120 +68,107 @@ final class LeaderDuties {
     checkQuorum.heard(peer, nowNanos);
   }
 
-  /** Returns whom to probe. When all is as it should be, that is nobody. */
+  /** Returns the nodes to probe. When all is as it should be, there are none. */
   Set<String> tick(Placement placement, long nowNanos) {
-    RestartGate.Standing own = engine.raft.standing(term, placement.members());
+    Standing own = engine.raft.standing(term, placement.wantedVoters());
     checkQuorum.tick(nowNanos);
-    if (checkQuorum.hasLost(own.voters(), nowNanos)
-        || checkQuorum.hasLost(own.oldVoters(), nowNanos)) {
-      LOG.warn("Group {}: {} steps down, because it hears no quorum", placement.group(), self);
-      engine.raft.stepDown(term, "no quorum");
+    peers.tick(engine.raft.lastApplied(), nowNanos);
+    // Read before the voters, or a change that ended in between would be missing from both.
+    List<ReplicaId> aim = changingTo;
+    List<ReplicaId> voters = engine.raft.settledVoters();
+    Optional<String> reason = reasonToStepDown(placement, own, aim, voters, nowNanos);
+    if (reason.isPresent()) {
+      stepDown(reason.get());
       return Set.of();
     }
-    if (nowNanos - markedNanos >= FRESH_NANOS) {
-      oldMark = newMark;
-      newMark = engine.raft.lastApplied();
-      markedNanos = nowNanos;
+    learners.update(placement, aim != null ? List.of() : voters);
+    boolean asMapped = Set.copyOf(voters).equals(Set.copyOf(placement.wantedVoters()));
+    if (asMapped && aim == null && peers.isKnownToMajority(placement.revision(), voters)) {
+      confirmedRevision = placement.revision();
     }
-    List<String> voters = engine.raft.settledVoters();
-    if (isAddingInVain(placement, voters)) {
-      // JRaft would wait for as long as the newcomer answers, and has no other way to give up.
-      LOG.warn("Group {}: {} steps down, to call off a move", placement.group(), self);
-      engine.raft.stepDown(term, "move called off");
-      return Set.of();
-    }
-    learners.update(placement, changingTo != null ? List.of() : voters);
-    boolean asMapped = Set.copyOf(voters).equals(Set.copyOf(placement.members()));
     boolean stuck = engine.isStuck();
     if (stuck) {
       makeWay(placement, nowNanos);
     } else {
       stuckSinceNanos = nowNanos;
-      if (!voters.isEmpty() && changingTo == null && nowNanos - idleUntilNanos >= 0) {
+      if (!voters.isEmpty() && aim == null && nowNanos - idleUntilNanos >= 0) {
         improve(placement, voters, asMapped, nowNanos);
       }
     }
-    Set<String> toProbe = new LinkedHashSet<>(betters(placement));
-    if (stuck || !asMapped || isStopping()) {
+    Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
+    if (stuck || !asMapped || confirmedRevision < placement.revision() || isStopping()) {
       toProbe.addAll(placement.members());
-      toProbe.addAll(voters);
+      toProbe.addAll(nodesOf(own.voters()));
     }
-    toProbe.remove(self);
+    toProbe.remove(self.node());
     return toProbe;
   }
 
+  private Optional<String> reasonToStepDown(
+      Placement placement, Standing own, List<ReplicaId> aim, List<ReplicaId> voters, long now) {
+    if (checkQuorum.hasLost(nodesOf(own.voters()), now)
+        || checkQuorum.hasLost(nodesOf(own.oldVoters()), now)) {
+      return Optional.of("it hears no quorum");
+    } else if (engine.raft.isPartialVoter() && peers.hasPassedLogOn()) {
+      return Optional.of("it was elected only to pass on its log");
+    } else if (aim != null && isAddingInVain(aim, placement, voters)) {
+      // JRaft would wait for as long as the newcomer answers, and has no other way to give up.
+      return Optional.of("a move was called off");
+    }
+    return Optional.empty();
+  }
+
   /** Whether a newcomer that the map no longer wants is still catching up. */
-  private boolean isAddingInVain(Placement placement, List<String> voters) {
+  private static boolean isAddingInVain(
+      List<ReplicaId> aim, Placement placement, List<ReplicaId> voters) {
     return !voters.isEmpty()
-        && aim(placement).members().stream()
-            .anyMatch(member -> !voters.contains(member) && !placement.members().contains(member));
+        && aim.stream()
+            .anyMatch(it -> !voters.contains(it) && !placement.wantedVoters().contains(it));
   }
 
   private void makeWay(Placement placement, long nowNanos) {
-    Optional<String> heir = firstFit(placement.members(), nowNanos);
+    Optional<ReplicaId> heir = peers.firstFit(placement.wantedVoters(), nowNanos);
     if (heir.isPresent() && handOver(heir.get(), "it is stuck", nowNanos)) {
       return;
     }
     if (nowNanos - stuckSinceNanos >= RETRY_NANOS) {
-      LOG.warn("Group {}: {} steps down, because it is stuck", placement.group(), self);
-      engine.raft.stepDown(term, "stuck");
+      stepDown("it is stuck");
     }
   }
 
-  private void improve(Placement placement, List<String> voters, boolean asMapped, long nowNanos) {
-    if (!placement.members().contains(self) || isStopping()) {
+  private void improve(
+      Placement placement, List<ReplicaId> voters, boolean asMapped, long nowNanos) {
+    List<ReplicaId> wanted = placement.wantedVoters();
+    if (!wanted.contains(self) || isStopping()) {
       // An heir spares the group an election, and a leader that is outside its quorums.
-      List<String> staying = placement.members().stream().filter(voters::contains).toList();
-      firstFit(staying, nowNanos).ifPresent(heir -> handOver(heir, "it is leaving", nowNanos));
-    } else if (!asMapped && isAgreed(placement, voters, nowNanos)) {
-      LOG.info(
-          "Group {}: changing voters {} to {}", placement.group(), voters, placement.members());
-      changingTo = placement;
+      peers
+          .firstFit(wanted.stream().filter(voters::contains).toList(), nowNanos)
+          .ifPresent(heir -> handOver(heir, "it is leaving", nowNanos));
+    } else if (!asMapped && peers.agreeTo(placement, voters, nowNanos)) {
+      LOG.info("Group {}: changing voters {} to {}", placement.group(), voters, wanted);
+      changingTo = wanted;
       idleUntilNanos = nowNanos + RETRY_NANOS;
-      engine.raft.changeVoters(placement.members(), _ -> changingTo = null);
+      engine.raft.changeVoters(wanted, _ -> changingTo = null);
     } else {
       betters(placement).stream()
-          .filter(peer -> voters.contains(peer) && isSteadilyFit(peer, nowNanos))
+          .filter(peer -> voters.contains(peer) && peers.isSteadilyFit(peer, nowNanos))
           .findFirst()
           .ifPresent(heir -> handOver(heir, "that is nearer home", nowNanos));
     }
   }
 
   /** Home, and while that is away the member nearest to it, where its clients and objects go. */
-  private List<String> betters(Placement placement) {
-    return placement.members().subList(0, placement.rank(self));
-  }
-
-  private boolean isSteadilyFit(String peer, long nowNanos) {
-    return fresh(peer, nowNanos)
-        .filter(it -> it.fit && nowNanos - it.fitSinceNanos >= FIT_BEFORE_GOING_HOME_NANOS)
-        .isPresent();
-  }
-
-  /**
-   * Whether every newcomer is let in and has this same map, and nobody has a newer one. A leader
-   * that has restarted with an old map would otherwise undo a move.
-   */
-  private boolean isAgreed(Placement placement, List<String> voters, long nowNanos) {
-    long revision = placement.revision();
-    return peers.values().stream().allMatch(peer -> peer.answer.getPlacementRevision() <= revision)
-        && placement.members().stream()
-            .filter(member -> !voters.contains(member))
-            .allMatch(
-                newcomer ->
-                    fresh(newcomer, nowNanos)
-                        .map(Peer::answer)
-                        .filter(it -> it.getAdmitted() && it.getPlacementRevision() == revision)
-                        .isPresent());
+  private List<ReplicaId> betters(Placement placement) {
+    return placement.wantedVoters().subList(0, placement.rank(self.node()));
   }
 
   private boolean isStopping() {
     return engine.context.shared().stopping().get();
   }
 
-  private boolean handOver(String heir, String why, long nowNanos) {
+  private boolean handOver(ReplicaId heir, String why, long nowNanos) {
     boolean begun = engine.raft.handOverTo(heir);
-    peers.remove(heir);
+    peers.distrustFitness(heir);
     if (begun) {
       idleUntilNanos = nowNanos + RETRY_HAND_OVER_NANOS;
       LOG.info(
@@ -206,14 +177,12 @@ final class LeaderDuties {
     return begun;
   }
 
-  private Optional<String> firstFit(List<String> candidates, long nowNanos) {
-    return candidates.stream()
-        .filter(peer -> fresh(peer, nowNanos).filter(Peer::fit).isPresent())
-        .findFirst();
+  private void stepDown(String why) {
+    LOG.warn("Group {}: {} steps down, because {}", engine.context.group(), self, why);
+    engine.raft.stepDown(term, why);
   }
 
-  private Optional<Peer> fresh(String peer, long nowNanos) {
-    return Optional.ofNullable(peers.get(peer))
-        .filter(it -> nowNanos - it.heardNanos < FRESH_NANOS);
+  private static List<String> nodesOf(List<ReplicaId> replicas) {
+    return replicas.stream().map(ReplicaId::node).toList();
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,7 +13,7 @@ import java.util.Set;
  */
 final class LearnerReplication {
   private final Engine engine;
-  private final Set<String> taught = new HashSet<>();
+  private final Set<ReplicaId> taught = new HashSet<>();
 
   LearnerReplication(Engine engine) {
     this.engine = engine;
@@ -23,16 +25,17 @@ final class LearnerReplication {
    *
    * @param voters empty while they are changing, when no learner can be told from a voter
    */
-  void update(Placement placement, List<String> voters) {
-    Set<String> wanted = new HashSet<>(placement.learners());
-    placement.members().forEach(wanted::remove);
+  void update(Placement placement, List<ReplicaId> voters) {
+    Set<ReplicaId> wanted = new HashSet<>();
+    placement.learners().forEach(node -> wanted.add(placement.replicaOn(node)));
+    placement.wantedVoters().forEach(wanted::remove);
     voters.forEach(wanted::remove);
     taught.stream().filter(peer -> !wanted.contains(peer)).forEach(engine.raft::stopTeaching);
     taught.retainAll(wanted);
     if (!voters.isEmpty()) {
       taught.addAll(wanted);
     }
-    engine.slack.setLearners(taught);
+    engine.slack.setLearners(taught.stream().map(ReplicaId::node).collect(toSet()));
     taught.forEach(engine.raft::startTeaching);
   }
 }

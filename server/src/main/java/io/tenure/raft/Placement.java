@@ -1,29 +1,49 @@
 package io.tenure.raft;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * What the cluster map says about one group.
+ * What the cluster map says about one group. Members and learners are named by their nodes.
  *
  * @param members the wanted voters. The first is home, which should lead; the order also ranks them
  *     for elections.
  * @param founded whether some replica has led before
  * @param revision rises each time the members change
  * @param learners are sent the log too, but are not voters and count for nothing
+ * @param numbers by node, the number of its replica, which is part of its {@link ReplicaId}. A
+ *     founder may be left out.
  */
 public record Placement(
-    int group, List<String> members, boolean founded, long revision, List<String> learners) {
+    int group,
+    List<String> members,
+    boolean founded,
+    long revision,
+    List<String> learners,
+    Map<String, Integer> numbers) {
   public Placement {
     members = List.copyOf(members);
     learners = List.copyOf(learners);
+    numbers = Map.copyOf(numbers);
   }
 
+  /** A group that still has its founders, and no learners. */
   public Placement(int group, List<String> members, boolean founded, long revision) {
-    this(group, members, founded, revision, List.of());
+    this(group, members, founded, revision, List.of(), Map.of());
   }
 
-  String home() {
-    return members.getFirst();
+  ReplicaId replicaOn(String node) {
+    return new ReplicaId(node, numbers.getOrDefault(node, 0));
+  }
+
+  public List<ReplicaId> wantedVoters() {
+    return members.stream().map(this::replicaOn).toList();
+  }
+
+  /** Every replica that the map knows of, including any that is on its way out. */
+  public List<ReplicaId> replicas() {
+    return Stream.concat(members.stream(), numbers.keySet().stream()).map(this::replicaOn).toList();
   }
 
   /** Lower goes first. A node that is on its way out comes last. */
@@ -35,6 +55,11 @@ public record Placement(
   Placement updatedBy(Placement other) {
     Placement newer = other.revision >= revision ? other : this;
     return new Placement(
-        group, newer.members, founded || other.founded, newer.revision, newer.learners);
+        group,
+        newer.members,
+        founded || other.founded,
+        newer.revision,
+        newer.learners,
+        newer.numbers);
   }
 }

@@ -50,6 +50,7 @@ final class Replica {
   Replica(
       NodeResources shared,
       Placement placement,
+      Path folder,
       Machine.Factory machines,
       CompletableFuture<Void> folderIsFree) {
     int group = placement.group();
@@ -57,10 +58,18 @@ final class Replica {
     loop = new ThreadLoop(shared.node() + "-raft-" + group);
     inbox = new Inbox(loop);
     MachineRunner runner = new MachineRunner(shared.node() + "-machine-" + group);
-    Path folder = folder(shared, group);
+    ReplicaId self = placement.replicaOn(shared.node());
     context =
         new ReplicaContext(
-            shared, group, folder, loop, machines, runner, new AtomicLong(), new AtomicLong());
+            shared,
+            group,
+            self,
+            folder,
+            loop,
+            machines,
+            runner,
+            new AtomicLong(),
+            new AtomicLong());
     waitingFor("Opening its files.");
     loop.execute(
         () -> {
@@ -69,13 +78,8 @@ final class Replica {
         });
   }
 
-  static void deleteFiles(NodeResources shared, int group) {
-    try {
-      Folders.discard(folder(shared, group));
-      Folders.delete(setAside(folder(shared, group)));
-    } catch (IOException e) {
-      LOG.warn("Group {}: could not delete its files: {}", group, e.toString());
-    }
+  int number() {
+    return context.self().number();
   }
 
   Receiver machine() {
@@ -128,7 +132,7 @@ final class Replica {
     startedNanos = loop.nanoTime();
     try {
       engine = new Engine(context, latch, nonces.nextLong());
-      engine.start(placement.get().members());
+      engine.start(placement.get().wantedVoters());
       failedStarts = 0;
       member = new RunningReplica(engine, placement::get, nonces.nextLong());
       tick(latch);
@@ -184,8 +188,8 @@ final class Replica {
   private void setFilesAside() {
     try {
       if (Files.exists(context.folder())) {
-        Folders.delete(setAside(context.folder()));
-        Folders.rename(context.folder(), setAside(context.folder()));
+        Folders.delete(ReplicaFolders.damaged(context.folder()));
+        Folders.rename(context.folder(), ReplicaFolders.damaged(context.folder()));
       }
     } catch (IOException e) {
       LOG.error("Group {}: could not set its files aside: {}", context.group(), e.toString());
@@ -205,13 +209,5 @@ final class Replica {
     long installed = context.checkpointsInstalled().get();
     status =
         new ReplicaStatus(context.group(), false, what, "", 0, List.of(), 0, 0, made, installed);
-  }
-
-  private static Path folder(NodeResources shared, int group) {
-    return shared.settings().folder().resolve(Integer.toString(group));
-  }
-
-  private static Path setAside(Path folder) {
-    return folder.resolveSibling(folder.getFileName() + ".damaged");
   }
 }

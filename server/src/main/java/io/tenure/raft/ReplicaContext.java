@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public record ReplicaContext(
     NodeResources shared,
     int group,
+    ReplicaId self,
     Path folder,
     Loop loop,
     Machine.Factory machines,

@@ -10,7 +10,7 @@ import java.util.List;
  * @param waitingFor why it has not been let in, or is not yet up to date, as a sentence; or empty
  * @param leader empty if it knows of none
  * @param voters the committed, stable configuration if this replica leads; otherwise empty
- * @param revision of the placement; if it is changing the voters, of the one that it set out for
+ * @param revision if it leads, the latest of the map that it has carried out for good
  * @param checkpoints how many it has made since the process started
  * @param checkpointsInstalled how many have replaced its table since the process started
  */

@@ -11,10 +11,13 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -22,9 +25,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All of one node's replicas, and the receiver for its Raft address. Any thread may call it. */
 public final class Replicas implements Receiver, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
   private static final int VOUCH_SECONDS = 5;
   private static final int CLOSE_SECONDS = 10;
 
@@ -46,6 +53,8 @@ public final class Replicas implements Receiver, AutoCloseable {
   private final NodeResources shared;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final Map<Integer, CompletableFuture<Void>> removals = new HashMap<>();
+  private final ReplicaFolders folders;
+  private final Map<Integer, Set<Integer>> numbersOnDisk = new HashMap<>();
   private boolean closed;
 
   /**
@@ -66,33 +75,55 @@ public final class Replicas implements Receiver, AutoCloseable {
             new SendWindow(),
             new CheckpointSender(node),
             new AtomicBoolean());
+    folders = new ReplicaFolders(settings.folder());
+    folders.list().forEach(this::noteOnDisk);
   }
 
   /**
    * Starts the replica if need be, without blocking, and notes what the cluster map now says.
    *
-   * @return the receiver for the replica's address, the same each time until the group is removed.
-   *     It drops messages while there is no machine, or while too many are waiting.
+   * <p>An earlier replica of the group must have been {@linkplain #retire retired} first.
+   *
+   * @return the receiver for the replica's address, the same each time until it is retired. It
+   *     drops messages while there is no machine, or while too many are waiting.
    */
   public synchronized Receiver ensure(Placement placement, Machine.Factory machines) {
-    if (closed) {
+    int group = placement.group();
+    var key = new ReplicaFolders.Key(group, placement.replicaOn(shared.node()).number());
+    Replica replica = replicas.get(group);
+    if (closed || (replica == null && folders.isRetired(key))) {
       return (_, _) -> {};
     }
-    Replica replica =
-        replicas.computeIfAbsent(
-            placement.group(), group -> new Replica(shared, placement, machines, removal(group)));
+    if (replica == null) {
+      noteOnDisk(key);
+      replica = new Replica(shared, placement, folders.of(key), machines, removal(group));
+      replicas.put(group, replica);
+    }
     replica.place(placement);
     return replica.machine();
   }
 
-  /** Stops the replica, if it runs, and deletes its files, without blocking. */
-  public synchronized void remove(int group) {
-    if (!closed) {
-      Replica replica = replicas.remove(group);
-      CompletableFuture<Void> stopped = replica == null ? removal(group) : replica.stop();
-      removals.put(
-          group,
-          stopped.thenRunAsync(() -> Replica.deleteFiles(shared, group), shared.background()));
+  /** Stops and deletes those of this node's replicas of the group that the map has retired. */
+  public synchronized void retire(int group, IntPredicate isRetiredNumber) {
+    Set<Integer> numbers = closed ? Set.of() : numbersOnDisk.getOrDefault(group, Set.of());
+    for (int number : numbers.stream().filter(isRetiredNumber::test).toList()) {
+      numbers.remove(number);
+      boolean isRunning = replicas.containsKey(group) && replicas.get(group).number() == number;
+      CompletableFuture<Void> stopped = isRunning ? replicas.remove(group).stop() : removal(group);
+      var key = new ReplicaFolders.Key(group, number);
+      removals.put(group, stopped.thenRunAsync(() -> delete(key), shared.background()));
+    }
+  }
+
+  private void noteOnDisk(ReplicaFolders.Key key) {
+    numbersOnDisk.computeIfAbsent(key.group(), _ -> new HashSet<>()).add(key.number());
+  }
+
+  private void delete(ReplicaFolders.Key key) {
+    try {
+      folders.retire(key);
+    } catch (IOException e) {
+      LOG.warn("Group {}: could not delete its files: {}", key.group(), e.toString());
     }
   }
 

@@ -40,14 +40,14 @@ final class RunningReplica {
     this.engine = engine;
     this.context = engine.context;
     this.placement = placement;
-    this.gate = new RestartGate(context.shared().node(), nonce, placement.get(), standing());
+    this.gate = new RestartGate(context.self(), nonce, placement.get(), standing());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
   }
 
   void receive(String peer, RaftMessage message) {
     switch (message.getContentCase()) {
       case PROBE -> answer(peer, message.getProbe());
-      case ANSWER -> heard(peer, message.getAnswer());
+      case ANSWER -> heard(message.getAnswer());
       case CALL -> {
         Responder responder = new Responder(context, engine.latch, peer, message.getCall().getId());
         if (voter == null) {
@@ -81,7 +81,7 @@ final class RunningReplica {
     }
     if (now - probedNanos >= PROBE_EVERY_NANOS) {
       probedNanos = now;
-      probe(gate.nextProbes());
+      probe(gate.nextProbes().stream().map(ReplicaId::node).distinct().toList());
       admitIfReady();
       lead(now);
     }
@@ -100,10 +100,8 @@ final class RunningReplica {
   }
 
   ReplicaStatus status() {
-    // Read before the voters, or a change that ended in between would be missing from both.
-    long revision =
-        (leadership == null ? placement.get() : leadership.aim(placement.get())).revision();
-    List<String> voters = engine.raft.leads() ? engine.raft.settledVoters() : List.of();
+    boolean leads = engine.raft.leads() && leadership != null && leadership.term() == engine.term();
+    List<ReplicaId> voters = engine.raft.leads() ? engine.raft.settledVoters() : List.of();
     boolean isReplaying = !replay.isOver() && !engine.leader().isEmpty();
     return new ReplicaStatus(
         context.group(),
@@ -111,8 +109,11 @@ final class RunningReplica {
         gate.waitingFor().orElse(isReplaying ? "Applying its log." : ""),
         engine.leader(),
         engine.term(),
-        voters.stream().sorted(Comparator.comparingInt(placement.get()::rank)).toList(),
-        revision,
+        voters.stream()
+            .map(ReplicaId::node)
+            .sorted(Comparator.comparingInt(placement.get()::rank))
+            .toList(),
+        leads ? leadership.confirmedRevision() : 0,
         engine.appliedIndex(),
         context.checkpoints().get(),
         context.checkpointsInstalled().get());
@@ -144,8 +145,9 @@ final class RunningReplica {
             .setTerm(own.term())
             .setLastLogTerm(own.log().term())
             .setLastLogIndex(own.log().index())
-            .addAllVoters(own.voters())
-            .addAllOldVoters(own.oldVoters())
+            .setReplica(context.self().toString())
+            .addAllVoters(own.voters().stream().map(ReplicaId::toString).toList())
+            .addAllOldVoters(own.oldVoters().stream().map(ReplicaId::toString).toList())
             .setAdmitted(voter != null)
             .setFitToLead(voter != null && voter.isFitToLead())
             .setAppliedIndex(engine.raft.lastApplied())
@@ -155,17 +157,26 @@ final class RunningReplica {
     }
   }
 
-  private void heard(String peer, Answer answer) {
+  private void heard(Answer answer) {
+    ReplicaId peer = ReplicaId.parse(answer.getReplica());
     Position log = new Position(answer.getLastLogTerm(), answer.getLastLogIndex());
     updateGate();
     gate.heard(
         peer,
         answer.getNonce(),
-        new Standing(answer.getTerm(), log, answer.getVotersList(), answer.getOldVotersList()));
+        new Standing(
+            answer.getTerm(),
+            log,
+            parse(answer.getVotersList()),
+            parse(answer.getOldVotersList())));
     admitIfReady();
     if (leadership != null) {
       leadership.heard(peer, answer, context.loop().nanoTime());
     }
+  }
+
+  private static List<ReplicaId> parse(List<String> replicas) {
+    return replicas.stream().map(ReplicaId::parse).toList();
   }
 
   private void updateGate() {
@@ -188,6 +199,6 @@ final class RunningReplica {
   }
 
   private Standing standing() {
-    return engine.raft.standing(engine.term(), placement.get().members());
+    return engine.raft.standing(engine.term(), placement.get().wantedVoters());
   }
 }

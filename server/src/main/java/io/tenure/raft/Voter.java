@@ -22,6 +22,7 @@ import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.RaftMessage.Reply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -52,7 +53,12 @@ final class Voter {
     this.appliedNanos = now();
   }
 
+  /** Whether a leader may hand over to it. */
   boolean isFitToLead() {
+    return mayStand() && !engine.raft.isPartialVoter();
+  }
+
+  private boolean mayStand() {
     return gate.mayStand() && !engine.isStuck() && !engine.context.shared().stopping().get();
   }
 
@@ -66,14 +72,17 @@ final class Voter {
       electionTimer.contented(now());
     } else if (engine.raft.isFollower() && electionTimer.isLeaderless(now())) {
       engine.raft.forgetLeader();
-      if (isFitToLead() && electionTimer.takeTurn(rank(self), now())) {
+      if (mayStand() && electionTimer.takeTurn(ownRank(), now())) {
         engine.raft.askForPreVotes();
       }
     }
   }
 
   void replied(String peer, Reply reply) {
-    engine.calls.replied(peer, reply, () -> isFitToLead() && electionTimer.mayStand(now()));
+    if (engine.raft.leads() && engine.raft.isPartialVoter()) {
+      engine.raft.stopCommitting();
+    }
+    engine.calls.replied(peer, reply, () -> mayStand() && electionTimer.mayStand(now()));
   }
 
   void called(Call call, Responder responder) {
@@ -86,11 +95,10 @@ final class Voter {
     try {
       switch (call.getKind()) {
         case APPEND -> append(AppendEntriesRequest.parseFrom(body), responder);
-        case VOTE -> responder.sendResponse(vote(RequestVoteRequest.parseFrom(body), responder));
+        case VOTE -> vote(RequestVoteRequest.parseFrom(body), call, responder);
         case TIMEOUT_NOW -> standNow(TimeoutNowRequest.parseFrom(body), responder);
         case GET_FILE -> transfers.serve(GetFileRequest.parseFrom(body), responder);
-        case INSTALL_CHECKPOINT ->
-            transfers.install(InstallSnapshotRequest.parseFrom(body), responder);
+        case INSTALL_CHECKPOINT -> install(InstallSnapshotRequest.parseFrom(body), responder);
         case UNKNOWN, UNRECOGNIZED -> responder.sendResponse(Responder.refusal("unknown request"));
       }
     } catch (IOException e) {
@@ -98,7 +106,25 @@ final class Voter {
     }
   }
 
+  /** The node may have had another replica of this group, for which a peer is still calling. */
+  private boolean refusesAsMisaddressed(String peerId, Responder responder) {
+    boolean isMisaddressed = !engine.raft.isAddressee(peerId);
+    if (isMisaddressed) {
+      responder.sendResponse(Responder.refusal("this node does not have that replica"));
+    }
+    return isMisaddressed;
+  }
+
+  private void install(InstallSnapshotRequest request, Responder responder) {
+    if (!refusesAsMisaddressed(request.getPeerId(), responder)) {
+      transfers.install(request, responder);
+    }
+  }
+
   private void append(AppendEntriesRequest request, Responder responder) {
+    if (refusesAsMisaddressed(request.getPeerId(), responder)) {
+      return;
+    }
     RpcRequestClosure onceSynced =
         new RpcRequestClosure(responder) {
           @Override
@@ -139,29 +165,53 @@ final class Voter {
     return request;
   }
 
-  private Message vote(RequestVoteRequest request, Responder responder) {
-    Position candidate = new Position(request.getLastLogTerm(), request.getLastLogIndex());
-    // JRaft's leader grants a pre-vote whenever its slowest follower has been quiet for long.
-    boolean unwilling = request.getPreVote() && engine.raft.leads();
-    if (unwilling || !gate.mayVote(request.getTerm(), candidate)) {
-      // The term lets a candidate that is behind come back with a higher one.
-      return RequestVoteResponse.newBuilder().setTerm(engine.term()).setGranted(false).build();
+  private void vote(RequestVoteRequest request, Call call, Responder responder) {
+    if (refusesAsMisaddressed(request.getPeerId(), responder)) {
+      return;
     }
-    Message response =
-        request.getPreVote()
-            ? raft.handlePreVoteRequest(request)
-            : raft.handleRequestVoteRequest(request);
-    if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
-      if (request.getPreVote()) {
-        electionTimer.granted(rank(self), rank(responder.peer()), now());
-      } else {
+    Position candidate = new Position(request.getLastLogTerm(), request.getLastLogIndex());
+    if (!gate.mayVote(request.getTerm(), candidate)) {
+      responder.sendResponse(noVote());
+    } else if (request.getPreVote()) {
+      responder.sendResponse(preVote(request.getTerm(), candidate, call, responder.peer()));
+    } else {
+      Message response = raft.handleRequestVoteRequest(request);
+      if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
         electionTimer.contented(now());
       }
+      responder.sendResponse(response);
     }
-    return response;
+  }
+
+  /**
+   * Not left to JRaft, which refuses a candidate that its own log does not name. After a move that
+   * this replica missed, that may be the only candidate there is.
+   */
+  private RequestVoteResponse preVote(long term, Position candidate, Call call, String peer) {
+    Position own = engine.raft.standing(engine.term(), List.of()).log();
+    boolean hasLeader =
+        engine.raft.leads() || (engine.raft.knowsLeader() && !electionTimer.isLeaderless(now()));
+    if (hasLeader || term < engine.term() || candidate.compareTo(own) < 0) {
+      return noVote();
+    }
+    if (call.getFromPartialVoter() && term > engine.term()) {
+      engine.raft.stepDown(term, "a partial voter may stand in this term");
+    }
+    int askerRank = call.getFromPartialVoter() ? ElectionTimer.LAST_RANK : rank(peer);
+    electionTimer.granted(ownRank(), askerRank, now());
+    // A term above the candidate's present one would make it give up.
+    return RequestVoteResponse.newBuilder().setTerm(term - 1).setGranted(true).build();
+  }
+
+  /** The term lets a candidate that is behind come back with a higher one. */
+  private RequestVoteResponse noVote() {
+    return RequestVoteResponse.newBuilder().setTerm(engine.term()).setGranted(false).build();
   }
 
   private void standNow(TimeoutNowRequest request, Responder responder) {
+    if (refusesAsMisaddressed(request.getPeerId(), responder)) {
+      return;
+    }
     Message response =
         isFitToLead()
             ? raft.handleTimeoutNowRequest(request, new RpcRequestClosure(responder))
@@ -169,6 +219,11 @@ final class Voter {
     if (response != null) {
       responder.sendResponse(response);
     }
+  }
+
+  /** A partial voter's election only prepares another, so it waits to see whether it is needed. */
+  private int ownRank() {
+    return engine.raft.isPartialVoter() ? ElectionTimer.LAST_RANK : rank(self);
   }
 
   private int rank(String node) {

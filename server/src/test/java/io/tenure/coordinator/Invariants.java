@@ -2,7 +2,9 @@ package io.tenure.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.cluster.Duties;
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -26,6 +28,7 @@ record Invariants(
       Group old = before.group(group.getId());
       assertThat(group.getMembersList().stream().map(after::regionOf).distinct()).hasSize(3);
       checkHosts(old, group);
+      checkReplicas(old, group);
       if (old.getMembersCount() > 0 && !old.getMembersList().equals(group.getMembersList())) {
         assertThat(group.getRevision()).isGreaterThan(old.getRevision());
         for (String left : lacking(old.getMembersList(), group.getMembersList())) {
@@ -79,6 +82,25 @@ record Invariants(
             >= Duration.ofMinutes(10).toNanos()
         && group.getLeaving().equals(old.getArriving())
         && group.getArriving().equals(old.getLeaving());
+  }
+
+  /** A replica keeps its number while it exists, and no number is given out twice. */
+  private static void checkReplicas(Group old, Group group) {
+    Map<String, Integer> numbers = ReplicaNumbers.of(group);
+    assertThat(numbers).containsKeys(Duties.votersOf(group).toArray(String[]::new));
+    if (old.getMembersCount() == 0) {
+      return;
+    }
+    Map<String, Integer> oldNumbers = ReplicaNumbers.of(old);
+    numbers.forEach(
+        (node, number) -> {
+          if (!number.equals(oldNumbers.get(node))) {
+            assertThat(number)
+                .isBetween(old.getLastReplicaNumber() + 1, group.getLastReplicaNumber());
+          }
+        });
+    old.getMembersList()
+        .forEach(member -> assertThat(numbers).containsEntry(member, oldNumbers.get(member)));
   }
 
   private void checkHosts(Group old, Group group) {

@@ -54,7 +54,9 @@ class DivergentLogTest extends GroupTestBase {
     group.write("a", 1);
     group.network.tamper(
         message -> {
-          if (message instanceof RaftMessage raft && raft.getCall().getBody().size() > 1000) {
+          if (message instanceof RaftMessage raft
+              && raft.getCall().getBody().size() > 1000
+              && raft.getCall().getBody().toStringUtf8().contains("c:1")) {
             append.compareAndSet(null, raft);
           }
           return message;

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,8 @@ final class Group implements AutoCloseable {
   private final Path root;
   private final Map<String, Replicas> nodes = new ConcurrentHashMap<>();
   private final Map<String, Notebook> notebooks = new ConcurrentHashMap<>();
+  private final Map<String, Integer> numbers = new HashMap<>(Map.of("a", 0, "b", 0, "c", 0));
+  private int lastNumber;
   private Placement placement = new Placement(id, List.of("a", "b", "c"), false, 1);
 
   Group(Path root) {
@@ -83,12 +86,23 @@ final class Group implements AutoCloseable {
 
   /** Changes the map, which nodes learn as they start or through {@link #tell}. */
   void remap(String... members) {
-    placement = new Placement(id, List.of(members), true, placement.revision() + 1);
+    placement = numbered(List.of(members), placement.revision() + 1, List.of());
   }
 
   void setLearners(String... learners) {
-    placement =
-        new Placement(id, placement.members(), true, placement.revision(), List.of(learners));
+    placement = numbered(placement.members(), placement.revision(), List.of(learners));
+  }
+
+  /** The node deletes its replica, and gets a new number if the map names it again. */
+  void retire(String node) {
+    int number = numbers.remove(node);
+    nodes.get(node).retire(id, it -> it == number);
+  }
+
+  private Placement numbered(List<String> members, long revision, List<String> learners) {
+    Stream.concat(members.stream(), learners.stream())
+        .forEach(node -> numbers.computeIfAbsent(node, _ -> ++lastNumber));
+    return new Placement(id, members, true, revision, learners, numbers);
   }
 
   void tell(String... names) {
@@ -170,7 +184,7 @@ final class Group implements AutoCloseable {
   }
 
   Path folder(String node) {
-    return root.resolve(node).resolve(Integer.toString(id));
+    return new ReplicaFolders(root.resolve(node)).of(new ReplicaFolders.Key(id, numbers.get(node)));
   }
 
   /** Otherwise a table that stops forgets what was applied since its last checkpoint. */

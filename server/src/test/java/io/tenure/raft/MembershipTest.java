@@ -3,16 +3,24 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call.Kind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest extends GroupTestBase {
+  private final AtomicInteger finalVotersLost = new AtomicInteger();
+
   @Test
   void deadMemberIsReplaced_theNewcomerCatchesUpAndCounts() {
     group.writePastCheckpoints("a", 3);
@@ -37,10 +45,16 @@ class MembershipTest extends GroupTestBase {
     group.tell("a", "b", "c");
 
     awaitVoters("d", "d", "b", "c");
-    group.node("a").remove(group.id);
+    Path folder = group.folder("a");
+    group.retire("a");
     group.write("d", 1);
     assertThat(group.node("a").status()).isEmpty();
-    await().until(() -> !Files.exists(group.folder("a")));
+    await().until(() -> !Files.exists(folder));
+
+    // As after a restart with a map that could not be saved.
+    group.stop("a");
+    group.start(new Placement(group.id, List.of("a", "b", "c"), true, 1), "a");
+    assertThat(group.node("a").status()).isEmpty();
   }
 
   @Test
@@ -91,6 +105,108 @@ class MembershipTest extends GroupTestBase {
     group.start("e");
     group.tell("a", "b", "c");
     awaitVoters("a", "a", "b", "e");
+  }
+
+  @Test
+  void nodeIsGivenTheGroupAgain_itDoesNotVouchForAnEmptiedPeer() throws IOException {
+    group.write("a", 1);
+    group.stop("c");
+    replaceAByD();
+    group.retire("a");
+    group.write("d", 5);
+    group.stop("b", "d");
+    group.wipe("b");
+
+    group.remap("a", "b", "c");
+    group.tell("a");
+    group.start("b", "c");
+    await()
+        .during(Duration.ofSeconds(4))
+        .failFast(() -> Stream.of("a", "b", "c").anyMatch(group::leads))
+        .until(() -> true);
+
+    group.start("d");
+    group.awaitAllSavedOn("a", "b", "c");
+  }
+
+  @Test
+  void replicaMissedAMove_andTheLeaderDies_itVotesForTheNewcomer() {
+    group.network.isolate("c");
+    replaceAByD();
+    group.retire("a");
+    group.write("d", 1);
+
+    group.stop("b");
+    group.network.isolate("d");
+    await().until(() -> !group.leads("d"));
+    group.network.rejoin("d");
+    group.network.rejoin("c");
+
+    group.write(group.awaitLeader("d"), 1);
+  }
+
+  @Test
+  void onlyTheLeavingAndTheArrivingReplicaHaveTheLog_theyPassItOn_andAStayingOneLeads() {
+    group.write("a", 1);
+    group.network.isolate("b");
+    group.network.tamper(this::loseFinalVoters);
+    group.remap("a", "b", "d");
+    group.start("d");
+    group.tell("a", "b", "c");
+    await().until(() -> finalVotersLost.get() > 0);
+
+    group.stop("a");
+    group.network.tamper(message -> message);
+    group.network.rejoin("b");
+
+    assertThat(group.awaitLeader("b", "c", "d")).isEqualTo("b");
+    awaitVoters("b", "a", "b", "d");
+    group.write("b", 1);
+  }
+
+  @Test
+  void leaderDiesAsItRemovesAReplica_thatReplicaStillHelpsToElectAnother() {
+    group.network.tamper(message -> isForC(message) ? message : loseFinalVoters(message));
+    group.remap("a", "b", "d");
+    group.start("d");
+    group.tell("a", "b", "c");
+    await().until(() -> finalVotersLost.get() > 0);
+    await().during(Duration.ofMillis(500)).until(() -> true);
+
+    group.stop("a");
+    group.network.tamper(message -> message);
+
+    awaitVoters("b", "a", "b", "d");
+  }
+
+  private void replaceAByD() {
+    group.remap("d", "b", "c");
+    group.start("d");
+    group.tell("a", "b");
+    awaitVoters("d", "d", "b", "c");
+  }
+
+  /** Loses the append that would end the joint configuration with d in place of c. */
+  private Message loseFinalVoters(Message message) {
+    boolean isFinal =
+        appendIn(message).getEntriesList().stream()
+            .anyMatch(it -> it.getOldPeersCount() == 0 && it.getPeersList().contains("d:2"));
+    finalVotersLost.addAndGet(isFinal ? 1 : 0);
+    return isFinal ? RaftMessage.getDefaultInstance() : message;
+  }
+
+  private static boolean isForC(Message message) {
+    return appendIn(message).getPeerId().equals("c:1");
+  }
+
+  private static AppendEntriesRequest appendIn(Message message) {
+    try {
+      return message instanceof RaftMessage raft && raft.getCall().getKind() == Kind.APPEND
+          ? AppendEntriesRequest.parseFrom(raft.getCall().getBody())
+          : AppendEntriesRequest.getDefaultInstance();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void awaitVoters(String leader, String... voters) {

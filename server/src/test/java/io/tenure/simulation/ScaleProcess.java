@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
+import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
 import io.tenure.coordinator.Planner;
 import io.tenure.edge.Lane;
@@ -116,13 +117,11 @@ final class ScaleProcess implements Member.Owner {
       return;
     }
     for (Group group : map.getGroupsList()) {
-      if (group.getMembersList().contains(node.id())
-          || group.getLearnersList().contains(node.id())
-          || group.getLeaving().equals(node.id())) {
+      if (ReplicaNumbers.of(group).containsKey(node.id())) {
         groups
             .computeIfAbsent(group.getId(), _ -> cluster.group(group))
             .ensure(node, group, machinesFor(group, map));
-      } else if (group.getLeaving().isEmpty() && groups.containsKey(group.getId())) {
+      } else if (groups.containsKey(group.getId())) {
         groups.remove(group.getId()).remove(node);
       }
     }

@@ -66,8 +66,8 @@ public enum PlantedBug {
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
       "raft/election/RestartGate.java",
-      "private boolean isSilent(String peer) {",
-      "private boolean isSilent(String peer) { if (true) return false;");
+      "private boolean isSilent(ReplicaId peer) {",
+      "private boolean isSilent(ReplicaId peer) { if (true) return false;");
 
   @SuppressWarnings("ImmutableEnumChecker") // Never changed.
   private final String[] edits;

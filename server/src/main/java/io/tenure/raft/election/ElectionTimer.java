@@ -13,6 +13,10 @@ public final class ElectionTimer {
   public static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final long TIMEOUT_NANOS = ELECTION_TIMEOUT.toNanos();
   private static final long PER_RANK_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A rank whose turn comes a whole time-out after the first. */
+  public static final int LAST_RANK = (int) (TIMEOUT_NANOS / PER_RANK_NANOS);
+
   private static final long ASK_EVERY_NANOS = Duration.ofMillis(200).toNanos();
 
   /** Enough for the asker's pre-vote to return and its request for a vote to arrive. */

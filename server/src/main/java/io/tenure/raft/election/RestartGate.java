@@ -1,6 +1,9 @@
 package io.tenure.raft.election;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tenure.raft.Placement;
+import io.tenure.raft.ReplicaId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +22,9 @@ import java.util.stream.Stream;
  * quorum that it could have been part of, it knows a term and a log position at least as high as
  * any that it forgot. It then never votes in that term or below, and backs no log older than that
  * position, the <em>floor</em>.
+ *
+ * <p>A peer's word counts only under its {@link ReplicaId}. A node that has deleted its replica and
+ * been given another is a stranger to the quorums that the first was in.
  *
  * <p>There is one gate for each start. It does no I/O and reads no clock.
  */
@@ -43,17 +49,18 @@ public final class RestartGate {
    * @param voters the latest in its log, or the map's members if its log is empty
    * @param oldVoters not empty while the voters are changing
    */
-  public record Standing(long term, Position log, List<String> voters, List<String> oldVoters) {}
+  public record Standing(
+      long term, Position log, List<ReplicaId> voters, List<ReplicaId> oldVoters) {}
 
   /**
    * A peer is not given up on, even at an operator's word, before so many probes went unanswered.
    */
   static final int PATIENCE_PROBES = 5;
 
-  private final String self;
-  private final Set<String> known = new TreeSet<>();
-  private final Set<String> excused = new TreeSet<>();
-  private final Map<String, Standing> heard = new HashMap<>();
+  private final ReplicaId self;
+  private final Set<ReplicaId> known = new TreeSet<>();
+  private final Set<ReplicaId> excused = new TreeSet<>();
+  private final Map<ReplicaId, Standing> heard = new HashMap<>();
   private Placement placement;
   private Standing own;
   private long nonce;
@@ -68,7 +75,7 @@ public final class RestartGate {
    *
    * @param nonce random, so that an answer to an earlier start cannot pass for one to this
    */
-  public RestartGate(String self, long nonce, Placement placement, Standing own) {
+  public RestartGate(ReplicaId self, long nonce, Placement placement, Standing own) {
     this.self = self;
     this.nonce = nonce;
     this.placement = placement;
@@ -80,12 +87,12 @@ public final class RestartGate {
   public void update(Placement placement, Standing own) {
     this.placement = placement;
     this.own = own;
-    known.addAll(placement.members());
+    known.addAll(placement.replicas());
     note(own);
   }
 
   /** Notes a peer's answer to a probe that carried this nonce. */
-  public void heard(String peer, long nonce, Standing standing) {
+  public void heard(ReplicaId peer, long nonce, Standing standing) {
     if (nonce == this.nonce && isProbing() && !peer.equals(self)) {
       heard.merge(peer, standing, (first, next) -> next.log.isBelow(first.log) ? first : next);
       note(standing);
@@ -105,7 +112,7 @@ public final class RestartGate {
   }
 
   /** Whom to probe now, with {@link #nonce}. Ask at a steady pace; at the floor it is nobody. */
-  public List<String> nextProbes() {
+  public List<ReplicaId> nextProbes() {
     advance();
     if (!isProbing()) {
       return List.of();
@@ -136,7 +143,7 @@ public final class RestartGate {
 
   /** What keeps it from being a full voter; empty if nothing does. */
   public Optional<String> waitingFor() {
-    String silent = String.join(" and ", neededButSilent());
+    String silent = neededButSilent().stream().map(ReplicaId::node).collect(joining(" and "));
     if (mayStand()) {
       return Optional.empty();
     } else if (admitted && (silent.isEmpty() || !isOverdue())) {
@@ -195,16 +202,17 @@ public final class RestartGate {
     }
   }
 
+  /** Empty logs do not say who the voters are, so a round that finds only those proves nothing. */
   private boolean hasLostEverything() {
-    return placement.founded() && !vouched && !admitted && highest().log.equals(Position.EMPTY);
+    return placement.founded() && !vouched && highest().log.equals(Position.EMPTY);
   }
 
   /** The unheard voters of each set in which they, with this replica, could have been a quorum. */
-  private List<String> neededButSilent() {
+  private List<ReplicaId> neededButSilent() {
     Standing highest = highest();
-    Set<String> needed = new TreeSet<>();
-    for (List<String> voters : List.of(highest.voters, highest.oldVoters)) {
-      List<String> silent = voters.stream().filter(this::isSilent).toList();
+    Set<ReplicaId> needed = new TreeSet<>();
+    for (List<ReplicaId> voters : List.of(highest.voters, highest.oldVoters)) {
+      List<ReplicaId> silent = voters.stream().filter(this::isSilent).toList();
       if (silent.size() + (voters.contains(self) ? 1 : 0) > voters.size() / 2) {
         needed.addAll(silent);
       }
@@ -212,7 +220,7 @@ public final class RestartGate {
     return List.copyOf(needed);
   }
 
-  private boolean isSilent(String peer) {
+  private boolean isSilent(ReplicaId peer) {
     return !peer.equals(self) && !heard.containsKey(peer) && !excused.contains(peer);
   }
 

@@ -19,6 +19,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.ReplicaContext;
+import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.Slack;
 import io.tenure.wire.RaftMessage;
@@ -48,6 +49,7 @@ public final class RaftCalls {
     Kind kind;
     Parser<? extends Message> response;
     boolean isPreVote;
+    boolean isFromPartialVoter;
     int bytes;
     InvokeCallback done;
     long timeoutNanos;
@@ -58,6 +60,7 @@ public final class RaftCalls {
   private final FailureLatch latch;
   private final Slack slack;
   private final LogMatching matching;
+  private final RaftNode raft;
   private final AtomicLong nextId;
   private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
@@ -66,7 +69,13 @@ public final class RaftCalls {
    * @param firstId random, so that a reply to an earlier start matches no call of this one
    */
   public RaftCalls(
-      ReplicaContext context, FailureLatch latch, Slack slack, LogMatching matching, long firstId) {
+      ReplicaContext context,
+      FailureLatch latch,
+      Slack slack,
+      LogMatching matching,
+      RaftNode raft,
+      long firstId) {
+    this.raft = raft;
     this.matching = matching;
     this.slack = slack;
     this.context = context;
@@ -93,13 +102,20 @@ public final class RaftCalls {
     // A failing leader may still say who should follow it, which promises nothing.
     boolean silenced = latch.isBlown() && call.kind != Kind.TIMEOUT_NOW;
     boolean carriesEntries = request instanceof AppendEntriesRequest a && a.getEntriesCount() > 0;
-    if (silenced || (carriesEntries && !context.shared().window().hasRoom(peer, context.group()))) {
+    boolean isWithheld =
+        carriesEntries
+            && JointConsensus.mustWithhold((AppendEntriesRequest) request, raft::isVoter);
+    if (silenced
+        || isWithheld
+        || (carriesEntries && !context.shared().window().hasRoom(peer, context.group()))) {
       context.loop().execute(() -> done.complete(null, new RemotingException("not sent")));
       return;
     }
     ByteString body = request.toByteString();
     Call.Builder message =
         Call.newBuilder().setKind(call.kind).setBody(body).setChecksum(checksum(body));
+    call.isFromPartialVoter = call.isPreVote && raft.isPartialVoter();
+    message.setFromPartialVoter(call.isFromPartialVoter);
     call.peer = peer;
     call.done = done;
     call.bytes = body.size();
@@ -131,7 +147,9 @@ public final class RaftCalls {
       boolean counts =
           !call.isPreVote
               || (response instanceof RequestVoteResponse vote
-                  && (!vote.getGranted() || mayStand.getAsBoolean()));
+                  && (!vote.getGranted()
+                      || (mayStand.getAsBoolean()
+                          && call.isFromPartialVoter == raft.isPartialVoter())));
       if (counts) {
         call.done.complete(response, null);
       }

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.ReplicatorType;
 import com.alipay.sofa.jraft.core.State;
@@ -20,6 +21,8 @@ import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotExecutorImpl;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import java.lang.reflect.Method;
@@ -51,7 +54,7 @@ public final class RaftNode {
   private LogManager log;
   private FSMCaller applying;
 
-  public RaftNode(String self, int group, LongSupplier savedTerm) {
+  public RaftNode(ReplicaId self, int group, LongSupplier savedTerm) {
     this.savedTerm = savedTerm;
     this.self = peer(self);
     this.node = new NodeImpl("group-" + group, this.self);
@@ -60,7 +63,7 @@ public final class RaftNode {
   }
 
   /** The members serve only until the log names voters. The gate decides whether it may stand. */
-  public void start(Tuning tuning, List<String> members) throws InterruptedException {
+  public void start(Tuning tuning, List<ReplicaId> members) throws InterruptedException {
     tuning.setInitialConf(configuration(members));
     NodeManager.getInstance().addAddress(self.getEndpoint());
     if (!node.init(tuning)) {
@@ -89,7 +92,7 @@ public final class RaftNode {
   }
 
   /** The log's tail counts even if it is not on disk yet: a peer may have acknowledged it. */
-  public Standing standing(long term, List<String> members) {
+  public Standing standing(long term, List<ReplicaId> members) {
     LogId last = log.getLastLogId(false);
     Position position = new Position(last.getTerm(), last.getIndex());
     ConfigurationEntry voters = newestVoters();
@@ -101,14 +104,33 @@ public final class RaftNode {
   }
 
   /** Empty while the voters are changing. */
-  public List<String> settledVoters() {
+  public List<ReplicaId> settledVoters() {
     ConfigurationEntry voters = newestVoters();
     boolean settled = voters.isStable() && voters.getId().getIndex() <= lastApplied();
     return settled ? names(voters.getConf()) : List.of();
   }
 
-  public boolean isAmongNewestVoters() {
-    return newestVoters().getConf().contains(self);
+  /** See {@link JointConsensus}. */
+  public boolean isPartialVoter() {
+    ConfigurationEntry voters = newestVoters();
+    return !voters.isStable()
+        && JointConsensus.isPartial(
+            idOf(self), names(voters.getConf()), names(voters.getOldConf()));
+  }
+
+  /** By the newest entry that names voters, whether or not it is committed. */
+  boolean isVoter(String peerId) {
+    return newestVoters().contains(PeerId.parsePeer(peerId));
+  }
+
+  /** For the rest of this term, it goes on sending its log but commits none of it. */
+  public void stopCommitting() {
+    Internals.<BallotBox>field(node, "ballotBox").clearPendingTasks();
+  }
+
+  /** Whether a request is meant for this replica, and not for another that its node had. */
+  public boolean isAddressee(String peerId) {
+    return self.toString().equals(peerId);
   }
 
   /** Raft's own entries count too. */
@@ -124,6 +146,10 @@ public final class RaftNode {
   /** The last entry that the newest checkpoint stands for, or 0 if there is none. */
   public long checkpointIndex() {
     return Internals.<SnapshotExecutorImpl>field(node, "snapshotExecutor").getLastSnapshotIndex();
+  }
+
+  public boolean knowsLeader() {
+    return node.getLeaderId() != null;
   }
 
   public boolean isFollower() {
@@ -162,12 +188,12 @@ public final class RaftNode {
     }
   }
 
-  public boolean handOverTo(String peer) {
+  public boolean handOverTo(ReplicaId peer) {
     return node.transferLeadershipTo(peer(peer)).isOk();
   }
 
   /** Newcomers catch up first; then old and new voters decide jointly; then the new alone. */
-  public void changeVoters(List<String> voters, Closure done) {
+  public void changeVoters(List<ReplicaId> voters, Closure done) {
     node.changePeers(configuration(voters), done);
   }
 
@@ -175,7 +201,7 @@ public final class RaftNode {
    * Sends the log to a node that is not a voter, for as long as this term's leadership lasts. It
    * stays out of Raft's configuration, so nothing asks for its vote or counts its answers.
    */
-  public void startTeaching(String learner) {
+  public void startTeaching(ReplicaId learner) {
     lock.lock();
     try {
       if (leads()) {
@@ -186,7 +212,7 @@ public final class RaftNode {
     }
   }
 
-  public void stopTeaching(String learner) {
+  public void stopTeaching(ReplicaId learner) {
     lock.lock();
     try {
       replicators().stopReplicator(peer(learner));
@@ -223,16 +249,20 @@ public final class RaftNode {
     return log.checkAndSetConfiguration(new ConfigurationEntry());
   }
 
-  /** JRaft wants an address and a port; a node's id serves as the first. */
-  private static PeerId peer(String node) {
-    return new PeerId(node, 1);
+  /** JRaft wants an address and a port. The node's id and the replica's number serve as those. */
+  private static PeerId peer(ReplicaId replica) {
+    return new PeerId(replica.node(), replica.number() + 1);
   }
 
-  private static Configuration configuration(List<String> nodes) {
+  private static ReplicaId idOf(PeerId peer) {
+    return new ReplicaId(peer.getIp(), peer.getPort() - 1);
+  }
+
+  private static Configuration configuration(List<ReplicaId> nodes) {
     return new Configuration(nodes.stream().map(RaftNode::peer).toList());
   }
 
-  private static List<String> names(Configuration voters) {
-    return voters.listPeers().stream().map(PeerId::getIp).toList();
+  private static List<ReplicaId> names(Configuration voters) {
+    return voters.listPeers().stream().map(RaftNode::idOf).toList();
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.raft.election;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.raft.Placement;
+import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import java.util.List;
@@ -13,11 +14,11 @@ class RestartGateTest {
   private static final Placement FOUNDED = new Placement(1, List.of("a", "b", "c"), true, 1);
   private static final Standing EMPTY = standing(0, 0, 0, "abc", "");
 
-  private RestartGate gate = new RestartGate("b", 100, FOUNDED, standing(2, 2, 10, "abc", ""));
+  private RestartGate gate = new RestartGate(id("b"), 100, FOUNDED, standing(2, 2, 10, "abc", ""));
 
   @Test
   void onePeerIsSilent_itWaitsAndNamesIt() {
-    assertThat(gate.nextProbes()).containsExactly("a", "c");
+    assertThat(gate.nextProbes()).containsExactly(id("a"), id("c"));
     hear("c", standing(2, 2, 10, "abc", ""));
 
     assertThat(gate.isAdmitted()).isFalse();
@@ -55,7 +56,7 @@ class RestartGateTest {
 
   @Test
   void answerCarriesAnotherNonce_itIsIgnored() {
-    gate.heard("a", 99, standing(2, 2, 10, "abc", ""));
+    gate.heard(id("a"), 99, standing(2, 2, 10, "abc", ""));
     hear("c", standing(2, 2, 10, "abc", ""));
 
     assertThat(gate.isAdmitted()).isFalse();
@@ -81,7 +82,7 @@ class RestartGateTest {
     hear("a", standing(4, 4, 50, "abd", ""));
     hear("c", standing(2, 2, 10, "abc", ""));
     assertThat(gate.isAdmitted()).isFalse();
-    assertThat(gate.nextProbes()).contains("d");
+    assertThat(gate.nextProbes()).contains(id("d"));
 
     hear("d", standing(4, 4, 50, "abd", ""));
     assertThat(gate.isAdmitted()).isTrue();
@@ -106,7 +107,7 @@ class RestartGateTest {
   @Test
   void newcomerReplacesADeadPeer_aQuorumOfTheVotersIsEnough() {
     Placement moved = new Placement(1, List.of("a", "b", "d"), true, 2);
-    gate = new RestartGate("d", 100, moved, standing(0, 0, 0, "abd", ""));
+    gate = new RestartGate(id("d"), 100, moved, standing(0, 0, 0, "abd", ""));
 
     hear("a", standing(2, 2, 10, "abc", ""));
     assertThat(gate.isAdmitted()).isFalse();
@@ -118,7 +119,7 @@ class RestartGateTest {
 
   @Test
   void allLogsAreEmpty_aNewGroupStarts() {
-    gate = new RestartGate("b", 100, new Placement(1, FOUNDED.members(), false, 1), EMPTY);
+    gate = new RestartGate(id("b"), 100, new Placement(1, FOUNDED.members(), false, 1), EMPTY);
     hear("a", EMPTY);
     hear("c", EMPTY);
 
@@ -127,7 +128,7 @@ class RestartGateTest {
 
   @Test
   void allLogsAreEmpty_aFoundedGroupWaitsForALogOrTheOperator() {
-    gate = new RestartGate("b", 100, FOUNDED, EMPTY);
+    gate = new RestartGate(id("b"), 100, FOUNDED, EMPTY);
     hear("a", EMPTY);
     hear("c", EMPTY);
     assertThat(gate.waitingFor().orElseThrow()).contains("every replica's disk is empty");
@@ -173,8 +174,31 @@ class RestartGateTest {
     assertThat(gate.mayVote(3, new Position(2, 10))).isFalse();
   }
 
+  @Test
+  void peersNodeHasBeenGivenANewReplica_thatOneIsNoWitnessForTheOld() {
+    gate = new RestartGate(id("b"), 100, FOUNDED, EMPTY);
+    hear("c", standing(2, 2, 10, "abc", ""));
+    hear("a#2", EMPTY);
+
+    assertThat(gate.isAdmitted()).isFalse();
+  }
+
+  @Test
+  void newcomerLaterHearsOnlyEmptyLogs_itKeepsItsFloor() {
+    Placement moved = new Placement(1, List.of("d", "b", "c"), true, 2);
+    gate = new RestartGate(id("d"), 100, moved, standing(0, 0, 0, "dbc", ""));
+    hear("a", standing(2, 2, 10, "abc", ""));
+    hear("b", standing(2, 2, 10, "abc", ""));
+
+    // Now b's disk is emptied, and c has been cut off since the group was founded.
+    hear("b", EMPTY);
+    hear("c", EMPTY);
+
+    assertThat(gate.mayStand()).isFalse();
+  }
+
   private void hear(String peer, Standing standing) {
-    gate.heard(peer, gate.nonce(), standing);
+    gate.heard(id(peer), gate.nonce(), standing);
   }
 
   private void probeUntilOverdue() {
@@ -187,7 +211,11 @@ class RestartGateTest {
     return new Standing(term, new Position(logTerm, index), letters(voters), letters(old));
   }
 
-  private static List<String> letters(String word) {
-    return word.chars().mapToObj(Character::toString).toList();
+  private static List<ReplicaId> letters(String word) {
+    return word.chars().mapToObj(Character::toString).map(RestartGateTest::id).toList();
+  }
+
+  private static ReplicaId id(String text) {
+    return ReplicaId.parse(text);
   }
 }

@@ -1,0 +1,215 @@
+/*
+ * Replicas that are created, moved and deleted as the cluster map directs, with the restart gate.
+ *
+ * A group has one replica in each of the regions a, b and c. Regions a and b have two stores each,
+ * and the map moves the replica from the first to the second and back. A move may also be called
+ * off. One disk, at any moment, becomes empty or goes back to any earlier state, and that may
+ * bring back a replica that had been deleted.
+ *
+ * Elections, commits and rounds of probes are single steps here, and logs hold only committed
+ * entries, so a log is just its length. joint.pml and restart.pml look inside those steps. Each
+ * entry stands for the writes around it as well.
+ *
+ * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
+ * design up to 0476bc1.
+ */
+
+#define NOTHING_LOST 1 /* every leader has every committed entry */
+#ifndef PROMISES
+#define PROMISES NOTHING_LOST
+#endif
+#define promise(which, kept) assert(!(PROMISES & which) || (kept))
+
+/* Replica identities. 0 and 2 are on the store a1, and 1 on a2; 3 and 5 are on b1, and 4 on b2. */
+#define REPLICAS 7
+#define C 6
+#define NOBODY 7
+#define only(r) (1 << (r))
+#define has(set, r) (((set) & only(r)) != 0)
+#define count(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1) + \
+                  (s >> 5 & 1) + (s >> 6 & 1))
+#ifdef RETURNS_TO_A_ONLY
+#define mayMove(r) (r < 2) /* a quicker search, in which the replica in b stays where it is */
+#else
+#define mayMove(r) (r != C && r % 3 != 2)
+#endif
+#define FOUNDERS (only(0) | only(3) | only(C))
+#ifndef LAST_INDEX
+#define LAST_INDEX 5 /* room for two changes of voters */
+#endif
+
+#ifdef SAME_IDENTITY
+#define successor(r) (r % 3 == 0 -> r + 1 : r - 1)
+#else
+#define successor(r) (r + 1)
+#endif
+
+/* ---- The committed log: for each entry its voters, and its old voters if it is joint ---- */
+
+byte last = 1, voters[LAST_INDEX + 1] = FOUNDERS, oldVoters[LAST_INDEX + 1];
+byte leader = 0;
+
+#define isMajority(set, of) (of == 0 || count((set & of)) >= 2)
+#define isQuorum(set, index) (isMajority(set, voters[index]) && isMajority(set, oldVoters[index]))
+
+/* ---- The replicas ---- */
+
+byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS;
+byte length[REPLICAS], floor[REPLICAS];
+#ifdef NO_DISK_FAULT
+bool diskHasFailed = true;
+#else
+bool diskHasFailed;
+#endif
+
+/* ---- The map: the voters that it wants, and the replicas that it has not retired ---- */
+
+byte members = FOUNDERS, listed = FOUNDERS, leaving = NOBODY, arriving = NOBODY;
+
+byte chosen, highest, i; /* scratch: zero between steps */
+#define clearScratch chosen = 0; highest = 0; i = 0
+
+inline forget(r) {
+  admitted = admitted & ~only(r); length[r] = 0; floor[r] = 0;
+  leader = (leader == r -> NOBODY : leader)
+}
+
+inline move(from, to) {
+  printf("the map moves the replica from %d to %d\n", from, to);
+  members = members & ~only(from) | only(to); listed = listed | only(to);
+  leaving = from; arriving = to
+}
+
+inline choose(among) {
+  chosen = 0;
+  if :: has(among, 0) -> chosen = chosen | only(0) :: skip fi;
+  if :: has(among, 1) -> chosen = chosen | only(1) :: skip fi;
+  if :: has(among, 2) -> chosen = chosen | only(2) :: skip fi;
+  if :: has(among, 3) -> chosen = chosen | only(3) :: skip fi;
+  if :: has(among, 4) -> chosen = chosen | only(4) :: skip fi;
+  if :: has(among, 5) -> chosen = chosen | only(5) :: skip fi;
+  if :: has(among, 6) -> chosen = chosen | only(6) :: skip fi
+}
+
+inline catchUp(r) {
+  length[r] = last; floor[r] = 0
+}
+
+/* The leader appends an entry, and the chosen replicas are the ones that get it. */
+inline commit(new, old) {
+  choose((admitted & (new | old)));
+  d_step {
+    chosen = chosen | only(leader);
+    if
+    :: isMajority(chosen, new) && isMajority(chosen, old) ->
+       last++; voters[last] = new; oldVoters[last] = old;
+       printf("entry %d is committed: voters %x, old voters %x, held by %x\n", last, new, old, chosen);
+       for (i : 0 .. REPLICAS - 1) { if :: has(chosen, i) -> catchUp(i) :: else fi }
+    :: else
+    fi;
+    clearScratch
+  }
+}
+
+proctype Group() {
+  byte present;
+  do
+  /* LeaderDuties: the newcomer must have been let in, and the leader must be staying. */
+  :: atomic {
+       leader != NOBODY && oldVoters[last] == 0 && voters[last] != members && last < LAST_INDEX &&
+       has(members, leader) && (members & ~voters[last] & ~admitted) == 0 ->
+       present = voters[last]; commit(members, present); present = 0
+     }
+  :: atomic {
+       leader != NOBODY && oldVoters[last] != 0 -> present = voters[last]; commit(present, 0); present = 0
+     }
+  /* Planner.noteLeaders and ReplicaIds: the move is over, and whoever is not a member is retired. */
+  :: d_step {
+       leaving != NOBODY && leader != NOBODY && oldVoters[last] == 0 && voters[last] == members ->
+       printf("the map retires %d\n", leaving);
+       listed = members; leaving = NOBODY; arriving = NOBODY
+     }
+  /* StalledMoves and Evacuation: the move is called off. */
+  :: d_step { leaving != NOBODY -> i = leaving; chosen = arriving; move(chosen, i); clearScratch }
+  od
+}
+
+/* RestartGate.neededButSilent, for one set of voters. */
+#define hasHeardEnough(set) (count((set & ~chosen)) < 2)
+
+proctype Replica(byte r) {
+  do
+  :: d_step {
+       leaving == NOBODY && has(members, r) && mayMove(r) &&
+       !has(everRan, successor(r)) -> chosen = successor(r); move(r, chosen); clearScratch
+     }
+#ifdef SAME_IDENTITY
+  :: d_step { leaving == NOBODY && has(members, r) && r % 3 == 1 -> chosen = r - 1; move(r, chosen); clearScratch }
+#endif
+  :: d_step {
+       has(listed, r) && !has(running, r) ->
+       printf("%d starts, empty\n", r);
+       running = running | only(r); everRan = everRan | only(r)
+     }
+  :: d_step {
+       !has(listed, r) && has(running, r) ->
+       printf("%d is deleted\n", r);
+       running = running & ~only(r); forget(r)
+     }
+  :: atomic {
+       !diskHasFailed && has(everRan, r) ->
+       highest = (has(running, r) -> length[r] : last);
+       forget(r); diskHasFailed = true; running = running | only(r);
+       do :: length[r] < highest -> length[r]++ :: break od;
+       printf("%d restarts from a disk with %d entries\n", r, length[r]);
+       clearScratch
+     }
+  /* The gate hears from the chosen replicas, and goes by the voters of the highest log. */
+  :: atomic {
+       has(running, r) && !has(admitted, r) ->
+       choose((running & ~only(r)));
+       d_step {
+         highest = length[r];
+         for (i : 0 .. REPLICAS - 1) {
+           if :: has(chosen, i) && length[i] > highest -> highest = length[i] :: else fi
+         }
+         if
+         :: highest > 0 && hasHeardEnough(voters[highest]) && hasHeardEnough(oldVoters[highest]) ->
+            printf("%d hears from %x, and is let in with the floor %d\n", r, chosen, highest);
+            admitted = admitted | only(r); floor[r] = (highest > length[r] -> highest : 0)
+         :: else
+         fi;
+         clearScratch
+       }
+     }
+  :: d_step { leader != NOBODY && has(admitted, r) && has(listed, r) -> catchUp(r) }
+  :: d_step {
+       has(admitted, r) && floor[r] == 0 && has((voters[length[r]] | oldVoters[length[r]]), r) ->
+       chosen = 0;
+       for (i : 0 .. REPLICAS - 1) {
+         if
+         :: has(admitted, i) && length[i] <= length[r] && floor[i] <= length[r] ->
+            chosen = chosen | only(i)
+         :: else
+         fi
+       }
+       if
+       :: isQuorum(chosen, length[r]) ->
+          printf("%d is elected by %x, with %d entries of %d\n", r, chosen, length[r], last);
+          promise(NOTHING_LOST, length[r] == last);
+          leader = r
+       :: else
+       fi;
+       clearScratch
+     }
+  od
+}
+
+init {
+  byte r;
+  atomic {
+    length[0] = 1; length[3] = 1; length[C] = 1;
+    for (r : 0 .. REPLICAS - 1) { run Replica(r) }
+    run Group()
+  }
+}

@@ -1,0 +1,118 @@
+package io.tenure.raft;
+
+import io.tenure.wire.RaftMessage.Answer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** What a leader has learned by probing its peers during one term. It reads no clock. */
+final class PeerAnswers {
+  private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long STEADY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A peer's last answer, and since when it has been fit to lead without a break, if it is. */
+  private record Peer(Answer answer, long heardNanos, boolean fit, long fitSinceNanos) {}
+
+  private final ReplicaId self;
+  private final long term;
+  private final Map<ReplicaId, Peer> peers = new HashMap<>();
+
+  /** What had been applied one to two seconds ago. A peer that has as much is keeping up. */
+  private long oldMark;
+
+  private long newMark;
+  private long markedNanos;
+
+  PeerAnswers(ReplicaId self, long term, long appliedIndex, long nowNanos) {
+    this.self = self;
+    this.term = term;
+    this.oldMark = appliedIndex;
+    this.newMark = appliedIndex;
+    this.markedNanos = nowNanos;
+  }
+
+  void tick(long appliedIndex, long nowNanos) {
+    if (nowNanos - markedNanos >= FRESH_NANOS) {
+      oldMark = newMark;
+      newMark = appliedIndex;
+      markedNanos = nowNanos;
+    }
+  }
+
+  void heard(ReplicaId peer, Answer answer, long nowNanos) {
+    boolean fit = answer.getFitToLead() && answer.getAppliedIndex() >= oldMark;
+    long since = fresh(peer, nowNanos).filter(Peer::fit).map(Peer::fitSinceNanos).orElse(nowNanos);
+    peers.put(peer, new Peer(answer, nowNanos, fit, since));
+  }
+
+  void distrustFitness(ReplicaId peer) {
+    peers.computeIfPresent(peer, (_, it) -> new Peer(it.answer, it.heardNanos, false, 0));
+  }
+
+  Optional<ReplicaId> firstFit(List<ReplicaId> candidates, long nowNanos) {
+    return candidates.stream()
+        .filter(peer -> fresh(peer, nowNanos).filter(Peer::fit).isPresent())
+        .findFirst();
+  }
+
+  boolean isSteadilyFit(ReplicaId peer, long nowNanos) {
+    return fresh(peer, nowNanos)
+        .filter(it -> it.fit && nowNanos - it.fitSinceNanos >= STEADY_NANOS)
+        .isPresent();
+  }
+
+  /** Whether a peer that could lead has all of the log that this leader was elected with. */
+  boolean hasPassedLogOn() {
+    return peers.values().stream()
+        .anyMatch(peer -> peer.answer.getFitToLead() && peer.answer.getLastLogTerm() == term);
+  }
+
+  /**
+   * Whether a majority of the voters, in this term, has had this revision of the map or a later
+   * one. Every later leader will then hear of that revision before it changes the voters.
+   */
+  boolean isKnownToMajority(long revision, List<ReplicaId> voters) {
+    return isMajority(voters, answer -> answer.getPlacementRevision() >= revision);
+  }
+
+  /**
+   * Whether the voters may be changed to match the map. A majority of them must have answered, none
+   * with a newer map, or a leader with an old map could undo a move or revive one that was called
+   * off. Every newcomer must have been let in, and have the same map.
+   */
+  boolean agreeTo(Placement placement, List<ReplicaId> voters, long nowNanos) {
+    long revision = placement.revision();
+    return isMajority(voters, _ -> true)
+        && peers.values().stream().allMatch(peer -> peer.answer.getPlacementRevision() <= revision)
+        && placement.wantedVoters().stream()
+            .filter(member -> !voters.contains(member))
+            .allMatch(
+                newcomer ->
+                    fresh(newcomer, nowNanos)
+                        .map(Peer::answer)
+                        .filter(it -> it.getAdmitted() && it.getPlacementRevision() == revision)
+                        .isPresent());
+  }
+
+  private boolean isMajority(List<ReplicaId> voters, Predicate<Answer> counts) {
+    Predicate<Peer> isFollower = peer -> peer.answer.getAdmitted() && peer.answer.getTerm() == term;
+    long count =
+        voters.stream()
+            .filter(
+                voter ->
+                    voter.equals(self)
+                        || Optional.ofNullable(peers.get(voter))
+                            .filter(isFollower.and(peer -> counts.test(peer.answer)))
+                            .isPresent())
+            .count();
+    return 2 * count > voters.size();
+  }
+
+  private Optional<Peer> fresh(ReplicaId peer, long nowNanos) {
+    return Optional.ofNullable(peers.get(peer))
+        .filter(it -> nowNanos - it.heardNanos < FRESH_NANOS);
+  }
+}

@@ -1,0 +1,84 @@
+package io.tenure.raft;
+
+import io.tenure.store.kv.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The folders of a node's replicas: {@code 7} for a founder of group 7, and {@code 7-2} for its
+ * replica number 2.
+ *
+ * <p>A replica that is deleted leaves an empty folder as a tombstone, such as {@code 7-2.retired}.
+ * A node that could not save its map would otherwise start that replica again, with nothing in it.
+ * The tombstone is made by renaming, which works on a full disk too.
+ */
+record ReplicaFolders(Path root) {
+  private static final String RETIRED = ".retired";
+  private static final Pattern NAME = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?(\\.\\w+)?");
+
+  record Key(int group, int number) {}
+
+  static Path damaged(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".damaged");
+  }
+
+  Path of(Key replica) {
+    return root.resolve(replica.group + (replica.number == 0 ? "" : "-" + replica.number));
+  }
+
+  /** The replicas that have files here, including one whose deletion a crash cut short. */
+  List<Key> list() {
+    try {
+      return Files.isDirectory(root)
+          ? Folders.list(root).stream()
+              .filter(folder -> !isTombstone(folder))
+              .map(folder -> NAME.matcher(folder.getFileName().toString()))
+              .filter(Matcher::matches)
+              .map(ReplicaFolders::keyOf)
+              .toList()
+          : List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  boolean isRetired(Key replica) {
+    return Files.exists(tombstone(replica));
+  }
+
+  /** The replica must have stopped. */
+  void retire(Key replica) throws IOException {
+    Path tombstone = tombstone(replica);
+    if (Files.exists(of(replica))) {
+      Folders.rename(of(replica), tombstone);
+    } else {
+      Folders.create(tombstone);
+    }
+    for (Path file : Folders.list(tombstone)) {
+      Folders.delete(file);
+    }
+    Folders.delete(damaged(of(replica)));
+  }
+
+  private Path tombstone(Key replica) {
+    return root.resolve(of(replica).getFileName() + RETIRED);
+  }
+
+  private static boolean isTombstone(Path folder) {
+    try {
+      return folder.toString().endsWith(RETIRED) && Folders.list(folder).isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Key keyOf(Matcher name) {
+    int number = name.group(2) == null ? 0 : Integer.parseInt(name.group(2));
+    return new Key(Integer.parseInt(name.group(1)), number);
+  }
+}
