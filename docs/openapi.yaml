@@ -218,5 +218,5 @@ components:
               retryable: {type: boolean}
               applied: {enum: ["no", unknown]}
               code:
-                enum: [bad_request, not_found, unknown_type, unknown_method, not_read_only, rejected,
+                enum: [bad_request, forbidden, not_found, unknown_type, unknown_method, not_read_only, rejected,
                   too_large, key_reused, key_expired, overloaded, object_failed, unavailable, timeout]

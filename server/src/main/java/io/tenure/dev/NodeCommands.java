@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Writes out the command that starts each node. It begins with the JVM itself and holds only
@@ -65,6 +66,9 @@ record NodeCommands(
     if (roundTrips.any()) {
       Collections.addAll(flags, "--rtt", roundTrips.asNodeOption());
     }
+    if (node.has("edge")) {
+      Collections.addAll(flags, "--allow-origin", edgeOrigins());
+    }
     if (node.has("host")) {
       apps.forEach(app -> Collections.addAll(flags, "--app", app.toString()));
     }
@@ -76,6 +80,15 @@ record NodeCommands(
       }
     }
     return flags;
+  }
+
+  /** A page that one edge has served may turn to another when the first is gone. */
+  private String edgeOrigins() {
+    return nodes.stream()
+        .filter(node -> node.has("edge"))
+        .map(node -> "http://" + node.httpAddress())
+        .flatMap(origin -> Stream.of(origin, origin.replace("127.0.0.1", "localhost")))
+        .collect(joining(","));
   }
 
   private String seeds() {

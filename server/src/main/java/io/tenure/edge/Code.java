@@ -7,6 +7,7 @@ import java.util.Locale;
 public enum Code {
   OK(200),
   BAD_REQUEST(400),
+  FORBIDDEN(403),
   NOT_FOUND(404),
   UNKNOWN_TYPE(404),
   UNKNOWN_METHOD(404),

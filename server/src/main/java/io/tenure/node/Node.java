@@ -9,6 +9,7 @@ import io.tenure.admin.ClusterControls;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
+import io.tenure.edge.http.OriginPolicy;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
@@ -128,6 +129,11 @@ final class Node implements NodeControls {
     replicas.map(ReplicaRoles::obstacles).ifPresent(obstacles::addAll);
     host.flatMap(HostRole::obstacle).ifPresent(obstacles::add);
     return obstacles;
+  }
+
+  @Override
+  public OriginPolicy originPolicy() {
+    return options.originPolicy();
   }
 
   @Override

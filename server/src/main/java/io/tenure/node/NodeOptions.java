@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tenure.edge.http.OriginPolicy;
 import io.tenure.net.Sockets;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -79,6 +80,7 @@ final class NodeOptions {
       description = "How many cores to start threads for, on a shared machine. Default: all.")
   int cores = Runtime.getRuntime().availableProcessors();
 
+  @Mixin BrowserOptions browsers;
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
   @Mixin StoreOptions store;
@@ -96,6 +98,10 @@ final class NodeOptions {
         .setAddress(address())
         .addAllRoles(EnumSet.copyOf(roles))
         .build();
+  }
+
+  OriginPolicy originPolicy() {
+    return browsers.policy(http, address());
   }
 
   private String address() {
@@ -126,6 +132,7 @@ final class NodeOptions {
         "a cluster needs three regions: --seeds must name a coordinator in each");
     require(!has(Role.HOST) || !host.apps.isEmpty(), "a host needs object types: give --app JAR");
     require(cores > 0, "--cores must be positive");
+    originPolicy();
     edge.check();
     host.check();
     store.check();

@@ -7,6 +7,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -41,8 +43,7 @@ final class BodyAggregator extends HttpObjectAggregator {
     // A client that waits to be asked for its body will not send it, and we would be out of step.
     refuse(
         context,
-        oversized.protocolVersion(),
-        ((HttpRequest) oversized).method(),
+        (HttpRequest) oversized,
         HttpUtil.isKeepAlive(oversized) && !HttpUtil.is100ContinueExpected(oversized),
         new Refusal(Code.TOO_LARGE, "a body is at most 1 MiB"));
   }
@@ -52,19 +53,18 @@ final class BodyAggregator extends HttpObjectAggregator {
     if (event instanceof Holding.Shed) {
       releaseCurrentMessage();
       var refusal = new Refusal(Code.OVERLOADED, "this edge has no room for the request");
-      refuse(context, HttpVersion.HTTP_1_1, HttpMethod.POST, /* keepAlive= */ false, refusal);
+      var unread = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/");
+      refuse(context, unread, /* keepAlive= */ false, refusal);
     } else {
       context.fireUserEventTriggered(event);
     }
   }
 
   private static void refuse(
-      ChannelHandlerContext context,
-      HttpVersion version,
-      HttpMethod method,
-      boolean keepAlive,
-      Refusal why) {
-    var failed = new DefaultFullHttpRequest(version, method, "/");
+      ChannelHandlerContext context, HttpRequest request, boolean keepAlive, Refusal why) {
+    var failed = new DefaultFullHttpRequest(request.protocolVersion(), request.method(), "/");
+    // A page may read the refusal only if that names its origin.
+    failed.headers().set(HttpHeaderNames.ORIGIN, request.headers().getAll(HttpHeaderNames.ORIGIN));
     HttpUtil.setKeepAlive(failed, keepAlive);
     failed.setDecoderResult(DecoderResult.failure(why));
     context.fireChannelRead(failed);

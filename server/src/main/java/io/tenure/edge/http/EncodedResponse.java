@@ -34,6 +34,13 @@ record EncodedResponse(byte[] head, byte[] body) {
         (lines + "content-length: " + body.length + "\r\n").getBytes(ISO_8859_1), body);
   }
 
+  /** The same response with more header lines, which must hold nothing unchecked either. */
+  EncodedResponse with(String lines) {
+    return lines.isEmpty()
+        ? this
+        : new EncodedResponse((new String(head, ISO_8859_1) + lines).getBytes(ISO_8859_1), body);
+  }
+
   static String firstLines(int status, String contentType) {
     return "HTTP/1.1 %s\r\ncontent-type: %s\r\n"
         .formatted(HttpResponseStatus.valueOf(status), contentType);

@@ -53,6 +53,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean inputEnded;
   private Ending ending;
   private boolean wantsBody;
+  private String corsHeaders = "";
   private int bells;
 
   HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
@@ -100,6 +101,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     holding.taken();
     ending = endingFor(request);
     wantsBody = !request.method().equals(HttpMethod.HEAD);
+    corsHeaders = routes.origins.corsHeaders(request);
     try {
       if (request.decoderResult().cause() instanceof Refusal refusal) {
         throw refusal;
@@ -125,7 +127,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   void respond(EncodedResponse response) {
     ending = bells > 0 ? Ending.CLOSE : ending;
-    ByteBuf encoded = response.encode(context.alloc(), ending, wantsBody);
+    ByteBuf encoded = response.with(corsHeaders).encode(context.alloc(), ending, wantsBody);
     int bytes = encoded.readableBytes();
     if (ending != Ending.CLOSE) {
       context.writeAndFlush(encoded, context.voidPromise());

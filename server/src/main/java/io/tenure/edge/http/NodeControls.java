@@ -9,6 +9,9 @@ public interface NodeControls {
   /** Why the node cannot serve; empty if it can. */
   List<String> obstacles();
 
+  /** Which web pages may use this node. */
+  OriginPolicy originPolicy();
+
   /** In Prometheus's text format. */
   String metrics();
 

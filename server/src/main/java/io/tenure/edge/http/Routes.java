@@ -33,6 +33,7 @@ final class Routes {
 
   final EventLoop loop;
   final Holdings holdings;
+  final OriginPolicy origins;
 
   private final NodeControls node;
   private final Lane lane;
@@ -41,6 +42,7 @@ final class Routes {
   /** The lane is null on a node that is not an edge. */
   Routes(NodeControls node, Lane lane, EventLoop loop, Budgets budgets) {
     this.node = node;
+    this.origins = node.originPolicy();
     this.lane = lane;
     this.loop = loop;
     this.holdings = new Holdings(budgets.holdings(), System::nanoTime);
@@ -48,6 +50,11 @@ final class Routes {
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
+    origins.check(request);
+    if (OriginPolicy.isPreflight(request)) {
+      client.respond(Responses.PREFLIGHT);
+      return;
+    }
     String uri = request.uri();
     int mark = uri.indexOf('?');
     String path = mark < 0 ? uri : uri.substring(0, mark);

@@ -118,6 +118,11 @@ class MovingConnectionTest {
           }
 
           @Override
+          public OriginPolicy originPolicy() {
+            return new OriginPolicy(List.of(), HostNames.LOOPBACK);
+          }
+
+          @Override
           public List<String> obstacles() {
             return List.of();
           }

@@ -61,6 +61,7 @@ final class OneNode implements NodeControls {
 
   final ManualLoop loop = new ManualLoop();
   final Lane lane;
+  OriginPolicy origins = new OriginPolicy(List.of(), HostNames.LOOPBACK);
 
   private final Map<Address, Receiver> receivers = new HashMap<>();
 
@@ -118,6 +119,11 @@ final class OneNode implements NodeControls {
   @Override
   public List<String> obstacles() {
     return List.of();
+  }
+
+  @Override
+  public OriginPolicy originPolicy() {
+    return origins;
   }
 
   @Override

@@ -40,6 +40,21 @@ class BadBytesTest extends OnSharedCluster {
   }
 
   @Test
+  void pagesCall_onlyThoseOfTheClustersEdgesAreServed() throws IOException {
+    Name counter = Name.fresh("counter");
+    String sibling = otherEdge.url().toString();
+    String rebound = "GET /metrics HTTP/1.1\r\nHost: rebound.example\r\nConnection: close\r\n\r\n";
+
+    Reply foreign = edge.send(add(counter, 100).withHeader("Origin", "https://foreign.example"));
+    Reply allowed = edge.send(add(counter, 1).withHeader("Origin", sibling));
+
+    assertRefused(foreign, 403, "forbidden");
+    assertJson(allowed.value(), "1");
+    assertThat(allowed.header("Access-Control-Allow-Origin")).contains(sibling);
+    assertThat(exchange(edge.url().getPort(), rebound)).startsWith("HTTP/1.1 403");
+  }
+
+  @Test
   void requestsArePipelinedAroundABadOne_areAnsweredInOrder() throws IOException {
     String head = "POST " + Name.fresh("counter").path() + "/add HTTP/1.1\r\nHost: x\r\n";
     String requests =
