@@ -3,6 +3,7 @@ package io.tenure.raft;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -15,6 +16,7 @@ import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.jraft.Responder;
+import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.snapshot.CheckpointTransfers;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.RaftMessage.Reply;
@@ -111,8 +113,18 @@ final class Voter {
     if (request.getTerm() == engine.term()) {
       electionTimer.contented(now());
     }
-    if (response != null) {
-      responder.sendResponse(response);
+    if (!LogMatching.isMismatch(response)) {
+      if (response != null) {
+        responder.sendResponse(response);
+      }
+      return;
+    }
+    long checkpointIndex = engine.raft.checkpointIndex();
+    if (request.getPrevLogIndex() > 0 && request.getPrevLogIndex() < checkpointIndex) {
+      append(engine.matching.after(checkpointIndex, request), responder);
+    } else {
+      long lastIndex = ((AppendEntriesResponse) response).getLastLogIndex();
+      responder.sendMismatch(response, engine.matching.conflictWith(request, lastIndex));
     }
   }
 

@@ -19,6 +19,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.ReplicaContext;
+import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.Slack;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
@@ -56,6 +57,7 @@ public final class RaftCalls {
   private final ReplicaContext context;
   private final FailureLatch latch;
   private final Slack slack;
+  private final LogMatching matching;
   private final AtomicLong nextId;
   private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
@@ -63,7 +65,9 @@ public final class RaftCalls {
   /**
    * @param firstId random, so that a reply to an earlier start matches no call of this one
    */
-  public RaftCalls(ReplicaContext context, FailureLatch latch, Slack slack, long firstId) {
+  public RaftCalls(
+      ReplicaContext context, FailureLatch latch, Slack slack, LogMatching matching, long firstId) {
+    this.matching = matching;
     this.slack = slack;
     this.context = context;
     this.latch = latch;
@@ -121,6 +125,9 @@ public final class RaftCalls {
           reply.hasError()
               ? ErrorResponse.parseFrom(reply.getError())
               : call.response.parseFrom(reply.getBody());
+      if (reply.hasConflict() && response instanceof AppendEntriesResponse refusal) {
+        response = matching.narrow(refusal, reply.getConflict());
+      }
       boolean counts =
           !call.isPreVote
               || (response instanceof RequestVoteResponse vote
