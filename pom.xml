@@ -20,6 +20,8 @@
     <module>examples/quillroom</module>
     <module>examples/mill</module>
     <module>server</module>
+    <module>clients/java</module>
+    <module>tools</module>
     <module>testkit</module>
     <module>bench</module>
     <module>torture</module>

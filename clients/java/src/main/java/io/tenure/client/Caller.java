@@ -1,0 +1,103 @@
+package io.tenure.client;
+
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+
+/** Turns one call into as many attempts as it takes, and says truthfully how it ended. */
+final class Caller {
+  /** The body is null unless the call succeeded, and the problem is null if it did. */
+  private record Ending(String body, Problem problem, boolean mayHaveApplied) {}
+
+  final Transport transport;
+  final EdgeSelector edges;
+
+  private volatile boolean isClockWrong;
+
+  Caller(Transport transport, EdgeSelector edges) {
+    this.transport = transport;
+    this.edges = edges;
+  }
+
+  String write(String target, String body, CallOptions options) {
+    boolean usesClock = options.key() == null && !isClockWrong;
+    String key =
+        options.key() != null
+            ? options.key()
+            : usesClock ? IdempotencyKeys.timed() : IdempotencyKeys.random();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .POST(BodyPublishers.ofString(body))
+            .header("Content-Type", "application/json")
+            .header("Idempotency-Key", key);
+    if (options.home() != null) {
+      request.header("Tenure-Home", options.home());
+    }
+    Ending ending = send(request, target, options.timeout());
+    if (ending.problem == null) {
+      return ending.body;
+    }
+    if (ending.mayHaveApplied) {
+      throw new OutcomeUnknownException(ending.problem, key);
+    }
+    if (usesClock && blamesTheClock(ending.problem)) {
+      // Nothing was applied under the refused key, so it is safe to start again under another.
+      isClockWrong = true;
+      return write(target, body, options);
+    }
+    throw new RefusedException(ending.problem);
+  }
+
+  /** A key that was made a moment ago is out of date only if this machine's clock is wrong. */
+  private static boolean blamesTheClock(Problem problem) {
+    return problem.code().equals("key_expired");
+  }
+
+  /** A read has no effect, so it has no key, and its outcome is never unknown. */
+  String read(String target, CallOptions options) {
+    HttpRequest.Builder request = HttpRequest.newBuilder();
+    if (options.quorum()) {
+      request.header("Tenure-Read", "quorum");
+    }
+    Ending ending = send(request, target, options.timeout());
+    if (ending.problem != null) {
+      throw new RefusedException(ending.problem);
+    }
+    return ending.body;
+  }
+
+  private Ending send(HttpRequest.Builder request, String target, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    var backoff = new Backoff();
+    boolean mayHaveApplied = false;
+    while (!transport.isAborted()) {
+      URI edge = edges.current();
+      request.uri(URI.create(edge + target));
+      switch (transport.send(request.build(), deadlineNanos - System.nanoTime())) {
+        case Transport.Answered(String body) -> {
+          return new Ending(body, null, true);
+        }
+        case Transport.Failed(Problem problem, Duration retryAfter) -> {
+          // An edge's "no" covers its own attempt only. A rejection says more: it is the result
+          // that is stored under the key, so no other attempt has applied or can.
+          mayHaveApplied =
+              !problem.code().equals("rejected") && (mayHaveApplied || problem.mayHaveApplied());
+          if (transport.isAborted()) {
+            continue;
+          }
+          // Overload is usually the object's, and would only follow the client to the next edge.
+          if (problem.retryable() && !problem.code().equals("overloaded")) {
+            edges.failed(edge);
+          }
+          Duration pause = retryAfter.plus(backoff.nextPause());
+          if (!problem.retryable() || pause.toNanos() >= deadlineNanos - System.nanoTime()) {
+            return new Ending(null, problem, mayHaveApplied);
+          }
+          transport.pause(pause);
+        }
+      }
+    }
+    return new Ending(null, Problem.ABORTED, mayHaveApplied);
+  }
+}

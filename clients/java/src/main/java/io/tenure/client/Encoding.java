@@ -1,0 +1,69 @@
+package io.tenure.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.api.Json;
+import java.lang.reflect.Type;
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
+import java.util.StringJoiner;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.cfg.DateTimeFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** How names, arguments and results are written in requests and answers. */
+final class Encoding {
+  /** It ignores unknown members, so that an object can gain some before its callers do. */
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+          .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
+          .build();
+
+  private Encoding() {}
+
+  static String inUrl(String text) {
+    // The encoder would write a lone surrogate as "?", and so name another object.
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("this is not valid Unicode: " + text);
+    }
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  static String asBody(Object arguments) {
+    String body = JSON.writeValueAsString(arguments);
+    if (!body.startsWith("{")) {
+      throw new IllegalArgumentException("arguments go by name, so give a map or a record");
+    }
+    return body;
+  }
+
+  /** Whatever is a string in JSON goes without its quotes. */
+  static String asQuery(Object arguments) {
+    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    JSON.readValue(asBody(arguments), new TypeReference<LinkedHashMap<String, Json>>() {})
+        .forEach(
+            (name, value) -> {
+              String text = String.valueOf(value);
+              query.add(
+                  inUrl(name) + "=" + inUrl(text.startsWith("\"") ? value.as(String.class) : text));
+            });
+    return query.toString();
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  static <T> T decode(String json, Type type) {
+    try {
+      boolean isIgnored = type == void.class || type == Void.class;
+      return isIgnored ? null : JSON.readValue(json, JSON.constructType(type));
+    } catch (JacksonException e) {
+      throw new IllegalStateException(
+          "the object sent a value, but it is not a " + type.getTypeName(), e);
+    }
+  }
+}

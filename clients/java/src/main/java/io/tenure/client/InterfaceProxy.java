@@ -1,0 +1,74 @@
+package io.tenure.client;
+
+import io.tenure.api.ReadOnly;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Parameter;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.Type;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns calls of an interface's methods into calls of an object's. */
+final class InterfaceProxy implements InvocationHandler {
+  private final RemoteObject object;
+
+  private InterfaceProxy(RemoteObject object) {
+    this.object = object;
+  }
+
+  static <T> T of(Class<T> methods, RemoteObject object) {
+    if (!methods.isInterface()) {
+      throw new IllegalArgumentException(methods.getName() + " is not an interface");
+    }
+    for (Method method : methods.getMethods()) {
+      if (Modifier.isAbstract(method.getModifiers())
+          && method.getParameterCount() > 0
+          && !method.getParameters()[0].isNamePresent()) {
+        throw new IllegalArgumentException(
+            "arguments go by name, so compile " + methods.getName() + " with -parameters");
+      }
+    }
+    return methods.cast(
+        Proxy.newProxyInstance(
+            methods.getClassLoader(), new Class<?>[] {methods}, new InterfaceProxy(object)));
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public Object invoke(Object proxy, Method method, Object[] values) throws Throwable {
+    if (method.getDeclaringClass() == Object.class) {
+      return method.getName().equals("equals") ? proxy == values[0] : method.invoke(object);
+    }
+    if (method.isDefault()) {
+      return InvocationHandler.invokeDefault(proxy, method, values);
+    }
+    boolean isAsync = method.getReturnType() == CompletableFuture.class;
+    Type declared = method.getGenericReturnType();
+    var call =
+        object.prepare(
+            method.getName(),
+            byName(method.getParameters(), values),
+            isAsync ? contentOf(declared) : declared,
+            method.isAnnotationPresent(ReadOnly.class));
+    return isAsync ? RemoteObject.inBackground(call) : call.get();
+  }
+
+  private static Type contentOf(Type future) {
+    return future instanceof ParameterizedType of ? of.getActualTypeArguments()[0] : Object.class;
+  }
+
+  private static Map<String, Object> byName(Parameter[] parameters, Object[] values) {
+    var arguments = new LinkedHashMap<String, Object>();
+    for (int i = 0; i < parameters.length; i++) {
+      if (!Optional.empty().equals(values[i])) {
+        arguments.put(parameters[i].getName(), values[i]);
+      }
+    }
+    return arguments;
+  }
+}

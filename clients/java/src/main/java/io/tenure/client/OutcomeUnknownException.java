@@ -1,0 +1,20 @@
+package io.tenure.client;
+
+/** The call may have been applied, or may yet be. Repeat it with its key to find out safely. */
+public final class OutcomeUnknownException extends TenureException {
+  private static final long serialVersionUID = 1;
+
+  private final String key;
+
+  OutcomeUnknownException(Problem problem, String key) {
+    super(
+        "the call may have been applied (%s: %s)".formatted(problem.code(), problem.detail()),
+        problem);
+    this.key = key;
+  }
+
+  /** The call's idempotency key, for {@link RemoteObject#withKey}. */
+  public String key() {
+    return key;
+  }
+}

@@ -1,0 +1,48 @@
+package io.tenure.client;
+
+import java.io.Serializable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Why one attempt failed.
+ *
+ * @param code the edge's code, such as {@code rejected}, or one of the client's: {@code
+ *     unreachable} and {@code aborted}
+ * @param detail a sentence for people
+ * @param status the HTTP status, or 0 if there was no answer
+ * @param retryable whether the same call might succeed later
+ * @param mayHaveApplied whether this attempt may have had an effect
+ * @param body the edge's whole answer as JSON text, or null if no edge answered
+ */
+public record Problem(
+    String code, String detail, int status, boolean retryable, boolean mayHaveApplied, String body)
+    implements Serializable {
+  static final Problem ABORTED =
+      new Problem("aborted", "the caller stopped waiting", 0, true, false, null);
+
+  static Problem unreachable(String detail, boolean mayHaveApplied) {
+    return new Problem("unreachable", detail, 0, true, mayHaveApplied, null);
+  }
+
+  static Problem in(int status, String body) {
+    try {
+      JsonNode json = Encoding.JSON.readTree(body);
+      if (json.path("code").isString() && json.path("applied").isString()) {
+        return new Problem(
+            json.get("code").stringValue(),
+            json.path("detail").asString(""),
+            status,
+            json.path("retryable").asBoolean(false),
+            !json.get("applied").stringValue().equals("no"),
+            body);
+      }
+    } catch (JacksonException _) {
+      // It is not JSON, so it is not from an edge.
+    }
+    // A proxy answered, and nobody knows what it had passed on before it did.
+    String detail = "status " + status + " from something that is not an edge";
+    boolean retryable = status >= 500 || status == 408 || status == 429;
+    return new Problem("unreachable", detail, status, retryable, true, null);
+  }
+}

@@ -1,0 +1,135 @@
+package io.tenure.client;
+
+import java.lang.reflect.Type;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * An immutable reference to one object. Calls that overlap may be applied in any order.
+ *
+ * <p>Arguments are anything that becomes a JSON object: a map, a record, or an {@link
+ * io.tenure.api.Json}. A call that fails throws a {@link RefusedException} if it had no effect, and
+ * an {@link OutcomeUnknownException} if it may have had.
+ */
+public final class RemoteObject {
+  private final Caller caller;
+  private final String path;
+  private final CallOptions options;
+  private final Duration heartbeat;
+
+  RemoteObject(Caller caller, String path, CallOptions options, Duration heartbeat) {
+    this.caller = caller;
+    this.path = path;
+    this.options = options;
+    this.heartbeat = heartbeat;
+  }
+
+  /**
+   * Returns the object as an interface whose methods have the same names and parameter names as the
+   * object's own. Compile the interface with {@code -parameters}.
+   *
+   * <p>A method that returns a {@link CompletableFuture} is asynchronous, and any other blocks. One
+   * that is marked {@link io.tenure.api.ReadOnly} is sent as a {@link #read}.
+   */
+  public <T> T as(Class<T> methods) {
+    return InterfaceProxy.of(methods, this);
+  }
+
+  /** Calls a method, which is applied at most once however often it has to be retried. */
+  public <T> T call(String method, Object arguments, Class<T> resultType) {
+    return this.<T>prepare(method, arguments, resultType, false).get();
+  }
+
+  /** Calls a read-only method. This is cheaper than {@link #call}, because no key is stored. */
+  public <T> T read(String method, Object arguments, Class<T> resultType) {
+    return this.<T>prepare(method, arguments, resultType, true).get();
+  }
+
+  /** Like {@link #call}. Cancelling the future stops the retries, but the call may still apply. */
+  public <T> CompletableFuture<T> callAsync(String method, Object arguments, Class<T> resultType) {
+    return inBackground(prepare(method, arguments, resultType, false));
+  }
+
+  /** Like {@link #read}. */
+  public <T> CompletableFuture<T> readAsync(String method, Object arguments, Class<T> resultType) {
+    return inBackground(prepare(method, arguments, resultType, true));
+  }
+
+  /** Delivers the events from now on: in order, once each, whichever edges or owners fail. */
+  public <E> Subscription subscribe(Class<E> eventType, Subscriber<E> subscriber) {
+    return subscribe(OptionalLong.empty(), eventType, subscriber);
+  }
+
+  /** Delivers the events that follow number {@code seq}. Events count from 1. */
+  public <E> Subscription subscribeAfter(long seq, Class<E> eventType, Subscriber<E> subscriber) {
+    return subscribe(OptionalLong.of(seq), eventType, subscriber);
+  }
+
+  private <E> Subscription subscribe(OptionalLong after, Class<E> type, Subscriber<E> subscriber) {
+    return new ResumingSubscription<>(caller, path, heartbeat, after, type, subscriber).start();
+  }
+
+  /**
+   * Returns a reference whose calls all carry this idempotency key. Use it for one call only: to
+   * repeat one whose outcome is unknown, or to make one that your own program may repeat.
+   */
+  public RemoteObject withKey(String key) {
+    return with(new CallOptions(options.timeout(), key, options.home(), options.quorum()));
+  }
+
+  /** Returns a reference whose calls create the object in this region, if it is new. */
+  public RemoteObject withHome(String region) {
+    return with(new CallOptions(options.timeout(), options.key(), region, options.quorum()));
+  }
+
+  /** Returns a reference whose calls may take this long, all retries included. */
+  public RemoteObject withTimeout(Duration timeout) {
+    CallOptions.requirePositive(timeout);
+    return with(new CallOptions(timeout, options.key(), options.home(), options.quorum()));
+  }
+
+  /** Returns a reference whose reads are confirmed by storage, and not by the owner's lease. */
+  public RemoteObject withQuorumReads() {
+    return with(new CallOptions(options.timeout(), options.key(), options.home(), true));
+  }
+
+  private RemoteObject with(CallOptions changed) {
+    return new RemoteObject(caller, path, changed, heartbeat);
+  }
+
+  /** Encodes the arguments at once, so that the caller is free to change them afterwards. */
+  <T> Supplier<T> prepare(String method, Object arguments, Type resultType, boolean isRead) {
+    String target = path + "/" + Encoding.inUrl(method);
+    if (isRead) {
+      String query = Encoding.asQuery(arguments);
+      return () -> Encoding.decode(caller.read(target + query, options), resultType);
+    }
+    String body = Encoding.asBody(arguments);
+    return () -> Encoding.decode(caller.write(target, body, options), resultType);
+  }
+
+  static <T> CompletableFuture<T> inBackground(Supplier<T> call) {
+    var future = new CompletableFuture<T>();
+    future.completeAsync(
+        call,
+        task -> {
+          Thread thread = Thread.startVirtualThread(task);
+          future.exceptionally(
+              failure -> {
+                if (failure instanceof CancellationException) {
+                  thread.interrupt();
+                }
+                return null;
+              });
+        });
+    return future;
+  }
+
+  @Override
+  public String toString() {
+    return path;
+  }
+}

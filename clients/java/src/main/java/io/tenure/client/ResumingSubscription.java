@@ -1,0 +1,138 @@
+package io.tenure.client;
+
+import io.tenure.api.Json;
+import java.net.URI;
+import java.net.http.WebSocket;
+import java.net.http.WebSocketHandshakeException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** Opens one socket after another, each starting after the last event that was delivered. */
+final class ResumingSubscription<E> implements Subscription {
+  private record Frame(String t, Long seq, Json data) {}
+
+  private final Caller caller;
+  private final String path;
+  private final Duration heartbeat;
+  private final Class<E> eventType;
+  private final Subscriber<E> subscriber;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private volatile Thread thread;
+
+  /** The interrupt alone would not do, because a subscriber may swallow it. */
+  private volatile boolean isClosing;
+
+  private OptionalLong lastSeq;
+
+  ResumingSubscription(
+      Caller caller,
+      String path,
+      Duration heartbeat,
+      OptionalLong after,
+      Class<E> eventType,
+      Subscriber<E> subscriber) {
+    this.caller = caller;
+    this.path = path;
+    this.heartbeat = heartbeat;
+    this.lastSeq = after;
+    this.eventType = eventType;
+    this.subscriber = subscriber;
+  }
+
+  Subscription start() {
+    thread = Thread.ofVirtual().name("subscription " + path).unstarted(this::run);
+    thread.start();
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Void> closed() {
+    return closed.copy();
+  }
+
+  @Override
+  public void close() {
+    isClosing = true;
+    thread.interrupt();
+  }
+
+  private boolean isWanted() {
+    return !isClosing && !caller.transport.isAborted();
+  }
+
+  private void run() {
+    try {
+      var backoff = new Backoff();
+      while (isWanted()) {
+        URI edge = caller.edges.current();
+        Duration lasted = follow(edge);
+        if (isWanted()) {
+          caller.edges.failed(edge);
+          backoff = lasted.compareTo(heartbeat) > 0 ? new Backoff() : backoff;
+          caller.transport.pause(backoff.nextPause());
+        }
+      }
+    } catch (InterruptedException _) {
+      // It was closed.
+    } catch (RuntimeException | Error e) {
+      if (isWanted()) {
+        closed.completeExceptionally(e);
+      }
+    } finally {
+      closed.complete(null);
+    }
+  }
+
+  /** Delivers events until the connection is lost, and returns how long it lasted. */
+  private Duration follow(URI edge) throws InterruptedException {
+    var reader = new FrameReader();
+    String query = lastSeq.isPresent() ? "?after=" + lastSeq.getAsLong() : "";
+    CompletableFuture<WebSocket> opening = caller.transport.openSocket(edge, path + query, reader);
+    try {
+      WebSocket socket = opening.get();
+      long openedNanos = System.nanoTime();
+      for (String text; (text = reader.next(socket, heartbeat)) != null && isWanted(); ) {
+        deliver(Encoding.JSON.readValue(text, Frame.class), edge);
+      }
+      if (isWanted()) {
+        subscriber.onDisconnected();
+      }
+      return Duration.ofNanos(System.nanoTime() - openedNanos);
+    } catch (ExecutionException e) {
+      throwIfRefused(e.getCause());
+      return Duration.ZERO;
+    } finally {
+      opening.thenAccept(WebSocket::abort);
+    }
+  }
+
+  private static void throwIfRefused(Throwable failure) {
+    if (failure instanceof WebSocketHandshakeException handshake) {
+      var response = handshake.getResponse();
+      Problem problem = Problem.in(response.statusCode(), String.valueOf(response.body()));
+      if (!problem.retryable()) {
+        throw new RefusedException(problem);
+      }
+    }
+  }
+
+  private void deliver(Frame frame, URI edge) {
+    switch (frame.t) {
+      case "hello" -> {
+        lastSeq = OptionalLong.of(lastSeq.orElse(frame.seq));
+        subscriber.onConnected(edge, lastSeq.getAsLong());
+      }
+      case "event" -> {
+        lastSeq = OptionalLong.of(frame.seq);
+        subscriber.onEvent(Encoding.decode(String.valueOf(frame.data), eventType), frame.seq);
+      }
+      case "reset" -> {
+        lastSeq = OptionalLong.of(frame.seq);
+        subscriber.onReset(frame.seq);
+      }
+      default -> {}
+    }
+  }
+}

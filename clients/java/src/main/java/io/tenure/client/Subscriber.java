@@ -1,0 +1,26 @@
+package io.tenure.client;
+
+import java.net.URI;
+
+/**
+ * Receives an object's events. Its methods are called one at a time, on the subscription's own
+ * thread. They may block, and one that throws ends the subscription.
+ */
+@FunctionalInterface
+public interface Subscriber<E> {
+  void onEvent(E data, long seq);
+
+  /**
+   * Events were missed that the object no longer keeps, and the next will be {@code seq + 1}.
+   * Reload the state here. By default this ends the subscription, so that no gap goes unnoticed.
+   */
+  default void onReset(long seq) {
+    throw new IllegalStateException("events up to " + seq + " were missed; override onReset");
+  }
+
+  /** A connection was made, for the first time or again. Events follow from {@code seq + 1}. */
+  default void onConnected(URI edge, long seq) {}
+
+  /** The connection was lost, and the subscription is looking for another. */
+  default void onDisconnected() {}
+}

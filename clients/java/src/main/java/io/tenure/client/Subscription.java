@@ -1,0 +1,17 @@
+package io.tenure.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** A stream of an object's events. Lost connections never end it. */
+public interface Subscription extends AutoCloseable {
+  /**
+   * Completes once the subscriber will not be called again. It fails with a {@link
+   * RefusedException} if the cluster refuses the subscription for good, or with whatever the
+   * subscriber threw.
+   */
+  CompletableFuture<Void> closed();
+
+  /** Ends the subscription, and interrupts the subscriber if it is running. It does not wait. */
+  @Override
+  void close();
+}

@@ -1,0 +1,108 @@
+package io.tenure.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.WebSocket;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/** The connections to edges. It sends each request once, and leaves retrying to {@link Caller}. */
+final class Transport {
+  /** How one request to one edge ended. */
+  sealed interface Attempt {}
+
+  record Answered(String body) implements Attempt {}
+
+  record Failed(Problem problem, Duration retryAfter) implements Attempt {}
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(CONNECT_TIMEOUT)
+          .build();
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Duration attemptTimeout;
+
+  Transport(Duration attemptTimeout) {
+    this.attemptTimeout = attemptTimeout;
+  }
+
+  /** If the thread is interrupted, this gives up on the request and leaves the interrupt set. */
+  Attempt send(HttpRequest request, long nanosLeft) {
+    // A request's own time-out would not cover an edge that freezes halfway through the body.
+    var pending = http.sendAsync(request, BodyHandlers.ofString());
+    String edge = request.uri().getAuthority();
+    try {
+      return attemptOf(pending.get(Math.min(nanosLeft, attemptTimeout.toNanos()), NANOSECONDS));
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause();
+      return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException
+          ? new Failed(Problem.unreachable(edge + ": cannot connect", false), Duration.ZERO)
+          : lost(edge + ": " + cause);
+    } catch (TimeoutException _) {
+      return lost(edge + ": no answer in time");
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return lost(edge + ": interrupted");
+    } finally {
+      pending.cancel(true);
+    }
+  }
+
+  private static Attempt attemptOf(HttpResponse<String> response) {
+    if (response.statusCode() == 200) {
+      return new Answered(response.body());
+    }
+    String seconds =
+        response.headers().firstValue("Retry-After").filter(s -> s.matches("\\d{1,9}")).orElse("0");
+    return new Failed(
+        Problem.in(response.statusCode(), response.body()),
+        Duration.ofSeconds(Long.parseLong(seconds)));
+  }
+
+  private static Failed lost(String detail) {
+    return new Failed(Problem.unreachable(detail, true), Duration.ZERO);
+  }
+
+  CompletableFuture<Boolean> isReady(URI edge) {
+    var request = HttpRequest.newBuilder(URI.create(edge + "/readyz")).timeout(CONNECT_TIMEOUT);
+    return http.sendAsync(request.build(), BodyHandlers.discarding())
+        .handle((response, _) -> response != null && response.statusCode() == 200);
+  }
+
+  CompletableFuture<WebSocket> openSocket(URI edge, String target, WebSocket.Listener listener) {
+    URI url = URI.create(edge.toString().replaceFirst("^http", "ws") + target);
+    return http.newWebSocketBuilder().connectTimeout(attemptTimeout).buildAsync(url, listener);
+  }
+
+  /** Whether the client has been closed, or the calling thread interrupted. */
+  boolean isAborted() {
+    return closed.getCount() == 0 || Thread.currentThread().isInterrupted();
+  }
+
+  /** Waits, but no longer than until {@link #isAborted}. */
+  void pause(Duration time) {
+    try {
+      var _ = closed.await(time.toNanos(), NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  void close() {
+    closed.countDown();
+    http.shutdownNow();
+  }
+}

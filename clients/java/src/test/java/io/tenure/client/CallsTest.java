@@ -1,0 +1,193 @@
+package io.tenure.client;
+
+import static io.tenure.client.ScriptedEdge.HANG_UP;
+import static io.tenure.client.ScriptedEdge.SILENCE;
+import static io.tenure.client.ScriptedEdge.answer;
+import static io.tenure.client.ScriptedEdge.ok;
+import static io.tenure.client.ScriptedEdge.problem;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import com.sun.net.httpserver.HttpHandler;
+import io.tenure.api.ReadOnly;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(60)
+class CallsTest {
+  /** Longer than a call may take, so that the client gives up instead of waiting. */
+  private static final int MUCH_LATER = 600;
+
+  record Entry(String text) {}
+
+  interface Ledger {
+    long add(long by);
+
+    CompletableFuture<List<Entry>> append(Entry entry, Optional<String> author);
+
+    @ReadOnly
+    void find(String text, int limit, List<String> tags);
+  }
+
+  private final List<AutoCloseable> opened = new ArrayList<>();
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable each : opened) {
+      each.close();
+    }
+  }
+
+  @Test
+  void attemptsFail_theCallIsRetriedUnderOneKeyAndTheNextGetsAnother() throws IOException {
+    ScriptedEdge edge = edge(HANG_UP, problem(504, "timeout", "unknown", 0), ok("7"));
+    Ledger ledger = objectAt(edge.url()).as(Ledger.class);
+
+    assertThat(ledger.add(1)).isEqualTo(7);
+    ledger.add(1);
+
+    String key = edge.requests.getFirst().key();
+    assertThat(UUID.fromString(key).version()).isEqualTo(7);
+    assertThat(edge.requests.subList(0, 3))
+        .containsOnly(
+            new ScriptedEdge.Request(
+                "POST", "/v1/objects/ledger/a%2Fb%20%C3%A9/add", key, "{\"by\":1}"));
+    assertThat(edge.requests.get(3).key()).isNotEqualTo(key);
+  }
+
+  @Test
+  void edgesAreDeadOrFrozen_theyArePassedOver() throws IOException {
+    ScriptedEdge frozen = edge(SILENCE);
+    var edges = List.of(ScriptedEdge.DEAD, frozen.url(), edge(ok("1")).url());
+    try (var client = TenureClient.builder(edges).attemptTimeout(Duration.ofSeconds(2)).build()) {
+      assertThat(client.object("ledger", "x").as(Ledger.class).add(1)).isOne();
+    }
+  }
+
+  static Stream<Arguments> endings() {
+    HttpHandler overloaded = problem(429, "overloaded", "no", MUCH_LATER);
+    return Stream.of(
+        argumentSet("a refusal", false, List.of(problem(400, "bad_request", "no", 0))),
+        argumentSet("overload", false, List.of(problem(503, "unavailable", "no", 0), overloaded)),
+        argumentSet("a lost answer, then overload", true, List.of(HANG_UP, overloaded)),
+        argumentSet(
+            "a time-out, then a refusal",
+            true,
+            List.of(problem(504, "timeout", "unknown", 0), problem(422, "key_expired", "no", 0))),
+        argumentSet(
+            "a lost answer, then the key's rejection",
+            false,
+            List.of(HANG_UP, problem(409, "rejected", "no", 0))),
+        argumentSet("a proxy's error", true, List.of(answer(502, "<html>", MUCH_LATER))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("endings")
+  void callFails_itIsRefusedOnlyIfNoAttemptCanHaveApplied(
+      boolean isUnknown, List<HttpHandler> answers) throws IOException {
+    ScriptedEdge edge = edge(answers.toArray(HttpHandler[]::new));
+
+    Throwable failure = catchThrowable(() -> objectAt(edge.url()).as(Ledger.class).add(1));
+
+    assertThat(edge.requests).hasSameSizeAs(answers);
+    if (isUnknown) {
+      assertThat(failure)
+          .isInstanceOfSatisfying(
+              OutcomeUnknownException.class,
+              unknown -> assertThat(unknown.key()).isEqualTo(edge.requests.getFirst().key()));
+    } else {
+      assertThat(failure).isInstanceOf(RefusedException.class);
+    }
+  }
+
+  @Test
+  void noConnectionIsEverMade_theCallIsRefused() {
+    Ledger ledger = objectAt(ScriptedEdge.DEAD).withTimeout(Duration.ofSeconds(3)).as(Ledger.class);
+
+    assertThatThrownBy(() -> ledger.add(1))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("cannot connect");
+  }
+
+  @Test
+  void callerIsInterrupted_theOutcomeIsUnknownOnlyIfTheCallWasSent() throws IOException {
+    Thread caller = Thread.currentThread();
+    Ledger ledger = objectAt(edge(_ -> caller.interrupt()).url()).as(Ledger.class);
+
+    Throwable whileWaiting = catchThrowable(() -> ledger.add(1));
+    Throwable beforeSending = catchThrowable(() -> ledger.add(1));
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(whileWaiting).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(beforeSending).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void freshKeyIsRefusedAsExpired_onlyTheClientsOwnIsReplaced() throws IOException {
+    HttpHandler expired = problem(422, "key_expired", "no", 0);
+    ScriptedEdge edge = edge(expired, expired, ok("1"));
+    RemoteObject object = objectAt(edge.url());
+
+    assertThatThrownBy(() -> object.withKey("mine").as(Ledger.class).add(1))
+        .isInstanceOf(RefusedException.class);
+    assertThat(object.as(Ledger.class).add(1)).isOne();
+
+    assertThat(UUID.fromString(edge.requests.getLast().key()).version()).isEqualTo(4);
+  }
+
+  @Test
+  void methodReturnsAFuture_itDoesNotBlockAndItsResultIsTyped() throws IOException {
+    var mayAnswer = new CompletableFuture<Void>();
+    ScriptedEdge edge =
+        edge(
+            exchange -> {
+              mayAnswer.join();
+              ok("[{\"text\": \"a\", \"addedLater\": 1}]").handle(exchange);
+            });
+
+    var entries = objectAt(edge.url()).as(Ledger.class).append(new Entry("a"), Optional.empty());
+    mayAnswer.complete(null);
+
+    assertThat(entries.join()).containsExactly(new Entry("a"));
+    assertThat(edge.requests.getFirst().body()).isEqualTo("{\"entry\":{\"text\":\"a\"}}");
+  }
+
+  @Test
+  void readFailsAfterALostAnswer_itWasAGetAndIsRefused() throws IOException {
+    ScriptedEdge edge = edge(HANG_UP, problem(429, "overloaded", "no", MUCH_LATER));
+
+    assertThatThrownBy(() -> objectAt(edge.url()).as(Ledger.class).find("a+b c", 2, List.of("x")))
+        .isInstanceOf(RefusedException.class);
+
+    assertThat(edge.requests.getFirst().method()).isEqualTo("GET");
+    assertThat(edge.requests.getFirst().target())
+        .endsWith("/find?text=a%2Bb%20c&limit=2&tags=%5B%22x%22%5D");
+  }
+
+  private ScriptedEdge edge(HttpHandler... answers) throws IOException {
+    var edge = new ScriptedEdge(answers);
+    opened.add(edge);
+    return edge;
+  }
+
+  private RemoteObject objectAt(URI edge) {
+    var client = TenureClient.of(edge + "/");
+    opened.add(client);
+    return client.object("ledger", "a/b é");
+  }
+}

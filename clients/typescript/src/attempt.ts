@@ -1,0 +1,73 @@
+import type { Problem } from "./errors.js";
+import type { Settings } from "./options.js";
+
+/** How one HTTP request to one edge ended. */
+export type Attempt = { body: string } | { problem: Problem; retryAfterMs: number };
+
+/** The errors by which Node says that no connection was made. A browser does not say. */
+const NEVER_CONNECTED = new Set([
+  "ECONNREFUSED",
+  "ENOTFOUND",
+  "EAI_AGAIN",
+  "UND_ERR_CONNECT_TIMEOUT",
+]);
+
+/** Sends a request once. It throws only if the request is malformed, and so was not sent. */
+export async function attempt(
+  url: string,
+  init: RequestInit,
+  timeoutMs: number,
+  json: Settings["json"],
+): Promise<Attempt> {
+  const controller = new AbortController();
+  const request = new Request(url, {
+    ...init,
+    signal: null,
+    redirect: "manual",
+    cache: "no-store",
+  });
+  const abort = () => controller.abort();
+  const timer = setTimeout(abort, timeoutMs);
+  init.signal?.addEventListener("abort", abort);
+  try {
+    const response = await fetch(request, { signal: controller.signal });
+    const body = await response.text();
+    if (response.status === 200) {
+      return { body };
+    }
+    const retryAfterMs = 1_000 * (Number(response.headers.get("retry-after")) || 0);
+    return { problem: problemIn(body, response.status, json), retryAfterMs };
+  } catch (error) {
+    const cause = (error as { cause?: { code?: string } }).cause?.code;
+    const reason = controller.signal.aborted ? "no answer in time" : (cause ?? String(error));
+    const problem: Problem = {
+      code: "unreachable",
+      detail: `${new URL(url).origin}: ${reason}`,
+      retryable: true,
+      applied: cause !== undefined && NEVER_CONNECTED.has(cause) ? "no" : "unknown",
+    };
+    return { problem, retryAfterMs: 0 };
+  } finally {
+    clearTimeout(timer);
+    init.signal?.removeEventListener("abort", abort);
+  }
+}
+
+function problemIn(body: string, status: number, json: Settings["json"]): Problem {
+  try {
+    const problem = json.parse(body);
+    if (typeof problem.code === "string" && ["no", "unknown"].includes(problem.applied)) {
+      return { ...problem, status };
+    }
+  } catch {
+    // It is not JSON, so it is not from an edge.
+  }
+  // A proxy answered, and nobody knows what it had passed on before it did.
+  return {
+    code: "unreachable",
+    detail: `status ${status} from something that is not an edge`,
+    retryable: status >= 500 || status === 408 || status === 429,
+    applied: "unknown",
+    status,
+  };
+}

@@ -1,0 +1,110 @@
+import { attempt } from "./attempt.js";
+import { Backoff, sleep } from "./backoff.js";
+import type { EdgeSelector } from "./edges.js";
+import { OutcomeUnknownError, RefusedError, type Problem } from "./errors.js";
+import { newKey, randomKey } from "./keys.js";
+import type { CallOptions, ReadOptions, Settings } from "./options.js";
+
+type Ending = { value: unknown } | { problem: Problem; mayHaveApplied: boolean };
+
+const ABORTED: Problem = {
+  code: "aborted",
+  detail: "the caller stopped waiting",
+  retryable: true,
+  applied: "no",
+};
+
+/** Turns one call into as many attempts as it takes, and says truthfully how it ended. */
+export class Caller {
+  #makeKey = newKey;
+
+  constructor(
+    readonly edges: EdgeSelector,
+    readonly settings: Settings,
+  ) {}
+
+  async write(path: string, args: object, options: CallOptions): Promise<unknown> {
+    const makeKey = this.#makeKey;
+    const key = options.key ?? makeKey();
+    const headers: Record<string, string> = {
+      "Content-Type": "application/json",
+      "Idempotency-Key": key,
+    };
+    if (options.home !== undefined) {
+      headers["Tenure-Home"] = options.home;
+    }
+    const body = this.settings.json.stringify(args);
+    const ending = await this.#send(path, { method: "POST", headers, body }, options);
+    if ("value" in ending) {
+      return ending.value;
+    }
+    if (ending.mayHaveApplied) {
+      throw new OutcomeUnknownError(ending.problem, key);
+    }
+    if (options.key === undefined && makeKey === newKey && blamesTheClock(ending.problem)) {
+      // Nothing was applied under the refused key, so it is safe to start again under another.
+      this.#makeKey = randomKey;
+      return this.write(path, args, options);
+    }
+    throw new RefusedError(ending.problem);
+  }
+
+  /** A read has no effect, so it has no key, and its outcome is never unknown. */
+  async read(path: string, args: object, options: ReadOptions): Promise<unknown> {
+    const query = Object.entries(args)
+      .filter(([, value]) => value !== undefined)
+      .map(([name, value]) => `${encodeURIComponent(name)}=${this.#inQuery(value)}`)
+      .join("&");
+    const headers: Record<string, string> = options.quorum ? { "Tenure-Read": "quorum" } : {};
+    const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
+    if ("value" in ending) {
+      return ending.value;
+    }
+    throw new RefusedError(ending.problem);
+  }
+
+  /** Whatever is a string in JSON, such as a date, goes without its quotes. */
+  #inQuery(value: unknown): string {
+    const text = this.settings.json.stringify(value) ?? "null";
+    return encodeURIComponent(text.startsWith('"') ? JSON.parse(text) : text);
+  }
+
+  async #send(path: string, init: RequestInit, options: CallOptions): Promise<Ending> {
+    const { attemptTimeoutMs, json } = this.settings;
+    const { signal } = options;
+    const deadlineMs = performance.now() + (options.timeoutMs ?? this.settings.timeoutMs);
+    const backoff = new Backoff();
+    let mayHaveApplied = false;
+    while (!signal?.aborted) {
+      const edge = this.edges.current();
+      const limitMs = Math.min(attemptTimeoutMs, deadlineMs - performance.now());
+      const result = await attempt(edge + path, { ...init, signal }, limitMs, json);
+      if ("body" in result) {
+        return { value: json.parse(result.body) };
+      }
+      const { problem, retryAfterMs } = result;
+      // An edge's "no" covers its own attempt only. A rejection says more: it is the result that
+      // is stored under the key, so no other attempt has applied or can.
+      mayHaveApplied =
+        problem.code !== "rejected" && (mayHaveApplied || problem.applied === "unknown");
+      if (signal?.aborted) {
+        break;
+      }
+      // Overload is usually the object's, and would only follow the client to the next edge.
+      if (problem.retryable && problem.code !== "overloaded") {
+        this.edges.failed(edge);
+      }
+      const pauseMs = retryAfterMs + backoff.nextPauseMs();
+      if (!problem.retryable || performance.now() + pauseMs >= deadlineMs) {
+        return { problem, mayHaveApplied };
+      }
+      await sleep(pauseMs, signal);
+    }
+    return { problem: ABORTED, mayHaveApplied };
+  }
+}
+
+/** A key that was made a moment ago is out of date only if this machine's clock is wrong. */
+function blamesTheClock(problem: Problem): boolean {
+  return problem.code === "key_expired";
+}

@@ -1,0 +1,87 @@
+import { Caller } from "./caller.js";
+import { EdgeSelector } from "./edges.js";
+import { withDefaults, type CallOptions, type ClientOptions, type ReadOptions } from "./options.js";
+import { ResumingSubscription, type SubscribeOptions, type Subscription } from "./subscription.js";
+
+/** The methods of an object whose type was not described. */
+type AnyMethods = Record<string, (args?: Record<string, unknown>) => any>;
+
+/** What follows a method's name: its arguments, which may be left out if it needs none. */
+type Rest<Method, Options> = Method extends (args: infer Args) => unknown
+  ? {} extends Args
+    ? [args?: Args, options?: Options]
+    : [args: Args, options?: Options]
+  : never;
+
+type Result<Method> = Method extends (args: never) => infer Value ? Awaited<Value> : never;
+
+/** A client of one cluster. It holds no connection of its own, so there is nothing to close. */
+export class Tenure {
+  readonly #caller: Caller;
+
+  constructor(options: ClientOptions) {
+    this.#caller = new Caller(new EdgeSelector(options.edges), withDefaults(options));
+  }
+
+  /**
+   * Names an object, which exists from its first use. This sends nothing.
+   *
+   * `Methods` describes its methods, as in `{ add(args: { by: number }): number }`, and `Event`
+   * what it emits.
+   */
+  object<Methods = AnyMethods, Event = any>(type: string, name: string): ObjectRef<Methods, Event> {
+    return new ObjectRef(this.#caller, `/v1/objects/${segment(type)}/${segment(name)}`);
+  }
+}
+
+/** One object. Calls that are not awaited one after another may be applied in any order. */
+export class ObjectRef<Methods = AnyMethods, Event = any> {
+  readonly #caller: Caller;
+  readonly #path: string;
+
+  /** Use `Tenure.object`. */
+  constructor(caller: Caller, path: string) {
+    this.#caller = caller;
+    this.#path = path;
+  }
+
+  /**
+   * Calls a method, which is applied at most once however often it has to be retried.
+   *
+   * @throws {RefusedError} if the call had no effect
+   * @throws {OutcomeUnknownError} if it may have had
+   */
+  async call<Name extends keyof Methods & string>(
+    method: Name,
+    ...[args, options]: Rest<Methods[Name], CallOptions>
+  ): Promise<Result<Methods[Name]>> {
+    const path = `${this.#path}/${segment(method)}`;
+    return (await this.#caller.write(path, args ?? {}, options ?? {})) as Result<Methods[Name]>;
+  }
+
+  /**
+   * Calls a `@ReadOnly` method. This is cheaper than `call`, because no key has to be stored.
+   *
+   * @throws {RefusedError} if there is no result
+   */
+  async read<Name extends keyof Methods & string>(
+    method: Name,
+    ...[args, options]: Rest<Methods[Name], ReadOptions>
+  ): Promise<Result<Methods[Name]>> {
+    const path = `${this.#path}/${segment(method)}`;
+    return (await this.#caller.read(path, args ?? {}, options ?? {})) as Result<Methods[Name]>;
+  }
+
+  /** Delivers the object's events in order, once each, whichever edges or owners fail. */
+  subscribe(options: SubscribeOptions<Event>): Subscription {
+    return new ResumingSubscription(this.#caller, this.#path, options);
+  }
+}
+
+function segment(text: string): string {
+  if (text === "." || text === "..") {
+    // However they are escaped, URL parsers resolve these, and the call would go somewhere else.
+    throw new RangeError(`"${text}" cannot be part of a URL's path`);
+  }
+  return encodeURIComponent(text);
+}

@@ -1,0 +1,48 @@
+export interface ClientOptions {
+  /** The edges' base URLs, nearest first. Later ones are used while earlier ones fail. */
+  edges: string | string[];
+  /** How long a call may take, all retries included. The default is 30 seconds. */
+  timeoutMs?: number;
+  /**
+   * How long to wait for one edge before trying the next. The default is 12 seconds, because a
+   * healthy edge may hold a call for 10 seconds while its object fails over.
+   */
+  attemptTimeoutMs?: number;
+  /**
+   * How often a subscription checks its socket. One that was silent since the last check is pinged,
+   * and is replaced if it is still silent at the next. The default is 3 seconds.
+   */
+  heartbeatMs?: number;
+  /** Replaces the built-in JSON, for instance with one that keeps integers above 2^53 exact. */
+  json?: { parse(text: string): any; stringify(value: unknown): string | undefined };
+}
+
+interface RequestOptions {
+  /** Overrides the client's `timeoutMs`. */
+  timeoutMs?: number;
+  /** Stops waiting. A write that was already sent then fails with an `OutcomeUnknownError`. */
+  signal?: AbortSignal;
+}
+
+export interface CallOptions extends RequestOptions {
+  /** The idempotency key. Give one to repeat an earlier call; by default each call gets its own. */
+  key?: string;
+  /** The region in which to create the object, if it is new. */
+  home?: string;
+}
+
+export interface ReadOptions extends RequestOptions {
+  /** Confirms the read with storage, instead of trusting the owner's lease. */
+  quorum?: boolean;
+}
+
+export type Settings = Required<Omit<ClientOptions, "edges">>;
+
+export function withDefaults(options: ClientOptions): Settings {
+  return {
+    timeoutMs: options.timeoutMs ?? 30_000,
+    attemptTimeoutMs: options.attemptTimeoutMs ?? 12_000,
+    heartbeatMs: options.heartbeatMs ?? 3_000,
+    json: options.json ?? JSON,
+  };
+}

@@ -1,0 +1,43 @@
+/** The platform's WebSocket. Node has had one only since version 22. */
+export async function webSocketClass(): Promise<typeof WebSocket> {
+  return globalThis.WebSocket ?? ((await import("ws")).default as unknown as typeof WebSocket);
+}
+
+/** Resolves when the socket has closed, has stopped answering pings, or is no longer wanted. */
+export function listen(
+  socket: WebSocket,
+  heartbeatMs: number,
+  signal: AbortSignal,
+  onFrame: (text: string) => void,
+): Promise<void> {
+  return new Promise((resolve) => {
+    // The heartbeat counts its own ticks and not the time, so that a page which was suspended
+    // does not blame the edge for the silence.
+    let silentTicks = 0;
+    const heartbeat = setInterval(() => {
+      silentTicks++;
+      if (silentTicks > 2) {
+        end();
+      } else if (socket.readyState === socket.OPEN && silentTicks > 1) {
+        // Browsers cannot send the protocol's own pings.
+        socket.send('{"t":"ping"}');
+      }
+    }, heartbeatMs);
+    const end = () => {
+      clearInterval(heartbeat);
+      signal.removeEventListener("abort", end);
+      socket.onmessage = socket.onclose = null;
+      // A polite close waits for the peer, which may be frozen. Node's ws can skip that.
+      const abruptly = (socket as { terminate?(): void }).terminate;
+      (abruptly ?? socket.close).call(socket);
+      resolve();
+    };
+    socket.onmessage = (message) => {
+      silentTicks = 0;
+      onFrame(message.data);
+    };
+    socket.onerror = () => {}; // A close follows every error.
+    socket.onclose = end;
+    signal.addEventListener("abort", end);
+  });
+}

@@ -1,0 +1,185 @@
+import { attempt } from "./attempt.js";
+import { Backoff, sleep } from "./backoff.js";
+import type { Caller } from "./caller.js";
+import { RefusedError } from "./errors.js";
+import { listen, webSocketClass } from "./socket.js";
+
+/** Who is viewing an object. */
+export interface Presence {
+  /** This subscription's own id. It changes when the subscription reconnects. */
+  id: string;
+  /** How many viewers there are. In a large room, `peers` holds only the most recently active. */
+  count: number;
+  /** What each viewer last passed to `setPresence`, or null, by its id. */
+  peers: Record<string, any>;
+}
+
+export interface SubscribeOptions<Event> {
+  /** The number of the last event that the caller already has. By default, only new ones come. */
+  after?: number;
+  onEvent?(data: Event, seq: number): void;
+  /**
+   * Events were missed that the object no longer keeps, and the next will be `seq + 1`. Reload the
+   * state here. Without this handler, a reset ends the subscription with an error.
+   */
+  onReset?(seq: number): void;
+  /** Giving this handler makes the subscription a viewer, which the other viewers see. */
+  onPresence?(presence: Presence): void;
+  /** Gets the edge's URL whenever a connection is made, and null whenever it is lost. */
+  onConnection?(edge: string | null): void;
+}
+
+export interface Subscription {
+  /**
+   * Resolves after `close`. It rejects with a `RefusedError` if the cluster refuses the
+   * subscription for good, or with whatever a handler threw. Lost connections never end it.
+   */
+  readonly closed: Promise<void>;
+  /** Shows the other viewers up to 1 KiB of JSON, such as a cursor. It outlasts reconnections. */
+  setPresence(data: unknown): void;
+  close(): void;
+}
+
+const MAX_PRESENCE_BYTES = 1024;
+
+/** Opens one socket after another, each starting after the last event that was delivered. */
+export class ResumingSubscription<Event> implements Subscription {
+  readonly closed: Promise<void>;
+
+  readonly #caller: Caller;
+  readonly #path: string;
+  readonly #options: SubscribeOptions<Event>;
+  readonly #stop = new AbortController();
+  #failure?: { error: unknown };
+  #lastSeq?: number;
+  #presenceFrame?: string;
+  /** The present socket, once its edge has said hello. */
+  #live?: { socket: WebSocket; id: string };
+
+  constructor(caller: Caller, path: string, options: SubscribeOptions<Event>) {
+    this.#caller = caller;
+    this.#path = path;
+    this.#options = options;
+    if (
+      options.after !== undefined &&
+      !(Number.isSafeInteger(options.after) && options.after >= 0)
+    ) {
+      throw new RangeError("after must be the number of an event, or 0");
+    }
+    this.#lastSeq = options.after;
+    this.closed = this.#run();
+  }
+
+  setPresence(data: unknown): void {
+    const text = this.#caller.settings.json.stringify(data) ?? "null";
+    if (!this.#options.onPresence) {
+      throw new TypeError("only a subscription with an onPresence handler has a presence");
+    }
+    if (new TextEncoder().encode(text).length > MAX_PRESENCE_BYTES) {
+      throw new RangeError(`a presence is at most ${MAX_PRESENCE_BYTES} bytes of JSON`);
+    }
+    this.#presenceFrame = `{"t":"presence","data":${text}}`;
+    this.#sendPresence();
+  }
+
+  close(): void {
+    this.#stop.abort();
+  }
+
+  async #run(): Promise<void> {
+    const { edges, settings } = this.#caller;
+    const { signal } = this.#stop;
+    const Socket = await webSocketClass();
+    let backoff = new Backoff();
+    while (!signal.aborted) {
+      const edge = edges.current();
+      const openedMs = performance.now();
+      const socket = new Socket(this.#urlAt(edge));
+      await listen(socket, settings.heartbeatMs, signal, (text) => {
+        try {
+          this.#receive(settings.json.parse(text), socket, edge);
+        } catch (error) {
+          this.#failure = { error };
+          this.close();
+        }
+      });
+      const wasLive = this.#live !== undefined;
+      this.#live = undefined;
+      if (signal.aborted) {
+        break;
+      }
+      edges.failed(edge);
+      if (wasLive) {
+        this.#options.onConnection?.(null);
+      } else {
+        await this.#throwIfRefused(edge);
+      }
+      if (wasLive && performance.now() - openedMs > settings.heartbeatMs) {
+        backoff = new Backoff();
+      }
+      await sleep(backoff.nextPauseMs(), signal);
+    }
+    if (this.#failure) {
+      throw this.#failure.error;
+    }
+  }
+
+  #urlAt(edge: string): string {
+    const url = new URL(edge.replace(/^http/, "ws") + this.#path);
+    if (this.#lastSeq !== undefined) {
+      url.searchParams.set("after", String(this.#lastSeq));
+    }
+    if (this.#options.onPresence) {
+      url.searchParams.set("presence", "true");
+    }
+    return url.href;
+  }
+
+  #receive(frame: any, socket: WebSocket, edge: string): void {
+    switch (frame.t) {
+      case "hello":
+        this.#lastSeq ??= Number(frame.seq);
+        this.#live = { socket, id: frame.id };
+        this.#sendPresence();
+        this.#options.onConnection?.(edge);
+        break;
+      case "event":
+        this.#lastSeq = Number(frame.seq);
+        this.#options.onEvent?.(frame.data, this.#lastSeq);
+        break;
+      case "reset":
+        this.#lastSeq = Number(frame.seq);
+        if (this.#options.onReset) {
+          this.#options.onReset(this.#lastSeq);
+        } else if (this.#options.onEvent) {
+          throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);
+        }
+        break;
+      case "presence":
+        this.#options.onPresence?.({ id: this.#live!.id, count: frame.count, peers: frame.peers });
+        break;
+    }
+  }
+
+  #sendPresence(): void {
+    const socket = this.#live?.socket;
+    if (socket && socket.readyState === socket.OPEN && this.#presenceFrame !== undefined) {
+      socket.send(this.#presenceFrame);
+    }
+  }
+
+  /**
+   * A WebSocket does not reveal why it could not be opened. So this asks the same edge over HTTP,
+   * by reading a method that cannot exist. Any lasting error but `unknown_method` is the reason.
+   */
+  async #throwIfRefused(edge: string): Promise<void> {
+    const { heartbeatMs, json } = this.#caller.settings;
+    const init = { signal: this.#stop.signal };
+    const result = await attempt(`${edge}${this.#path}/-`, init, heartbeatMs, json);
+    if ("problem" in result && !result.problem.retryable) {
+      if (result.problem.code !== "unknown_method") {
+        throw new RefusedError(result.problem);
+      }
+    }
+  }
+}

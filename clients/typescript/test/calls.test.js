@@ -1,0 +1,128 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { OutcomeUnknownError, RefusedError, Tenure } from "tenure-client";
+import { DEAD_EDGE, hangUp, ok, problem, scriptedEdge, silence } from "./scripted-edge.js";
+
+const UUID_V7 = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
+const counterAt = (edges, options) => new Tenure({ edges, ...options }).object("counter", "a/b é");
+const failureOf = (promise) => promise.then(assert.fail, (error) => error);
+
+test("a call is retried under one key, and the next call gets another", async (t) => {
+  const edge = await scriptedEdge(t, hangUp, problem(504, "timeout", "unknown"), ok(7));
+  const counter = counterAt(edge.url);
+
+  assert.equal(await counter.call("add", { by: 1 }), 7);
+  await counter.call("add", { by: 1 });
+
+  const [first, second, third, next] = edge.requests;
+  assert.equal(first.url, "/v1/objects/counter/a%2Fb%20%C3%A9/add");
+  assert.match(first.key, UUID_V7);
+  assert.deepEqual([second.key, third.key, third.body], [first.key, first.key, '{"by":1}']);
+  assert.notEqual(next.key, first.key);
+});
+
+test("dead and frozen edges are passed over, and are not tried by the next call", async (t) => {
+  const frozen = await scriptedEdge(t, silence);
+  const healthy = await scriptedEdge(t, ok(1));
+  const counter = counterAt([DEAD_EDGE, frozen.url, healthy.url], { attemptTimeoutMs: 1_000 });
+
+  await counter.call("add");
+  await counter.call("add");
+
+  assert.equal(frozen.requests.filter((request) => request.method === "POST").length, 1);
+});
+
+test("the client returns to the nearest edge once that is ready again", async (t) => {
+  const near = await scriptedEdge(t, hangUp, ok("near"));
+  const far = await scriptedEdge(t, ok("far"));
+  const counter = counterAt([near.url, far.url]);
+  assert.equal(await counter.call("add"), "far");
+
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 10_000);
+  while ((await counter.call("add")) === "far");
+
+  assert.equal(near.requests[1].url, "/readyz");
+});
+
+for (const [story, answers, expected] of [
+  ["a refusal", [problem(400, "bad_request", "no")], RefusedError],
+  ["overload until the deadline", [problem(429, "overloaded", "no")], RefusedError],
+  ["a lost answer, then overload", [hangUp, problem(429, "overloaded", "no")], OutcomeUnknownError],
+  [
+    "a time-out, then a refusal",
+    [problem(504, "timeout", "unknown"), problem(422, "key_expired", "no")],
+    OutcomeUnknownError,
+  ],
+  [
+    "a lost answer, then the key's rejection",
+    [hangUp, problem(409, "rejected", "no")],
+    RefusedError,
+  ],
+  ["a proxy's error", [(response) => response.writeHead(502).end("<html>")], OutcomeUnknownError],
+]) {
+  test(`${story} ends in ${expected.name}`, async (t) => {
+    const edge = await scriptedEdge(t, ...answers);
+    // The deadline falls inside a long pause, and so never cuts an attempt short.
+    edge.server.prependListener("request", (_, response) => {
+      response.setHeader("Retry-After", edge.requests.length < 2 ? "0" : "60");
+    });
+
+    const error = await failureOf(counterAt(edge.url).call("add"));
+
+    assert.ok(error instanceof expected, String(error));
+    assert.equal(error.key, expected === RefusedError ? undefined : edge.requests[0].key);
+    assert.equal(new Set(edge.requests.map((request) => request.key)).size, 1);
+  });
+}
+
+test("a call that never got a connection is refused", async () => {
+  const error = await failureOf(counterAt(DEAD_EDGE, { timeoutMs: 1_000 }).call("add"));
+
+  assert.ok(error instanceof RefusedError, String(error));
+  assert.equal(error.code, "unreachable");
+});
+
+test("a retry waits for as long as Retry-After says", async (t) => {
+  const edge = await scriptedEdge(t, problem(429, "overloaded", "no", { "Retry-After": 1 }), ok(1));
+  const startMs = performance.now();
+
+  await counterAt(edge.url).call("add");
+
+  assert.ok(performance.now() - startMs >= 1_000);
+});
+
+test("aborting is a refusal before the call is sent, and an unknown outcome after", async (t) => {
+  const controller = new AbortController();
+  const edge = await scriptedEdge(t, () => controller.abort());
+  const call = () => counterAt(edge.url).call("add", {}, { signal: controller.signal });
+
+  await assert.rejects(call(), { name: "OutcomeUnknownError", code: "aborted" });
+  await assert.rejects(call(), { name: "RefusedError", code: "aborted" });
+});
+
+test("a wrong clock makes the client change to keys without a time, but not the caller's", async (t) => {
+  const expired = problem(422, "key_expired", "no");
+  const edge = await scriptedEdge(t, expired, expired, ok(1));
+  const counter = counterAt(edge.url);
+
+  await assert.rejects(counter.call("add", {}, { key: "mine" }), { code: "key_expired" });
+  assert.equal(await counter.call("add"), 1);
+
+  assert.doesNotMatch(edge.requests[2].key, UUID_V7);
+});
+
+test("a read is a GET, whose failure is a refusal even after a lost answer", async (t) => {
+  const edge = await scriptedEdge(t, hangUp, problem(405, "not_read_only", "no"));
+  const args = { text: "a+b c", limit: 2, tags: ["x"], absent: undefined };
+
+  await assert.rejects(counterAt(edge.url).read("find", args, { quorum: true }), RefusedError);
+
+  const { method, url, key, headers } = edge.requests[0];
+  assert.deepEqual([method, key, headers["tenure-read"]], ["GET", undefined, "quorum"]);
+  assert.equal(url.split("?")[1], "text=a%2Bb%20c&limit=2&tags=%5B%22x%22%5D");
+});
+
+test("a name that a URL would resolve away is an error", () => {
+  assert.throws(() => new Tenure({ edges: DEAD_EDGE }).object("counter", ".."), RangeError);
+});

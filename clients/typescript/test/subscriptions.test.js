@@ -1,0 +1,80 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Tenure } from "tenure-client";
+import { DEAD_EDGE, problem, scriptedEdge, socketEdge } from "./scripted-edge.js";
+
+const chatAt = (edges) => new Tenure({ edges, heartbeatMs: 500 }).object("chat", "lobby");
+const hello = (seq) => ({ t: "hello", seq, id: "me" });
+const event = (seq) => ({ t: "event", seq, data: `text ${seq}` });
+
+test("a subscription resumes after the hello, event or reset that it last saw", async (t) => {
+  const thenClose =
+    (...frames) =>
+    (send, socket) => {
+      frames.forEach(send);
+      socket.close(1013);
+    };
+  const edge = await socketEdge(
+    t,
+    thenClose(hello(4)),
+    thenClose(hello(4), event(5)),
+    thenClose(hello(5), { t: "reset", seq: 90 }),
+    thenClose(hello(90), event(91), event(92)),
+  );
+  const seen = [];
+
+  const subscription = chatAt([DEAD_EDGE, edge.url]).subscribe({
+    onReset: (seq) => seen.push(`reset ${seq}`),
+    onEvent: (data, seq) => seen.push(data) && seq === 91 && subscription.close(),
+  });
+  await subscription.closed;
+
+  assert.deepEqual(seen, ["text 5", "reset 90", "text 91"]);
+  const queries = edge.urls.map((url) => url.split("?")[1]);
+  assert.deepEqual(queries, [undefined, "after=4", "after=5", "after=90"]);
+});
+
+test("a silent edge is left, and the presence is sent again to the next", async (t) => {
+  const frozen = await socketEdge(t, (send) => send(hello(0)));
+  const healthy = await socketEdge(t, (send, socket) => {
+    send(hello(0));
+    socket.on("message", (text) => {
+      send({ t: "presence", count: 1, peers: { me: JSON.parse(text).data } });
+    });
+  });
+  const seen = [];
+
+  const subscription = chatAt([frozen.url, healthy.url]).subscribe({
+    onConnection: (edge) => seen.push(edge),
+    onPresence: ({ id, peers }) => seen.push(peers[id]) && subscription.close(),
+  });
+  subscription.setPresence({ x: 1 });
+  await subscription.closed;
+
+  assert.deepEqual(seen, [frozen.url, null, healthy.url, { x: 1 }]);
+});
+
+test("a quiet edge that answers pings is kept", async (t) => {
+  let pings = 0;
+  const edge = await socketEdge(t, (send, socket) => {
+    send(hello(0));
+    socket.on("message", () => send(++pings < 3 ? { t: "pong" } : event(1)));
+  });
+
+  const subscription = chatAt(edge.url).subscribe({ onEvent: () => subscription.close() });
+  await subscription.closed;
+
+  assert.equal(edge.urls.length, 1);
+});
+
+test("a reset that nobody handles ends the subscription", async (t) => {
+  const edge = await socketEdge(t, (send) => [hello(1), { t: "reset", seq: 9 }].forEach(send));
+
+  await assert.rejects(chatAt(edge.url).subscribe({ after: 1, onEvent() {} }).closed, /missed/);
+});
+
+test("a lasting refusal ends the subscription with its reason", async (t) => {
+  const edge = await scriptedEdge(t, problem(404, "unknown_type", "no"));
+
+  await assert.rejects(chatAt(edge.url).subscribe({}).closed, { code: "unknown_type" });
+});

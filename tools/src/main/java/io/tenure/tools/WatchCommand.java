@@ -1,0 +1,82 @@
+package io.tenure.tools;
+
+import io.tenure.api.Json;
+import io.tenure.client.RemoteObject;
+import io.tenure.client.Subscriber;
+import io.tenure.client.Subscription;
+import io.tenure.client.TenureClient;
+import java.net.URI;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "watch",
+    description =
+        "Prints an object's events, one JSON frame to a line. It reconnects by itself, and"
+            + " carries on where it was.",
+    footer = "%nFor example: ./tenure watch chat/lobby --after 0")
+final class WatchCommand implements Callable<Integer>, Subscriber<Json> {
+  @Mixin Target target;
+
+  @Option(
+      names = "--after",
+      paramLabel = "SEQ",
+      description = "Start after this event; 0 is the beginning. Default: only new events.")
+  Long after;
+
+  @Option(names = "--count", paramLabel = "N", description = "Stop after this many events.")
+  long remaining = Long.MAX_VALUE;
+
+  private final CompletableFuture<Void> hasSeenEnough = new CompletableFuture<>();
+
+  @Override
+  public Integer call() {
+    if (remaining < 1) {
+      throw target.mistake("--count must be at least 1");
+    }
+    try (TenureClient client = target.connect()) {
+      RemoteObject object = target.in(client);
+      System.err.println("tenure: connecting to " + target.edges.getFirst());
+      Subscription subscription =
+          after == null
+              ? object.subscribe(Json.class, this)
+              : object.subscribeAfter(after, Json.class, this);
+      CompletableFuture.anyOf(subscription.closed(), hasSeenEnough).join();
+      return 0;
+    } catch (CompletionException e) {
+      System.err.println("tenure: " + e.getCause().getMessage());
+      return 1;
+    }
+  }
+
+  @Override
+  public void onEvent(Json data, long seq) {
+    if (hasSeenEnough.isDone()) {
+      return;
+    }
+    System.out.println("{\"t\":\"event\",\"seq\":" + seq + ",\"data\":" + data + "}");
+    // Writing fails when the output goes to a program that has ended, such as head.
+    if (--remaining == 0 || System.out.checkError()) {
+      hasSeenEnough.complete(null);
+    }
+  }
+
+  @Override
+  public void onReset(long seq) {
+    System.out.println("{\"t\":\"reset\",\"seq\":" + seq + "}");
+  }
+
+  @Override
+  public void onConnected(URI edge, long seq) {
+    System.err.println("tenure: watching through " + edge + ", after event " + seq);
+  }
+
+  @Override
+  public void onDisconnected() {
+    System.err.println("tenure: the connection was lost; reconnecting");
+  }
+}
