@@ -131,9 +131,17 @@ final class CallFrame {
     return null;
   }
 
+  /** Browsers cannot send the protocol's own pings, so they send this frame instead. */
+  boolean isPing() {
+    return "ping".equals(kind);
+  }
+
   private void check() throws Refusal {
     if (mistake != null) {
       throw Refusal.badRequest(mistake);
+    }
+    if (isPing()) {
+      return;
     }
     if ("presence".equals(kind)) {
       checkPresence();

@@ -33,6 +33,10 @@ final class Frames {
     return SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, NOTHING);
   }
 
+  static ByteBuffer pong() {
+    return SocketWriter.frame("{\"t\":\"pong\"", NOTHING);
+  }
+
   static ByteBuffer view(View view) {
     String peers =
         view.peers.entrySet().stream()

@@ -215,7 +215,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       answer(frame.id, refusal.result());
       return;
     }
-    if (frame.presence == null) {
+    if (frame.isPing()) {
+      write(Frames.pong());
+    } else if (frame.presence == null) {
       call(frame);
     } else if (wantsViews) {
       seat.present(frame.presence);

@@ -29,6 +29,10 @@ public final class CallFrameFuzzer {
       return;
     }
     JsonNode call = tree.orElseThrow(() -> new AssertionError("took a frame that is not JSON"));
+    if (frame.isPing()) {
+      assertThat(call.required("t").stringValue()).isEqualTo("ping");
+      return;
+    }
     if (frame.presence != null) {
       assertThat(call.required("t").stringValue()).isEqualTo("presence");
       assertThat((Object) StrictJson.require(frame.presence.toByteArray()))

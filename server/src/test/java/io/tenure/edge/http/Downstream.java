@@ -125,6 +125,7 @@ final class Downstream {
         assertThat(message.propertyNames()).containsExactly("t", "seq", "data");
       }
       case "presence" -> assertThat(message.propertyNames()).containsExactly("t", "count", "peers");
+      case "pong" -> answers++;
       case "result" -> {
         answers++;
         assertThat(message.propertyNames()).containsExactly("t", "id", "value");

@@ -38,6 +38,17 @@ class SocketsTest extends OnSharedCluster {
   }
 
   @Test
+  void pingFrameIsSent_aPongFrameAnswersIt() {
+    try (Socket socket = edge.open(Name.fresh("chat"))) {
+      assertHello(socket, 0);
+
+      socket.send("{\"t\":\"ping\"}");
+
+      assertThat(socket.nextInFeed().toString()).isEqualTo("{\"t\":\"pong\"}");
+    }
+  }
+
+  @Test
   void socketJoinsJustAfterAWrite_itsHelloIncludesThatWrite() {
     Name chat = Name.fresh("chat");
     try (Socket first = otherEdge.open(chat)) {
