@@ -242,12 +242,7 @@ public final class TypeGenerator {
         member = new Member(isRetyped ? leaf.name : PRIMITIVES.get(index), name, leaf.values);
       } else {
         Generated type = any(depth);
-        // JSON has one null, which stands for an empty Optional.
-        member =
-            new Member(
-                type.name,
-                name,
-                type.name.startsWith("Optional") ? type.values : () -> orNull(type));
+member = new Member(type.name, name, () -> orNull(type));
       }
       if (!isDue(Change.REMOVE_MEMBER)) {
         members.add(member);
@@ -281,12 +276,14 @@ public final class TypeGenerator {
   private String listOf(Generated type, int size) {
     Stream<String> elements =
         IntStream.range(0, size)
-            .mapToObj(_ -> type.name.startsWith("Optional") ? type.values.get() : orNull(type));
+            .mapToObj(_ -> orNull(type));
     return "App.<%s>list(%s)".formatted(type.name, elements.collect(joining(", ")));
   }
 
   private String orNull(Generated type) {
-    return "(%s) (%s)".formatted(type.name, values.nextInt(8) == 0 ? "null" : type.values.get());
+    // JSON has one null, which stands for an empty Optional.
+    boolean isNull = values.nextInt(8) == 0 && !(forJson && type.name.startsWith("Optional"));
+    return "(%s) (%s)".formatted(type.name, isNull ? "null" : type.values.get());
   }
 
   private boolean isDue(Change change) {
