@@ -8,7 +8,7 @@ Older journal entries use the old names. This table leads from those to the pres
 | `app.Appetite` | `runtime.sandbox.AllocationMonitor` |
 | `app.Heap` | `runtime.sandbox.HeapMonitor` |
 | `app.Misfit` | `runtime.binding.ArgumentMismatch` |
-| `app.Shortcut` | `runtime.binding.ScalarCodec` |
+| `app.Codec`, `app.Shortcut` | `runtime.binding.JsonEncoder` and `runtime.values.ValueCodec` |
 | `app.Turn` | `runtime.scheduling.TurnExecution` |
 | `cluster.Asker` | `cluster.GroupClient` |
 | `coordinator.Desk` | `coordinator.membership.OperatorRequests` |

@@ -242,7 +242,7 @@ public final class TypeGenerator {
         member = new Member(isRetyped ? leaf.name : PRIMITIVES.get(index), name, leaf.values);
       } else {
         Generated type = any(depth);
-member = new Member(type.name, name, () -> orNull(type));
+        member = new Member(type.name, name, () -> orNull(type));
       }
       if (!isDue(Change.REMOVE_MEMBER)) {
         members.add(member);
@@ -274,9 +274,7 @@ member = new Member(type.name, name, () -> orNull(type));
   }
 
   private String listOf(Generated type, int size) {
-    Stream<String> elements =
-        IntStream.range(0, size)
-            .mapToObj(_ -> orNull(type));
+    Stream<String> elements = IntStream.range(0, size).mapToObj(_ -> orNull(type));
     return "App.<%s>list(%s)".formatted(type.name, elements.collect(joining(", ")));
   }
 
