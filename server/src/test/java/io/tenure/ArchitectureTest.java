@@ -26,7 +26,7 @@ class ArchitectureTest {
           Map.entry("cluster", "wire loop"),
           Map.entry("flow", "wire cluster"),
           Map.entry("runtime", "api loop"),
-          Map.entry("raft", "wire loop store.kv raft.api"),
+          Map.entry("raft", "wire loop flow store.kv raft.api"),
           Map.entry("store.directory", "wire loop store.kv raft.api"),
           Map.entry("store.shard", "wire loop store.kv raft.api"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),

@@ -17,6 +17,7 @@ import io.tenure.raft.jraft.RaftNode;
 import io.tenure.raft.log.GradualDeleter;
 import io.tenure.raft.snapshot.CheckpointFiles;
 import io.tenure.raft.snapshot.CheckpointSchedule;
+import io.tenure.raft.snapshot.LogRetention;
 import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.RocksTable;
 import io.tenure.wire.Address;
@@ -33,6 +34,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
   private final FailureLatch latch;
   private final RaftNode raft;
   private final CheckpointSchedule schedule;
+  private final LogRetention retention;
   final Proposals proposals;
   private final Path tableFolder;
   private final long firstLogIndex;
@@ -48,7 +50,9 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
       FailureLatch latch,
       RaftNode raft,
       CheckpointSchedule schedule,
+      LogRetention retention,
       long firstLogIndex) {
+    this.retention = retention;
     this.context = context;
     this.latch = latch;
     this.raft = raft;
@@ -128,6 +132,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
               () -> {
                 CheckpointFiles.write(saved, writer);
                 CheckpointFiles.holdOlder(writer, olderFiles);
+                retention.checkpointed(index, CheckpointFiles.sizeBytes(writer));
               });
           if (latch.isBlown()) {
             done.run(new Status(RaftError.ECANCELED, "the replica is closing"));
@@ -149,6 +154,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
             // JRaft would throw on a thread of its own, and leave the start waiting for ever.
             throw DiskException.damaged("entries are missing between the checkpoint and the log");
           }
+          retention.checkpointed(index, CheckpointFiles.sizeBytes(reader));
           if (appliedIndex < index) {
             install(reader);
           }
@@ -210,7 +216,10 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
   }
 
   private void install(SnapshotReader reader) throws IOException {
-    CheckpointFiles.verify(context.shared().rocks(), reader);
+    // Once the replica runs, a checkpoint comes only from a download, which has just checked it.
+    if (!hasMachine) {
+      CheckpointFiles.verify(context.shared().rocks(), Path.of(reader.getPath()), reader.load());
+    }
     close();
     CheckpointFiles.restore(reader, tableFolder);
     openTable();

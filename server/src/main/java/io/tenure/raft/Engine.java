@@ -2,9 +2,11 @@ package io.tenure.raft;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.jraft.RaftNode;
 import io.tenure.raft.jraft.Tuning;
@@ -16,6 +18,9 @@ import io.tenure.raft.log.Slack;
 import io.tenure.raft.log.VoteFile;
 import io.tenure.raft.snapshot.CheckpointFiles;
 import io.tenure.raft.snapshot.CheckpointSchedule;
+import io.tenure.raft.snapshot.CheckpointStorage;
+import io.tenure.raft.snapshot.CheckpointTransfers;
+import io.tenure.raft.snapshot.LogRetention;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +46,9 @@ public final class Engine implements AutoCloseable {
   public final RaftNode raft;
   final LogMatching matching;
   final GroupCommit syncs;
-  public final CheckpointSchedule schedule;
+  public final LogRetention retention;
+  final CheckpointTransfers transfers;
+  private final CheckpointSchedule schedule;
   final Slack slack = new Slack();
   private VoteFile vote;
   private RaftLog log;
@@ -60,14 +67,15 @@ public final class Engine implements AutoCloseable {
             () -> raft.leads() ? slack.syncIntervalNanos() : 0,
             raft::isFollower,
             SLOW_SYNC);
-    this.schedule =
-        new CheckpointSchedule(
-            context.shared().settings().checkpointBytes(), context.loop().nanoTime());
+    long checkpointBytes = context.shared().settings().checkpointBytes();
+    this.retention = new LogRetention(checkpointBytes);
+    this.schedule = new CheckpointSchedule(checkpointBytes, retention);
+    this.transfers = new CheckpointTransfers(this);
   }
 
   /** Close the engine even if this throws. */
   void start(List<String> members) throws IOException, InterruptedException {
-    Path checkpoints = context.folder().resolve("checkpoints");
+    Path checkpoints = checkpoints();
     Folders.create(checkpoints);
     // The last process may have died between renaming a checkpoint and syncing this folder.
     Folders.sync(checkpoints);
@@ -81,7 +89,7 @@ public final class Engine implements AutoCloseable {
             context.shared().background(),
             syncs);
     schedule.stagger(context.group(), members.indexOf(context.shared().node()));
-    applier = new Applier(context, latch, raft, schedule, log.getFirstLogIndex());
+    applier = new Applier(context, latch, raft, schedule, retention, log.getFirstLogIndex());
 
     Tuning tuning = new Tuning(calls);
     tuning.setFsm(applier);
@@ -89,6 +97,16 @@ public final class Engine implements AutoCloseable {
     tuning.setServiceFactory(new Storage());
     raft.start(tuning, members);
     applier.startMachine();
+  }
+
+  public Path checkpoints() {
+    return context.folder().resolve("checkpoints");
+  }
+
+  void tick(long nowNanos) {
+    calls.expire(nowNanos);
+    transfers.tick();
+    retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
   }
 
   long term() {
@@ -119,6 +137,7 @@ public final class Engine implements AutoCloseable {
     latch.pull();
     context.runner().stop();
     stopRaft();
+    transfers.close();
     calls.abandon();
     if (applier != null) {
       applier.close();
@@ -158,6 +177,11 @@ public final class Engine implements AutoCloseable {
     @Override
     public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
       return vote;
+    }
+
+    @Override
+    public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+      return new CheckpointStorage(checkpoints(), options.getRaftOptions());
     }
 
     @Override

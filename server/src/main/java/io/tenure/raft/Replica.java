@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -204,7 +205,18 @@ final class Replica {
     long made = context.checkpoints().get();
     long installed = context.checkpointsInstalled().get();
     status =
-        new ReplicaStatus(context.group(), false, what, "", 0, List.of(), 0, 0, made, installed);
+        new ReplicaStatus(
+            context.group(),
+            false,
+            what,
+            "",
+            0,
+            List.of(),
+            0,
+            0,
+            made,
+            installed,
+            Optional.empty());
   }
 
   private static Path folder(NodeResources shared, int group) {

@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How one replica is doing, as of a moment ago.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param revision of the placement; if it is changing the voters, of the one that it set out for
  * @param checkpoints how many it has made since the process started
  * @param checkpointsInstalled how many have replaced its table since the process started
+ * @param catchUp its progress, if it knows that it is behind its leader
  */
 public record ReplicaStatus(
     int group,
@@ -24,4 +26,5 @@ public record ReplicaStatus(
     long revision,
     long appliedIndex,
     long checkpoints,
-    long checkpointsInstalled) {}
+    long checkpointsInstalled,
+    Optional<CatchUp> catchUp) {}

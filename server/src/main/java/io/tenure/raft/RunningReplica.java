@@ -64,6 +64,7 @@ final class RunningReplica {
           leadership.replied(peer, context.loop().nanoTime());
         }
       }
+      case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
       case CONTENT_NOT_SET -> {}
     }
   }
@@ -71,7 +72,7 @@ final class RunningReplica {
   /** Returns when to tick next: soon only if an election may be near, to keep idle groups cheap. */
   long tick() {
     long now = context.loop().nanoTime();
-    engine.calls.expire(now);
+    engine.tick(now);
     updateGate();
     if (voter != null) {
       voter.tick();
@@ -115,7 +116,8 @@ final class RunningReplica {
         revision,
         engine.appliedIndex(),
         context.checkpoints().get(),
-        context.checkpointsInstalled().get());
+        context.checkpointsInstalled().get(),
+        engine.transfers.catchUp());
   }
 
   private void lead(long now) {

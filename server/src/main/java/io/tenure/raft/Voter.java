@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
@@ -17,7 +16,6 @@ import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.jraft.Responder;
 import io.tenure.raft.log.LogMatching;
-import io.tenure.raft.snapshot.CheckpointTransfers;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.RaftMessage.Reply;
 import java.io.IOException;
@@ -38,7 +36,6 @@ final class Voter {
   private final Supplier<Placement> placement;
   private final String self;
   private final ElectionTimer electionTimer;
-  private final CheckpointTransfers transfers;
   private long appliedNanos;
 
   Voter(Engine engine, RestartGate gate, Supplier<Placement> placement) {
@@ -48,7 +45,6 @@ final class Voter {
     this.placement = placement;
     this.self = engine.context.shared().node();
     this.electionTimer = new ElectionTimer(rank(self) == 0, now());
-    this.transfers = new CheckpointTransfers(engine);
     this.appliedNanos = now();
   }
 
@@ -88,9 +84,9 @@ final class Voter {
         case APPEND -> append(AppendEntriesRequest.parseFrom(body), responder);
         case VOTE -> responder.sendResponse(vote(RequestVoteRequest.parseFrom(body), responder));
         case TIMEOUT_NOW -> standNow(TimeoutNowRequest.parseFrom(body), responder);
-        case GET_FILE -> transfers.serve(GetFileRequest.parseFrom(body), responder);
         case INSTALL_CHECKPOINT ->
-            transfers.install(InstallSnapshotRequest.parseFrom(body), responder);
+            engine.transfers.offered(
+                InstallSnapshotRequest.parseFrom(body), engine.term(), responder);
         case UNKNOWN, UNRECOGNIZED -> responder.sendResponse(Responder.refusal("unknown request"));
       }
     } catch (IOException e) {
@@ -113,17 +109,23 @@ final class Voter {
     if (request.getTerm() == engine.term()) {
       electionTimer.contented(now());
     }
-    if (!LogMatching.isMismatch(response)) {
-      if (response != null) {
-        responder.sendResponse(response);
-      }
-      return;
+    engine.transfers.heardOfCommit(request.getCommittedIndex());
+    if (response == null) {
+      engine.transfers.followsTheLog();
+    } else if (LogMatching.isMismatch(response)) {
+      mismatched(request, (AppendEntriesResponse) response, responder);
+    } else {
+      responder.sendResponse(response);
     }
+  }
+
+  private void mismatched(
+      AppendEntriesRequest request, AppendEntriesResponse response, Responder responder) {
     long checkpointIndex = engine.raft.checkpointIndex();
     if (request.getPrevLogIndex() > 0 && request.getPrevLogIndex() < checkpointIndex) {
       append(engine.matching.after(checkpointIndex, request), responder);
     } else {
-      long lastIndex = ((AppendEntriesResponse) response).getLastLogIndex();
+      long lastIndex = response.getLastLogIndex();
       responder.sendMismatch(response, engine.matching.conflictWith(request, lastIndex));
     }
   }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.store.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -154,27 +154,33 @@ class DamageTest extends GroupTestBase {
   }
 
   @Test
-  void checkpointIsDamagedOnTheWay_itIsNotInstalled_andIsFetchedAgain() throws IOException {
+  void checkpointIsDamagedOnTheWay_itIsNotInstalled_andIsFetchedAgain() {
     group.stop("c");
     group.writePastCheckpoints("a", 3);
-    AtomicBoolean tampered = new AtomicBoolean();
+    AtomicInteger tampered = new AtomicInteger();
     group.network.tamper(
         message -> {
           RaftMessage.Builder raft = ((RaftMessage) message).toBuilder();
-          byte[] body = raft.getReply().getBody().toByteArray();
-          int at = new String(body, ISO_8859_1).indexOf("0 x");
-          if (at < 0 || tampered.getAndSet(true)) {
+          byte[] data = raft.getCheckpoint().getPiece().getData().toByteArray();
+          int at = new String(data, ISO_8859_1).indexOf("0 x");
+          if (at < 0 || tampered.incrementAndGet() > 2) {
             return message;
           }
-          body[at]++;
-          raft.getReplyBuilder().setBody(ByteString.copyFrom(body));
+          data[at]++;
+          var piece = raft.getCheckpointBuilder().getPieceBuilder();
+          piece.setData(ByteString.copyFrom(data));
+          // The second time, only the check of the whole checkpoint can notice.
+          if (tampered.get() == 2) {
+            piece.setChecksum(RaftCalls.checksum(piece.getData()));
+          }
           return raft.build();
         });
 
     group.start("c");
 
     group.awaitAllSavedOn("c");
-    assertThat(setAside("c")).exists();
+    assertThat(tampered).hasValueGreaterThan(2);
+    assertThat(setAside("c")).doesNotExist();
   }
 
   @Test

@@ -19,7 +19,7 @@ final class Chores extends ThreadPoolExecutor {
   private static final Set<String> GROUPS = ConcurrentHashMap.newKeySet();
   private static final ScopedValue<List<Runnable>> PUT_OFF = ScopedValue.newInstance();
 
-  /** It has no bound, since some chores last as long as the download of a checkpoint. */
+  /** It has no bound, since some chores wait for a disk. */
   private Chores() {
     super(
         0,

@@ -5,8 +5,6 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -38,11 +36,6 @@ import java.util.zip.CRC32C;
  * else, JRaft's callbacks included, runs on the raft loop.
  */
 public final class RaftCalls {
-  /**
-   * Lost pieces of a checkpoint must be asked for again, a second later, before its offer lapses.
-   */
-  private static final long PIECE_TIMEOUT_MILLIS = Tuning.CHECKPOINT_OFFER_MILLIS - 2000;
-
   private static final class Pending {
     String peer;
     Kind kind;
@@ -103,9 +96,7 @@ public final class RaftCalls {
     call.peer = peer;
     call.done = done;
     call.bytes = body.size();
-    call.timeoutNanos =
-        TimeUnit.MILLISECONDS.toNanos(
-            call.kind == Kind.GET_FILE ? PIECE_TIMEOUT_MILLIS : timeoutMillis);
+    call.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     call.sinceNanos = context.loop().nanoTime();
     long id = nextId.getAndIncrement();
     context.shared().window().add(peer, context.group(), call.bytes);
@@ -140,22 +131,12 @@ public final class RaftCalls {
     }
   }
 
-  /** A checkpoint takes as long as it takes, provided that the peer keeps fetching. */
-  public void fetching(String peer) {
-    for (Pending call : pending.values()) {
-      if (call.kind == Kind.INSTALL_CHECKPOINT && call.peer.equals(peer)) {
-        call.sinceNanos = context.loop().nanoTime();
-      }
-    }
-  }
-
   public void expire(long nowNanos) {
     fail(call -> nowNanos - call.sinceNanos > call.timeoutNanos, "no reply in time");
   }
 
-  /** A checkpoint's download can ride out a lost link, so its offer stays open. */
   public void linkLost(String peer) {
-    fail(call -> call.peer.equals(peer) && call.kind != Kind.INSTALL_CHECKPOINT, "link lost");
+    fail(call -> call.peer.equals(peer), "link lost");
   }
 
   /** Gives back the window. JRaft has stopped, so nobody is told. */
@@ -191,7 +172,6 @@ public final class RaftCalls {
           case TimeoutNowRequest _ -> of(Kind.TIMEOUT_NOW, TimeoutNowResponse.parser());
           case InstallSnapshotRequest _ ->
               of(Kind.INSTALL_CHECKPOINT, InstallSnapshotResponse.parser());
-          case GetFileRequest _ -> of(Kind.GET_FILE, GetFileResponse.parser());
           default -> throw new IllegalArgumentException("not carried: " + request.getClass());
         };
     call.isPreVote = request instanceof RequestVoteRequest vote && vote.getPreVote();

@@ -4,16 +4,13 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import io.tenure.raft.Proposals;
 import io.tenure.raft.election.ElectionTimer;
-import io.tenure.raft.snapshot.CheckpointSender;
 import java.util.Map;
 
 /**
  * JRaft's settings. They also carry a replica's {@link RaftCalls} to where JRaft makes its client.
  */
 public final class Tuning extends NodeOptions {
-  /** Counted afresh from each piece that the other replica fetches. */
-  static final int CHECKPOINT_OFFER_MILLIS = 6000;
-
+  private static final int CALL_TIMEOUT_MILLIS = 3000;
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
 
   final RaftCalls calls;
@@ -21,8 +18,8 @@ public final class Tuning extends NodeOptions {
   public Tuning(RaftCalls calls) {
     this.calls = calls;
     setElectionTimeoutMs((int) ElectionTimer.ELECTION_TIMEOUT.toMillis());
-    setRpcDefaultTimeout(3000);
-    setRpcInstallSnapshotTimeout(CHECKPOINT_OFFER_MILLIS);
+    setRpcDefaultTimeout(CALL_TIMEOUT_MILLIS);
+    setRpcInstallSnapshotTimeout(CALL_TIMEOUT_MILLIS);
     // Checkpoints go by size, not by time.
     setSnapshotIntervalSecs(0);
     setSharedTimerPool(true);
@@ -43,7 +40,6 @@ public final class Tuning extends NodeOptions {
     // Up to 256 of these are in flight to a replica that is catching up.
     raft.setMaxBodySize(64 << 10);
     raft.setMaxAppendBufferSize(1 << 20);
-    raft.setMaxByteCountPerRpc(CheckpointSender.PIECE_BYTES);
   }
 
   /**

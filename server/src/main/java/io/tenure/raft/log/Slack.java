@@ -21,6 +21,7 @@ public final class Slack {
 
   private final Map<String, Long> roundTripsNanos = new HashMap<>();
   private final Map<String, Long> savedIndexes = new HashMap<>();
+  private final Map<String, Long> newlySavedIndexes = new HashMap<>();
   private Set<String> learners = Set.of();
 
   /** No commit waits for these, and none is helped by them, however near they are. */
@@ -38,6 +39,14 @@ public final class Slack {
 
   public synchronized void saved(String peer, long index) {
     savedIndexes.put(peer, index);
+    newlySavedIndexes.put(peer, index);
+  }
+
+  /** The last entry that each peer has saved, for those that saved any since the last call. */
+  public synchronized Map<String, Long> takeNewlySaved() {
+    Map<String, Long> taken = Map.copyOf(newlySavedIndexes);
+    newlySavedIndexes.clear();
+    return taken;
   }
 
   /** How far apart messages to this peer may be: zero unless a nearer one is at least as far on. */

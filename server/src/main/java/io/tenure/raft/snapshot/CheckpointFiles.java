@@ -57,18 +57,29 @@ public final class CheckpointFiles {
 
   /** Returns the index that the checkpoint stands for. Its table may be further on. */
   public static long sealedIndex(SnapshotReader reader) throws IOException {
-    SnapshotMeta meta = reader.load();
-    Path seal = Path.of(reader.getPath(), SEAL);
+    return sealedIndex(Path.of(reader.getPath()), reader.load());
+  }
+
+  private static long sealedIndex(Path folder, SnapshotMeta meta) throws IOException {
+    Path seal = folder.resolve(SEAL);
     if (!Files.exists(seal) || !Arrays.equals(Files.readAllBytes(seal), meta.toByteArray())) {
-      throw DiskException.damaged(reader.getPath() + " does not match its seal");
+      throw DiskException.damaged(folder + " does not match its seal");
     }
     return meta.getLastIncludedIndex();
   }
 
+  public static long sizeBytes(Snapshot checkpoint) throws IOException {
+    long bytes = 0;
+    for (Path file : Folders.list(Path.of(checkpoint.getPath()))) {
+      bytes += Files.size(file);
+    }
+    return bytes;
+  }
+
   /** Reads all of it. */
-  public static void verify(Rocks rocks, SnapshotReader reader) throws IOException {
-    if (RocksTable.verify(rocks, Path.of(reader.getPath())) < sealedIndex(reader)) {
-      throw DiskException.damaged(reader.getPath() + " ends before the index that it stands for");
+  public static void verify(Rocks rocks, Path folder, SnapshotMeta meta) throws IOException {
+    if (RocksTable.verify(rocks, folder) < sealedIndex(folder, meta)) {
+      throw DiskException.damaged(folder + " ends before the index that it stands for");
     }
   }
 

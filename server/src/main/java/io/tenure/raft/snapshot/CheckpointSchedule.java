@@ -1,30 +1,21 @@
 package io.tenure.raft.snapshot;
 
-import java.time.Duration;
-
 /**
- * Says when a checkpoint is due: after so many bytes of log, but later if a peer is fetching the
- * last one. Each checkpoint truncates the log, so a peer on a slow link would otherwise find the
- * log gone every time it finished. Any thread may use it.
+ * Says when a checkpoint is due: after so many bytes of log, unless {@link LogRetention} holds it
+ * back for a follower that is catching up. Any thread may use it.
  */
 public final class CheckpointSchedule {
   /** What an entry costs in the log beyond its data, roughly. */
   private static final int ENTRY_OVERHEAD_BYTES = 48;
 
-  /** Time for the peer to load the checkpoint and start on the log. */
-  private static final long HOLD_AFTER_FETCH_NANOS = Duration.ofSeconds(5).toNanos();
-
   private final long everyBytes;
-  private final long atLatestBytes;
+  private final LogRetention retention;
   private long appliedBytes;
-  private long heldUntilNanos;
   private boolean underWay;
 
-  public CheckpointSchedule(long everyBytes, long nowNanos) {
+  public CheckpointSchedule(long everyBytes, LogRetention retention) {
     this.everyBytes = everyBytes;
-    // A peer that never finishes must not fill this disk.
-    this.atLatestBytes = Math.max(8 * everyBytes, 64 << 20);
-    this.heldUntilNanos = nowNanos;
+    this.retention = retention;
   }
 
   /**
@@ -39,14 +30,10 @@ public final class CheckpointSchedule {
     appliedBytes += entryBytes + ENTRY_OVERHEAD_BYTES;
   }
 
-  synchronized void peerIsFetching(long nowNanos) {
-    heldUntilNanos = nowNanos + HOLD_AFTER_FETCH_NANOS;
-  }
-
   /** Whether to ask for a checkpoint now. If so, {@link #ended} must follow. */
   public synchronized boolean begin(long nowNanos) {
-    boolean held = nowNanos - heldUntilNanos < 0;
-    boolean due = !underWay && appliedBytes >= (held ? atLatestBytes : everyBytes);
+    boolean due =
+        !underWay && appliedBytes >= everyBytes && !retention.holdsBack(appliedBytes, nowNanos);
     underWay |= due;
     return due;
   }

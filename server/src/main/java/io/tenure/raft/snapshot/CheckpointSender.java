@@ -1,53 +1,68 @@
 package io.tenure.raft.snapshot;
 
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.error.RetryAgainException;
-import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
-import com.alipay.sofa.jraft.storage.FileService;
-import com.alipay.sofa.jraft.storage.io.FileReader;
-import com.alipay.sofa.jraft.util.ByteBufferCollector;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.loop.ThreadLoop;
-import io.tenure.raft.jraft.Internals;
+import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.store.kv.Folders;
+import io.tenure.wire.CheckpointMessage;
+import io.tenure.wire.CheckpointMessage.File;
+import io.tenure.wire.CheckpointMessage.Listing;
+import io.tenure.wire.CheckpointMessage.Piece;
+import io.tenure.wire.CheckpointMessage.PieceWanted;
 import java.io.IOException;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Serves pieces of checkpoints, for all groups, at a pace that leaves room for live traffic. */
+/**
+ * Serves listings and pieces of checkpoints, for all groups, at a pace that leaves the disk and the
+ * processor time for live traffic. It remembers nothing between requests.
+ */
 public final class CheckpointSender implements AutoCloseable {
-  public static final int PIECE_BYTES = 1 << 20;
-  private static final long BYTES_PER_SECOND = 32 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointSender.class);
+  private static final long BYTES_PER_SECOND = 64 << 20;
 
-  /**
-   * JRaft's own service grows its buffer a kilobyte at a time: half a gigabyte copied per piece.
-   */
-  private final Map<Long, FileReader> readers =
-      Internals.field(FileService.getInstance(), "fileReaderMap");
+  /** Further requests are dropped, and whoever made them asks again. */
+  private static final int MOST_WAITING_REQUESTS = 4096;
 
   private final ThreadLoop loop;
+  private final Semaphore room = new Semaphore(MOST_WAITING_REQUESTS);
 
   public CheckpointSender(String node) {
     loop = new ThreadLoop(node + "-checkpoint-sender");
   }
 
-  /** A fetching replica asks for one piece at a time, so few are ever waiting. */
-  void serve(GetFileRequest request, RpcRequestClosure reply) {
+  /** A request for a checkpoint that has been replaced gets no answer. A new offer follows. */
+  void serve(Path checkpoints, CheckpointMessage request, Consumer<CheckpointMessage> reply) {
+    if (!room.tryAcquire()) {
+      return;
+    }
+    Path folder = checkpoints.resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + request.getIndex());
     loop.execute(
         () -> {
+          room.release();
+          long startNanos = loop.nanoTime();
+          var answer = CheckpointMessage.newBuilder().setIndex(request.getIndex());
           try {
-            GetFileResponse piece = read(request);
-            reply.sendResponse(piece);
-            LockSupport.parkNanos(
-                TimeUnit.SECONDS.toNanos(piece.getData().size()) / BYTES_PER_SECOND);
-          } catch (IOException | RetryAgainException | RuntimeException e) {
-            // The other replica would take EIO for a failure of its own disk, and after any other
-            // error it would spend seconds on each remaining file before it took a new offer.
-            reply.run(new Status(RaftError.ECANCELED, "%s", e));
+            reply.accept(
+                request.hasPieceWanted()
+                    ? answer.setPiece(read(folder, request.getPieceWanted())).build()
+                    : answer.setListing(list(folder)).build());
+          } catch (IOException e) {
+            LOG.debug("Could not serve {}", folder, e);
           }
+          long shareNanos = SECONDS.toNanos(answer.getPiece().getData().size()) / BYTES_PER_SECOND;
+          LockSupport.parkNanos(startNanos + shareNanos - loop.nanoTime());
         });
   }
 
@@ -56,18 +71,37 @@ public final class CheckpointSender implements AutoCloseable {
     loop.close();
   }
 
-  private GetFileResponse read(GetFileRequest request) throws IOException, RetryAgainException {
-    FileReader reader = readers.get(request.getReaderId());
-    if (reader == null) {
-      throw new IOException("that checkpoint is no longer offered");
+  private static Listing list(Path folder) throws IOException {
+    Listing.Builder listing = Listing.newBuilder();
+    for (Path file : Folders.list(folder)) {
+      String name = file.getFileName().toString();
+      if (!name.equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
+        listing.addFiles(
+            File.newBuilder()
+                .setName(name)
+                .setSizeBytes(Files.size(file))
+                .setModifiedNanos(Files.getLastModifiedTime(file).to(NANOSECONDS)));
+      }
     }
-    int wanted = Math.clamp(request.getCount(), 1, PIECE_BYTES);
-    ByteBufferCollector buffer = ByteBufferCollector.allocate(wanted);
-    int read = reader.readFile(buffer, request.getFilename(), request.getOffset(), wanted);
-    return GetFileResponse.newBuilder()
-        .setReadSize(read)
-        .setEof(read == FileReader.EOF)
-        .setData(UnsafeByteOperations.unsafeWrap(buffer.getBuffer().flip()))
+    return listing.build();
+  }
+
+  private static Piece read(Path folder, PieceWanted wanted) throws IOException {
+    Path path = folder.resolve(wanted.getFile());
+    if (!folder.equals(path.getParent())) {
+      throw new IOException(path + " is not in the checkpoint");
+    }
+    byte[] bytes = new byte[Math.clamp(wanted.getLength(), 0, PieceRequests.PIECE_BYTES)];
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      file.seek(wanted.getOffset());
+      file.readFully(bytes);
+    }
+    ByteString data = UnsafeByteOperations.unsafeWrap(bytes);
+    return Piece.newBuilder()
+        .setFile(wanted.getFile())
+        .setOffset(wanted.getOffset())
+        .setData(data)
+        .setChecksum(RaftCalls.checksum(data))
         .build();
   }
 }

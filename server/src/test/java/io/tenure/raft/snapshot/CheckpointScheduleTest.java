@@ -11,7 +11,7 @@ class CheckpointScheduleTest {
   void threeGroupsAreEquallyBusy_noTwoOfTheirReplicasCheckpointTogether() {
     List<Integer> moments = new ArrayList<>();
     for (int replica = 0; replica < 9; replica++) {
-      CheckpointSchedule schedule = new CheckpointSchedule(90_000, 0);
+      CheckpointSchedule schedule = new CheckpointSchedule(90_000, new LogRetention(90_000));
       schedule.stagger(4 + replica / 3, replica % 3);
       for (int entry = 1; entry <= 270; entry++) {
         schedule.applied(952);

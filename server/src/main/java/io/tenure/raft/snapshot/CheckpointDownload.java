@@ -1,0 +1,201 @@
+package io.tenure.raft.snapshot;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import io.tenure.raft.FailureLatch;
+import io.tenure.raft.ReplicaContext;
+import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.store.kv.DiskException;
+import io.tenure.store.kv.Folders;
+import io.tenure.wire.CheckpointMessage;
+import io.tenure.wire.CheckpointMessage.Damaged;
+import io.tenure.wire.CheckpointMessage.File;
+import io.tenure.wire.CheckpointMessage.Listing;
+import io.tenure.wire.CheckpointMessage.ListingWanted;
+import io.tenure.wire.CheckpointMessage.Piece;
+import io.tenure.wire.RaftMessage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches one checkpoint from one peer and checks it, on a background thread. It asks again for
+ * whatever is lost, for as long as it is not cancelled. Any thread may call its other methods.
+ */
+final class CheckpointDownload implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointDownload.class);
+
+  /** Silence is counted in polls, so that a process which was frozen does not blame the link. */
+  private static final long POLL_MILLIS = 100;
+
+  private static final int POLLS_BEFORE_ASKING_AGAIN = 20;
+
+  /** More than a full window of pieces. */
+  private static final int MOST_WAITING_MESSAGES = 256;
+
+  enum Stage {
+    FETCHING,
+    CHECKING,
+    READY,
+    /** Cancelled, or the files were not sound. */
+    ABANDONED
+  }
+
+  final String peer;
+  final SnapshotMeta meta;
+  final Path folder;
+  private final ReplicaContext context;
+  private final FailureLatch latch;
+  private final BlockingQueue<CheckpointMessage> inbox =
+      new ArrayBlockingQueue<>(MOST_WAITING_MESSAGES);
+  private volatile Stage stage = Stage.FETCHING;
+  private volatile boolean isCancelled;
+  private volatile List<File> files = List.of();
+  private volatile long fetchedBytes;
+
+  CheckpointDownload(
+      ReplicaContext context, FailureLatch latch, String peer, SnapshotMeta meta, Path folder) {
+    this.context = context;
+    this.latch = latch;
+    this.peer = peer;
+    this.meta = meta;
+    this.folder = folder;
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  /** Empty until the peer has listed them. */
+  List<File> files() {
+    return files;
+  }
+
+  long fetchedBytes() {
+    return fetchedBytes;
+  }
+
+  long totalBytes() {
+    return files.stream().mapToLong(File::getSizeBytes).sum();
+  }
+
+  void receive(String from, CheckpointMessage message) {
+    if (from.equals(peer) && message.getIndex() == meta.getLastIncludedIndex()) {
+      inbox.offer(message);
+    }
+  }
+
+  /** What has been fetched stays on disk. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  void send(CheckpointMessage.Builder message) {
+    message.setIndex(meta.getLastIncludedIndex());
+    context.send(peer, RaftMessage.newBuilder().setCheckpoint(message));
+  }
+
+  @Override
+  public void run() {
+    boolean isSound = false;
+    try {
+      fetch(listing());
+      stage = Stage.CHECKING;
+      isSound = check();
+    } catch (CancellationException | InterruptedException _) {
+      // The next download goes on from what is on disk.
+    } catch (IOException | RuntimeException e) {
+      latch.blow(e);
+    } finally {
+      stage = isSound ? Stage.READY : Stage.ABANDONED;
+    }
+  }
+
+  private Listing listing() throws InterruptedException {
+    CheckpointMessage answer;
+    do {
+      send(CheckpointMessage.newBuilder().setListingWanted(ListingWanted.getDefaultInstance()));
+      answer = await(CheckpointMessage::hasListing);
+    } while (answer == null);
+    return answer.getListing();
+  }
+
+  private void fetch(Listing listing) throws IOException, InterruptedException {
+    try (PartialCheckpoint partial = new PartialCheckpoint(folder, listing)) {
+      long bytes = listing.getFilesList().stream().mapToLong(partial::heldBytes).sum();
+      fetchedBytes = bytes;
+      files = listing.getFilesList();
+      LOG.info(
+          "Group {}: fetching a checkpoint of {} bytes from {}, of which {} are here already",
+          context.group(),
+          totalBytes(),
+          peer,
+          bytes);
+      PieceRequests requests = new PieceRequests(files, partial::heldBytes);
+      while (!requests.isDone()) {
+        requests.due(now()).forEach(it -> send(CheckpointMessage.newBuilder().setPieceWanted(it)));
+        CheckpointMessage answer = await(it -> it.hasPiece() && isIntact(it.getPiece()));
+        if (answer == null) {
+          requests.timedOut();
+        } else if (requests.arrived(answer.getPiece(), now())) {
+          partial.write(answer.getPiece());
+          bytes += answer.getPiece().getData().size();
+          fetchedBytes = bytes;
+        }
+      }
+      partial.sync();
+    }
+  }
+
+  /** Damage here says nothing about this replica's own files, so it costs only the download. */
+  private boolean check() throws IOException {
+    try {
+      CheckpointFiles.verify(context.shared().rocks(), folder, meta);
+      return true;
+    } catch (DiskException e) {
+      if (isCancelled) {
+        return false; // The folder may be another download's by now.
+      }
+      Folders.delete(folder);
+      if (!e.isDamage()) {
+        throw e;
+      }
+      LOG.warn(
+          "Group {}: the checkpoint from {} is damaged: {}", context.group(), peer, e.getMessage());
+      send(CheckpointMessage.newBuilder().setDamaged(Damaged.getDefaultInstance()));
+      return false;
+    }
+  }
+
+  /** Returns null if the peer has fallen silent. */
+  private CheckpointMessage await(Predicate<CheckpointMessage> wanted) throws InterruptedException {
+    int silentPolls = 0;
+    while (silentPolls < POLLS_BEFORE_ASKING_AGAIN) {
+      if (isCancelled || latch.isBlown()) {
+        throw new CancellationException();
+      }
+      CheckpointMessage message = inbox.poll(POLL_MILLIS, MILLISECONDS);
+      if (message == null) {
+        silentPolls++;
+      } else if (wanted.test(message)) {
+        return message;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isIntact(Piece piece) {
+    return piece.getChecksum() == RaftCalls.checksum(piece.getData());
+  }
+
+  private long now() {
+    return context.loop().nanoTime();
+  }
+}

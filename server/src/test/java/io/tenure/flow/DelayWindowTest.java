@@ -1,0 +1,51 @@
+package io.tenure.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DelayWindowTest {
+  private static final int MESSAGE_BYTES = 64_000;
+  private static final Duration TARGET = Duration.ofMillis(400);
+  private static final long RUN_NANOS = Duration.ofSeconds(60).toNanos();
+
+  private final DelayWindow window = new DelayWindow(MESSAGE_BYTES, 64 << 20, TARGET);
+
+  private record Message(long sentNanos, long answeredNanos) {}
+
+  @ParameterizedTest
+  @CsvSource({"1, 30", "5, 30", "5, 150", "100, 2", "100, 250"})
+  void senderAlwaysHasMore_theLinkIsFull_andItsQueueIsShort(int mbPerSecond, int roundTripMillis) {
+    long serviceNanos = MESSAGE_BYTES * 1000L / mbPerSecond;
+    ArrayDeque<Message> unanswered = new ArrayDeque<>();
+    long linkFreeNanos = 0;
+    long answered = 0;
+    for (long now = 0; now < RUN_NANOS; answered++) {
+      while (window.hasRoom()) {
+        window.sent(MESSAGE_BYTES);
+        linkFreeNanos = Math.max(linkFreeNanos, now) + serviceNanos;
+        unanswered.add(new Message(now, linkFreeNanos + roundTripMillis * 1_000_000L));
+      }
+      Message oldest = unanswered.remove();
+      now = oldest.answeredNanos();
+      assertThat(now - oldest.sentNanos()).isLessThan(TARGET.toNanos() * 3 / 2);
+      window.answered(MESSAGE_BYTES, now - oldest.sentNanos());
+    }
+
+    assertThat(answered * serviceNanos).isGreaterThan(RUN_NANOS * 8 / 10);
+  }
+
+  @Test
+  void senderUsesLittleOfIt_itDoesNotGrow() {
+    for (int i = 0; i < 1000; i++) {
+      window.sent(100);
+      window.answered(100, 0);
+    }
+
+    assertThat(window.isAtItsLeast()).isTrue();
+  }
+}
