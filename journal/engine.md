@@ -69,6 +69,8 @@ on another thread while entries are applied. It may therefore hold more than JRa
 skipped. The log is kept back to the checkpoint before the last. A table of 255 MB reached a replica 80 ms away in 27 s; meanwhile
 commits took 1.8 ms above the floor at p50 and 23 ms at p99.
 
+The transfer that is described next was JRaft's. It has since been [replaced](refilling.md).
+
 **A replica could fetch checkpoints for ever.** Random faults under load found it, in two of three runs: one replica had installed 29
 and was still behind. Each transfer outlasted two checkpoints, so the log that followed it was always gone. Now a leader puts off its
 checkpoints while a peer is fetching, up to eight intervals or 64 MiB. A link that is slower than the writes still never catches up.
