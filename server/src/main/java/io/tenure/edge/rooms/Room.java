@@ -88,16 +88,22 @@ public final class Room implements Hosts.Listener {
   private void askOwner() {
     asking = true;
     List<RoomMember> joiners = List.copyOf(joining);
+    String home = joiners.isEmpty() ? "" : joiners.getFirst().home;
     Subscribe subscribe =
         subscription != null
             ? null
             : Subscribe.newBuilder().setReplaces(lastSubscriptionId).build();
     new RoutedCall(
             router,
-            Invocation.join(object, joiners.isEmpty() ? "" : joiners.getFirst().home),
+            Invocation.join(object, home),
             subscribe,
             (result, reply, shard) -> {
-              List<RoomMember> waiting = joiners.stream().filter(joining::remove).toList();
+              // A region that does not exist is the mistake only of those who asked for it.
+              List<RoomMember> waiting =
+                  joiners.stream()
+                      .filter(seat -> result.code() != Code.BAD_REQUEST || seat.home.equals(home))
+                      .filter(joining::remove)
+                      .toList();
               if (result.code() == Code.OK) {
                 ownerAnswered(
                     waiting,
