@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checkpoints on their way to or from this replica. Only the raft loop calls it.
@@ -35,6 +37,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * is no time limit for a large shard, a slow disk or a pause to run into.
  */
 public final class CheckpointTransfers implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointTransfers.class);
   private static final long STOP_WITHOUT_OFFERS_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int STOP_SECONDS = 10;
 
@@ -122,6 +125,7 @@ public final class CheckpointTransfers implements AutoCloseable {
     if (now() - offeredNanos > STOP_WITHOUT_OFFERS_NANOS) {
       stopDownload();
     }
+    Optional<CatchUp> before = catchUp();
     long appliedIndex = engine.raft.lastApplied();
     if (download == null || download.meta.getLastIncludedIndex() <= appliedIndex) {
       meter.observeLog(appliedIndex, now());
@@ -129,6 +133,12 @@ public final class CheckpointTransfers implements AutoCloseable {
       meter.observeFetching(download.fetchedBytes(), download.totalBytes(), now());
     } else {
       meter.observeChecking(download.totalBytes(), now());
+    }
+    if (!before.map(CatchUp::stage).equals(catchUp().map(CatchUp::stage))) {
+      LOG.info(
+          "Group {}: {}",
+          context.group(),
+          catchUp().map(CatchUp::describe).orElse("It has caught up."));
     }
   }
 
