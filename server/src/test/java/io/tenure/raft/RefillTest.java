@@ -57,9 +57,15 @@ class RefillTest extends GroupTestBase {
   @Test
   void manyIntervalsOfLogAreWrittenMeanwhile_theLeaderKeepsThem_soOneCheckpointIsEnough() {
     long checkpoints = group.status("a").checkpoints();
-    for (int i = 0; i < 10; i++) {
-      group.write("a", 40);
-    }
+    long followersCheckpoints = group.status("b").checkpoints();
+    await()
+        .until(
+            () -> {
+              group.write("a", 20);
+              return group.status("b").checkpoints() >= followersCheckpoints + 4;
+            });
+    long appliedIndex = group.status("b").appliedIndex();
+    await().until(() -> group.status("a").appliedIndex() >= appliedIndex);
     assertThat(group.status("a").checkpoints()).isEqualTo(checkpoints);
 
     deliverableBytes = Long.MAX_VALUE;
