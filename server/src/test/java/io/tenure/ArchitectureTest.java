@@ -21,7 +21,7 @@ class ArchitectureTest {
           Map.entry("loop", ""),
           Map.entry("store.kv", ""),
           Map.entry("dev", ""),
-          Map.entry("net", "wire loop"),
+          Map.entry("net", "wire loop flow"),
           Map.entry("raft.api", "wire loop store.kv"),
           Map.entry("cluster", "wire loop"),
           Map.entry("flow", "wire cluster"),
@@ -33,7 +33,7 @@ class ArchitectureTest {
           Map.entry("host", "wire loop cluster flow runtime"),
           Map.entry("edge", "wire loop cluster flow"),
           Map.entry("admin", "wire loop cluster"),
-          Map.entry("edge.http", "edge net loop admin"));
+          Map.entry("edge.http", "edge flow net loop admin"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",

@@ -51,9 +51,9 @@ public final class Lane implements Receiver {
     groupClient = new GroupClient(context);
     rosters = new Rosters(context, groupClient, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new OpenCalls(context, hints, budgets.arguments());
+    calls = new OpenCalls(context, hints, budgets.calls());
     var homes = new Homes(context, groupClient, "edge");
-    router = new Router(context, calls, hints, homes, hosts, rosters, budgets.events());
+    router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);

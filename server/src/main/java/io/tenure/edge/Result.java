@@ -7,14 +7,19 @@ import com.google.protobuf.ByteString;
  *
  * @param value the result as JSON if the code is OK, and otherwise what went wrong, as text
  * @param owner the host that answered; empty, with an epoch of 0, if no activation did
- * @param mayHaveApplied for an error: false is a guarantee that the call had and will have no
- *     effect
+ * @param mayHaveApplied false is a guarantee that the call had and will have no effect
  */
 public record Result(
     Code code, ByteString value, String owner, long epoch, boolean mayHaveApplied) {
 
   public static final Result SHED =
       refusal(Code.OVERLOADED, "more calls are coming than can be served; try again later");
+
+  /** What the client gets instead if the edge has no room to send this result. */
+  public Result undeliverable() {
+    ByteString detail = ByteString.copyFromUtf8("this edge has too many large results to send");
+    return new Result(Code.OVERLOADED, detail, owner, epoch, mayHaveApplied);
+  }
 
   public static Result refusal(Code code, String detail) {
     return new Result(code, ByteString.copyFromUtf8(detail), "", 0, false);

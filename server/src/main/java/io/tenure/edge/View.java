@@ -2,7 +2,6 @@ package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
 import io.tenure.wire.PresenceView;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -14,7 +13,7 @@ public final class View {
   /** Some or all of them: by id, the JSON that each last sent. */
   public final Map<String, ByteString> peers = new LinkedHashMap<>();
 
-  private ByteBuffer encoded;
+  private ByteString encoded;
 
   public View(PresenceView view) {
     count = view.getViewers();
@@ -26,7 +25,7 @@ public final class View {
   }
 
   /** Encodes once, however many viewers there are. */
-  public ByteBuffer encodedBy(Function<View, ByteBuffer> encoder) {
+  public ByteString encodedBy(Function<View, ByteString> encoder) {
     if (encoded == null) {
       encoded = encoder.apply(this);
     }

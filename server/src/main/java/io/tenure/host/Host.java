@@ -74,7 +74,7 @@ public final class Host implements Receiver {
     this.types = types;
     this.shared = new HostContext(context, turns, idleRelease, memory);
     this.admission = new HostAdmission(shared);
-    this.trials = new Trials(turns);
+    this.trials = new Trials(turns, context.outbox());
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);

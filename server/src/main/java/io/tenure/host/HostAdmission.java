@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import io.tenure.flow.Lag;
+import io.tenure.flow.Limiter;
 import io.tenure.flow.Pressure;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.wire.Address;
@@ -18,7 +19,7 @@ import java.time.Duration;
  */
 final class HostAdmission {
   private static final int MAX_CALLS = 200_000;
-  private static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+
   private static final double LAG_AIM_NANOS = Duration.ofMillis(50).toNanos();
   private static final double COMMIT_DELAY_AIM_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -34,17 +35,17 @@ final class HostAdmission {
   private final Subscriptions subscriptions;
   private final Pressure pressure;
   private final Counter refusals;
-  private int calls;
-  private long bytes;
+  private final Limiter limiter;
   private boolean isStopping;
 
   HostAdmission(HostContext shared) {
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.pressure = shared.pressure();
+    this.limiter = shared.buffers().calls().newLimiter(MAX_CALLS);
     this.lag = new Lag(context);
     this.refusals = context.meters().counter("tenure.host.refusals");
-    Gauge.builder("tenure.host.calls.held", () -> calls).register(context.meters());
+    Gauge.builder("tenure.host.calls.held", limiter::calls).register(context.meters());
     Gauge.builder("tenure.host.pressure", pressure::percent).register(context.meters());
   }
 
@@ -65,19 +66,13 @@ final class HostAdmission {
   }
 
   boolean admit(Call call) {
-    boolean isSwamped = pressure.percent() > REFUSE_AT && calls > ALWAYS_ADMITTED;
+    boolean isSwamped = pressure.percent() > REFUSE_AT && limiter.calls() > ALWAYS_ADMITTED;
     boolean isSpared = call.hasOrder() || call.getCatchingUp();
-    if (calls >= MAX_CALLS || bytes >= MAX_BYTES || (isSwamped && !isSpared)) {
-      return false;
-    }
-    calls++;
-    bytes += call.getArguments().size();
-    return true;
+    return (!isSwamped || isSpared) && limiter.tryAcquire(call.getArguments().size());
   }
 
   void finish(Address edge, Call call, Reply.Builder reply) {
-    calls--;
-    bytes -= call.getArguments().size();
+    limiter.release(call.getArguments().size());
     send(edge, call, reply);
   }
 

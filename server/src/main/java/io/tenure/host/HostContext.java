@@ -4,8 +4,10 @@ import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.flow.Pressure;
+import io.tenure.host.commit.OutputSizes;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.Turns;
@@ -19,6 +21,8 @@ public record HostContext(
     GroupClient asker,
     Subscriptions subscriptions,
     Memory memory,
+    HostBudgets buffers,
+    OutputSizes outputSizes,
     Pressure pressure,
     Counter strikes,
     Counter claims,
@@ -37,6 +41,8 @@ public record HostContext(
         new GroupClient(context),
         new Subscriptions(context),
         new Memory(context, budget),
+        budget.buffers(),
+        new OutputSizes(),
         new Pressure(Duration.ofMillis(400)),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),

@@ -2,6 +2,8 @@ package io.tenure.host;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Outcome;
+import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
@@ -9,7 +11,17 @@ public final class Replies {
   public static final Reply NO_MEMORY =
       error(Status.OVERLOADED, "the object's host has no memory to spare").build();
 
+  private static final Reply TOO_MANY_RESULTS =
+      error(Status.OVERLOADED, "the object's host has too many large results to send").build();
+
   private Replies() {}
+
+  /** For a call that changed nothing: its reply, or a refusal if that would overrun the link. */
+  public static Reply.Builder ifRoom(Reply.Builder reply, Outbox outbox, Address edge) {
+    return edge == null || outbox.hasRoomFor(edge, reply.getValue().size())
+        ? reply
+        : TOO_MANY_RESULTS.toBuilder();
+  }
 
   public static Reply.Builder of(Outcome outcome) {
     return switch (outcome) {

@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.flow.Limiter;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -32,12 +33,16 @@ public final class Request {
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
   public long lookedUpAtBatch = -1;
 
+  /** The room that is set aside for {@link #found}, or null. */
+  public Limiter.Permit lookupPermit;
+
   public long queuedNanos;
 
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
 
   private final Replier replier;
+  private boolean isAnswered;
 
   public Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
     this.edge = edge;
@@ -59,6 +64,10 @@ public final class Request {
     return call.getMethod().isEmpty();
   }
 
+  public boolean isAnswered() {
+    return isAnswered;
+  }
+
   public String kind() {
     return typeName + "." + call.getMethod();
   }
@@ -68,7 +77,17 @@ public final class Request {
   }
 
   public void reply(Reply.Builder reply) {
+    isAnswered = true;
     replier.finish(edge, call, reply.setHome(home));
+    releaseLookupPermit();
+  }
+
+  public void releaseLookupPermit() {
+    Limiter.Permit permit = lookupPermit;
+    lookupPermit = null;
+    if (permit != null) {
+      permit.release();
+    }
   }
 
   public void reply(Status status) {

@@ -1,6 +1,7 @@
 package io.tenure.net;
 
 import com.google.protobuf.Message;
+import io.tenure.flow.Limiter;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
@@ -45,9 +46,11 @@ public final class GatheringOutbox implements Outbox {
   }
 
   @Override
-  public boolean isBackedUp(Address to) {
-    sendAll();
-    return outbox.isBackedUp(to);
+  public boolean hasRoomFor(Address to, int messageBytes) {
+    if (messageBytes > Limiter.SMALL_BYTES) {
+      sendAll();
+    }
+    return outbox.hasRoomFor(to, messageBytes);
   }
 
   private void endPass() {

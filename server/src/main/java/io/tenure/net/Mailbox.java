@@ -1,6 +1,8 @@
 package io.tenure.net;
 
 import com.google.protobuf.Message;
+import io.tenure.flow.ByteBudget;
+import io.tenure.flow.Limiter;
 import io.tenure.loop.Drain;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
@@ -9,8 +11,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.MpscChunkedArrayQueue;
+import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
  * Takes messages on any thread and hands them to a receiver on its loop, with one wake-up for all
@@ -19,22 +21,30 @@ import org.jctools.queues.MpscChunkedArrayQueue;
 public final class Mailbox implements Receiver {
   private static final int CAPACITY = 1 << 17;
   private static final int LETTERS_PER_TASK = 256;
-
-  /** Urgent letters are not counted: the large ones are answers that the receiver asked for. */
-  static final long MAX_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8, 64 << 20, 256 << 20);
+  private static final long RESERVED_BYTES = 1 << 20;
+  private static final int NOT_COUNTED = -1;
 
   /** With no message, news of a lost link, which has to keep its place among the messages. */
   private record Letter(Address from, Message message, int countedBytes) {}
 
   private final Drain drain;
   private final Receiver receiver;
-  private final Queue<Letter> letters = new MpscChunkedArrayQueue<>(1024, CAPACITY);
+  private final Queue<Letter> letters = new MpscUnboundedArrayQueue<>(1024);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
-  private final AtomicLong waitingBytes = new AtomicLong();
 
-  public Mailbox(Loop loop, Receiver receiver) {
+  /** Urgent letters are not counted: the large ones are answers that the receiver made room for. */
+  private final Limiter limiter;
+
+  /** What all of a process's mailboxes may hold. */
+  public static ByteBudget newBudget() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long mailboxBytes = Math.clamp(heapBytes / 8, 64 << 20, 256 << 20);
+    return new ByteBudget(RESERVED_BYTES, mailboxBytes, Math.max(mailboxBytes, heapBytes / 4));
+  }
+
+  public Mailbox(Loop loop, Receiver receiver, ByteBudget budget) {
+    this.limiter = budget.newLimiter(CAPACITY);
     this.drain = new Drain(loop, this::deliverSome);
     this.receiver = receiver;
   }
@@ -42,7 +52,7 @@ public final class Mailbox implements Receiver {
   @Override
   public void receive(Address from, Message message) {
     if (!(Traffic.isUrgent(message)
-        ? urgent.offer(new Letter(from, message, 0))
+        ? urgent.offer(new Letter(from, message, NOT_COUNTED))
         : offer(from, message))) {
       droppedFrom.add(from.node());
     }
@@ -51,15 +61,17 @@ public final class Mailbox implements Receiver {
 
   private boolean offer(Address from, Message message) {
     int bytes = message == null ? 0 : message.getSerializedSize();
-    if (waitingBytes.get() > MAX_BYTES || !letters.offer(new Letter(from, message, bytes))) {
+    // Large letters may use all of the room, since dropping one costs its sender's whole link.
+    if (limiter.isFull()) {
       return false;
     }
-    waitingBytes.addAndGet(bytes);
-    return true;
+    limiter.acquire(bytes);
+    return letters.add(new Letter(from, message, bytes));
   }
 
-  long waitingBytes() {
-    return waitingBytes.get();
+  /** Whether a sender in this process should hold back large messages. */
+  boolean isBackedUp() {
+    return !limiter.hasRoomFor(Limiter.SMALL_BYTES + 1);
   }
 
   @Override
@@ -82,7 +94,9 @@ public final class Mailbox implements Receiver {
   private void deliverSome(Queue<Letter> queue) {
     for (int i = 0; i < LETTERS_PER_TASK && !queue.isEmpty(); i++) {
       Letter letter = queue.remove();
-      waitingBytes.addAndGet(-letter.countedBytes());
+      if (letter.countedBytes() != NOT_COUNTED) {
+        limiter.release(letter.countedBytes());
+      }
       if (letter.message() == null) {
         receiver.linkLost(letter.from().node());
       } else {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.tenure.flow.Limiter;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
@@ -103,14 +104,23 @@ public final class Transport {
       }
 
       @Override
-      public boolean isBackedUp(Address to) {
-        Link link = links.get(to.node());
-        return link != null
-            ? link.queuedBytes() > BACKED_UP_BYTES
-            : receivers.get(to.mailbox()) instanceof Mailbox mailbox
-                && mailbox.waitingBytes() > BACKED_UP_BYTES;
+      public boolean hasRoomFor(Address to, int messageBytes) {
+        return messageBytes <= Limiter.SMALL_BYTES || !isBackedUp(to);
       }
     };
+  }
+
+  private boolean isBackedUp(Address to) {
+    Link link = links.get(to.node());
+    if (link == null) {
+      return receivers.get(to.mailbox()) instanceof Mailbox mailbox && mailbox.isBackedUp();
+    }
+    return link.queuedBytes() > BACKED_UP_BYTES
+        || (link.queuedBytes() > Limiter.SMALL_BYTES && queuedBytes() > MAX_QUEUED_BYTES / 2);
+  }
+
+  private long queuedBytes() {
+    return links.values().stream().mapToLong(Link::queuedBytes).sum();
   }
 
   /**
@@ -146,7 +156,7 @@ public final class Transport {
 
   /** Each link is bounded, but there may be hundreds. The one that is furthest behind goes. */
   void trimLinks() {
-    if (links.values().stream().mapToLong(Link::queuedBytes).sum() > MAX_QUEUED_BYTES) {
+    if (queuedBytes() > MAX_QUEUED_BYTES) {
       links.values().stream()
           .max(Comparator.comparingLong(Link::queuedBytes))
           .orElseThrow()

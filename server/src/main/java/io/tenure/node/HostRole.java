@@ -4,9 +4,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
-import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -26,11 +26,7 @@ import org.slf4j.LoggerFactory;
 final class HostRole {
   private static final Logger log = LoggerFactory.getLogger(HostRole.class);
 
-  private record Running(Host host, Loop loop) {
-    Mailbox newMailbox() {
-      return new Mailbox(loop, host);
-    }
-  }
+  private record Running(Host host, Loop loop) {}
 
   private final Application types;
   private final List<Running> running = new ArrayList<>();
@@ -41,11 +37,12 @@ final class HostRole {
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
+    var buffers = HostBudgets.ofHeap();
     var rollCall = new RollCall(threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
       var loop = new HostLoop("host-" + number);
-      var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait);
+      var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
       Host host =
           wiring.build(
               address,
@@ -57,7 +54,9 @@ final class HostRole {
     }
     heap.asLastResort(this::reloadCode);
     wiring.transport.register(
-        address, new HostDispatcher(running.stream().map(Running::newMailbox).toList()));
+        address,
+        new HostDispatcher(
+            running.stream().map(it -> wiring.newMailbox(it.loop(), it.host())).toList()));
   }
 
   Optional<String> obstacle() {

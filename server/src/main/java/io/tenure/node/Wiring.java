@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Standbys;
+import io.tenure.flow.ByteBudget;
 import io.tenure.loop.Loop;
 import io.tenure.net.GatheringOutbox;
 import io.tenure.net.Mailbox;
@@ -22,6 +23,7 @@ final class Wiring {
   final Transport transport;
   final MeterRegistry meters;
 
+  private final ByteBudget mailboxes = Mailbox.newBudget();
   private volatile Layout layout = Layout.NONE;
 
   Wiring(NodeInfo self, Transport transport, MeterRegistry meters) {
@@ -43,10 +45,14 @@ final class Wiring {
     transport.keepWarm(Standbys.of(self, layout, transport::isHostInUse));
   }
 
+  Mailbox newMailbox(Loop loop, Receiver receiver) {
+    return new Mailbox(loop, receiver, mailboxes);
+  }
+
   /** Builds logic on its loop, and has it receive all that is sent to the address. */
   <R extends Receiver> R start(Address address, Loop loop, Function<Context, R> logic) {
     R receiver = build(address, loop, meters, logic);
-    transport.register(address, new Mailbox(loop, receiver));
+    transport.register(address, newMailbox(loop, receiver));
     return receiver;
   }
 

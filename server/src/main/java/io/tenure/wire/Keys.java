@@ -6,6 +6,9 @@ import java.util.HexFormat;
 public final class Keys {
   public static final long NO_TIME = -1;
 
+  /** A host may look up a result of this size without setting room aside for it. */
+  public static final int TINY_RESULT_BYTES = 1 << 10;
+
   private static final String SHAPE = "xxxxxxxx-xxxx-7xxx-Vxxx-xxxxxxxxxxxx";
   private static final int END_OF_TIME = 13;
 

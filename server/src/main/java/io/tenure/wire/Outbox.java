@@ -11,8 +11,12 @@ import com.google.protobuf.Message;
 public interface Outbox {
   void send(Address to, Message message);
 
-  /** Whether so much is waiting to go to that node that anything large had better not be sent. */
-  default boolean isBackedUp(Address to) {
-    return false;
+  /**
+   * Whether a message of this size can be sent to that address now. It is false only for a large
+   * one, while much is waiting to be sent. A sender that can do without the message asks first,
+   * since a queue that overflows loses everything in it.
+   */
+  default boolean hasRoomFor(Address to, int messageBytes) {
+    return true;
   }
 }

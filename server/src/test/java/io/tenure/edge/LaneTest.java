@@ -17,6 +17,7 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Ping;
+import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
@@ -34,7 +35,7 @@ class LaneTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final List<Map.Entry<String, Message>> sent = new ArrayList<>();
-  private final Hints hints = new Hints(10);
+  private final Hints hints = new Hints(10_000);
   private final Lane lane = new Lane(context(), hints, Budgets.ofHeap());
   private final List<Result> results = new ArrayList<>();
 
@@ -129,6 +130,24 @@ class LaneTest {
     assertThat(calls()).hasSize(2);
   }
 
+  @Test
+  void thousandsOfRoomsResumeAtOnce_onlySoManyFetchesAreOut() {
+    for (int room = 0; room < 3000; room++) {
+      hints.learn("chat/" + room, new Hint(SHARD, "one", 1, 1));
+      lane.join("chat/" + room, "", OptionalLong.of(0), new Silent());
+      loop.runFor(0);
+      Reply.Builder joined =
+          Reply.newBuilder().setStatus(Status.OK).setLastEvent(1000).setSubscribed(true);
+      lane.receive(Address.host("one"), joined.setId(calls().getLast().getId()).build());
+    }
+    loop.runFor(1);
+
+    assertThat(sent)
+        .filteredOn(
+            each -> each.getValue() instanceof Question question && question.hasReadEvents())
+        .hasSizeBetween(1, 1024);
+  }
+
   private void hearOtherRepliesFor(int millis, Reply.Builder reply) {
     for (int passed = 0; passed < millis; passed += 100) {
       reply(-1, reply);
@@ -167,6 +186,7 @@ class LaneTest {
                         .setId(SHARD)
                         .setKind(Group.Kind.SHARD)
                         .setFounded(true)
+                        .addMembers("store")
                         .addAllHosts(List.of("one", "two", "three")))
                 .build());
     return new Context(

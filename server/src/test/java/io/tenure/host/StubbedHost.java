@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
 import io.tenure.quillroom.Board;
@@ -77,6 +78,9 @@ public final class StubbedHost {
   public Duration mailboxLag = Duration.ZERO;
   public boolean saidItIsFull;
 
+  /** The keys that have been looked up. Such questions get no answer. */
+  public final List<String> keysLookedUp = new ArrayList<>();
+
   private final Loop loop;
   private final Consumer<Reply> replies;
   private final Host host;
@@ -88,7 +92,9 @@ public final class StubbedHost {
     var random = new SplittableRandom(1);
     var context =
         new Context(SELF, Address.host(ID), loop, this::sent, random, () -> layout, meters);
-    var memory = new MemoryBudget(() -> budgetBytes, () -> false, () -> isHeapNearlyFull);
+    var memory =
+        new MemoryBudget(
+            () -> budgetBytes, () -> false, () -> isHeapNearlyFull, HostBudgets.of(1 << 30));
     this.host = new Host(context, TYPES::type, turns, idleRelease, memory);
   }
 
@@ -109,6 +115,7 @@ public final class StubbedHost {
       case Reply reply -> replies.accept(reply);
       case ClaimAhead claim -> invited.add(claim.getObject());
       case Batch batch -> loop.after(COMMIT_NANOS, () -> host.receive(to, applied(batch)));
+      case Question question when question.hasFindKey() -> keysLookedUp.add(question.getFindKey());
       case Question question -> loop.execute(() -> host.receive(to, answer(question)));
       case Echo echo when !mailboxLag.isZero() ->
           loop.after(mailboxLag.toNanos(), () -> host.receive(to, echo));

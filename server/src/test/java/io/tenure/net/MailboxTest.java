@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.flow.ByteBudget;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
@@ -17,7 +18,7 @@ class MailboxTest {
   void behindMoreCallsThanFit_aRenewalsAnswerStillComesFirst() {
     var loop = new ManualLoop();
     List<Message> taken = new ArrayList<>();
-    var mailbox = new Mailbox(loop, (_, message) -> taken.add(message));
+    var mailbox = new Mailbox(loop, (_, message) -> taken.add(message), Mailbox.newBudget());
     for (int i = 0; i < 200_000; i++) {
       mailbox.receive(Address.edgeLane("edge", 0), Call.newBuilder().setId(i).build());
     }
@@ -33,10 +34,10 @@ class MailboxTest {
   void withMoreBytesThanFit_theRestIsDroppedAndTheLinkReportedLost() {
     var loop = new ManualLoop();
     var inbox = new Inbox();
-    var mailbox = new Mailbox(loop, inbox);
+    var mailbox = new Mailbox(loop, inbox, new ByteBudget(0, 64 << 20, 64 << 20));
     Address edge = Address.edgeLane("edge", 0);
     Call large = Call.newBuilder().setArguments(ByteString.copyFrom(new byte[1 << 20])).build();
-    int fitting = (int) (Mailbox.MAX_BYTES / large.getSerializedSize()) + 1;
+    int fitting = 64;
 
     for (int i = 0; i < 2 * fitting; i++) {
       mailbox.receive(edge, large);

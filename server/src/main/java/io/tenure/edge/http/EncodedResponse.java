@@ -30,8 +30,16 @@ record EncodedResponse(byte[] head, byte[] body) {
 
   /** The lines are not checked, so they must hold nothing that a client sent. */
   static EncodedResponse of(String lines, byte[] body) {
-    return new EncodedResponse(
-        (lines + "content-length: " + body.length + "\r\n").getBytes(ISO_8859_1), body);
+    return new EncodedResponse(head(lines, body.length), body);
+  }
+
+  /** For a body that is sent after it, from another buffer. */
+  static EncodedResponse headOnly(String lines, int bodyBytes) {
+    return new EncodedResponse(head(lines, bodyBytes), new byte[0]);
+  }
+
+  private static byte[] head(String lines, int bodyBytes) {
+    return (lines + "content-length: " + bodyBytes + "\r\n").getBytes(ISO_8859_1);
   }
 
   static String firstLines(int status, String contentType) {

@@ -3,7 +3,6 @@ package io.tenure.edge.http;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.tenure.edge.admission.Budget;
 import java.util.ArrayDeque;
 
 /**
@@ -17,17 +16,14 @@ import java.util.ArrayDeque;
 final class Flusher {
   private static final int SOCKETS_PER_SLICE = 64;
 
-  /** What the loop's sockets have copied and not yet sent. */
-  final Budget.Share copies;
-
   private final EventExecutor loop;
   private final ArrayDeque<SocketWriter> fresh = new ArrayDeque<>();
   private final ArrayDeque<SocketWriter> backlog = new ArrayDeque<>();
   private boolean scheduled;
   private long scheduledNanos;
 
-  Flusher(EventExecutor loop, Budget copies) {
-    this.copies = copies.newShare();
+  Flusher(EventExecutor loop) {
+
     this.loop = loop;
   }
 

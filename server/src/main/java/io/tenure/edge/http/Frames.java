@@ -1,9 +1,8 @@
 package io.tenure.edge.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.tenure.edge.Code;
+import com.google.protobuf.ByteString;
 import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.edge.View;
@@ -25,29 +24,35 @@ final class Frames {
   }
 
   static ByteBuffer event(Event event) {
-    String start = "{\"t\":\"event\",\"seq\":" + event.number + ",\"data\":";
-    return SocketWriter.frame(start, event.json.toByteArray());
+    return SocketWriter.frame(eventStart(event), event.json.toByteArray());
+  }
+
+  static String eventStart(Event event) {
+    return "{\"t\":\"event\",\"seq\":" + event.number + ",\"data\":";
   }
 
   static ByteBuffer reset(long number) {
     return SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, NOTHING);
   }
 
-  static ByteBuffer view(View view) {
-    String peers =
+  static String viewStart(View view) {
+    return "{\"t\":\"presence\",\"count\":" + view.count + ",\"peers\":";
+  }
+
+  static ByteString peers(View view) {
+    return ByteString.copyFromUtf8(
         view.peers.entrySet().stream()
             .map(peer -> "\"" + peer.getKey() + "\":" + peer.getValue().toStringUtf8())
-            .collect(joining(",", "{", "}"));
-    String start = "{\"t\":\"presence\",\"count\":" + view.count + ",\"peers\":";
-    return SocketWriter.frame(start, peers.getBytes(UTF_8));
+            .collect(joining(",", "{", "}")));
   }
 
   /** The id is JSON. */
-  static ByteBuffer answer(String id, Result result) {
-    return result.code() == Code.OK
-        ? SocketWriter.frame(
-            "{\"t\":\"result\",\"id\":" + id + ",\"value\":", result.value().toByteArray())
-        : SocketWriter.frame(
-            "{\"t\":\"error\",\"id\":" + id + ",\"error\":", Responses.problem(result));
+  static String resultStart(String id) {
+    return "{\"t\":\"result\",\"id\":" + id + ",\"value\":";
+  }
+
+  static ByteBuffer error(String id, Result result) {
+    return SocketWriter.frame(
+        "{\"t\":\"error\",\"id\":" + id + ",\"error\":", Responses.problem(result));
   }
 }

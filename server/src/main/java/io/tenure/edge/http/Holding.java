@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -20,6 +21,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   private Channel channel;
   private long readBytes;
   private long unsentBytes;
+  private int borrowedValues;
   private boolean isHolding;
   private boolean isShed;
 
@@ -66,21 +68,34 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
     return readBytes > 0;
   }
 
-  /** An answer of this size has just been written. */
-  void wrote(int bytes) {
-    if (!channel.isWritable()) {
-      unsentBytes += bytes;
+  /** Whether the connection may copy so much more to send. It may be shed by asking. */
+  boolean hasRoomToSend(int bytes) {
+    return unsentBytes + bytes <= Holdings.SMALL_BYTES || holdings.makeRoomFor(unsentBytes + bytes);
+  }
+
+  /** Counts bytes that wait to be sent, or with a negative number those that have left. */
+  void addUnsent(long changeBytes) {
+    unsentBytes += changeBytes;
+    if (changeBytes < 0 && isHolding) {
       report();
     }
   }
 
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (channel.isWritable()) {
-      unsentBytes = 0;
-      report();
-    }
-    context.fireChannelWritabilityChanged();
+  /** See {@link Holdings#borrow}. */
+  ByteBuf borrow(ByteString value) {
+    ByteBuf buffer = holdings.borrow(value, channel.alloc());
+    borrowedValues += buffer == null ? 0 : 1;
+    return buffer;
+  }
+
+  void giveBack(ByteString value) {
+    borrowedValues--;
+    holdings.giveBack(value);
+    report();
+  }
+
+  boolean hasUnsentBytes() {
+    return unsentBytes > 0 || borrowedValues > 0;
   }
 
   @Override
@@ -99,7 +114,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   public void shed() {
     // If reading has been stopped, the client is not keeping up, and a response would only queue.
     // A WebSocket does not wait for its close frame to leave, so it can always try.
-    boolean keepsUp = unsentBytes == 0 && channel.config().isAutoRead();
+    boolean keepsUp = !hasUnsentBytes() && channel.config().isAutoRead();
     boolean canBeTold = !isShed && (keepsUp || channel.pipeline().get(Socket.class) != null);
     isShed = true;
     readBytes = 0;
@@ -110,8 +125,9 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
     }
   }
 
+  /** To be called after a flush, which mostly leaves nothing to count. */
   void report() {
-    if (readBytes + unsentBytes > 0 && channel.isActive()) {
+    if ((readBytes > 0 || hasUnsentBytes()) && channel.isActive()) {
       isHolding = true;
       holdings.hold(this, readBytes + unsentBytes);
     } else if (isHolding) {

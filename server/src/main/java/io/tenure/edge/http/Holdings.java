@@ -1,20 +1,25 @@
 package io.tenure.edge.http;
 
-import io.tenure.edge.admission.Budget;
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tenure.flow.ByteBudget;
+import io.tenure.flow.Limiter;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 
 /**
- * Bounds what one loop's connections hold together: requests that are half read, and answers that
- * are half sent. When it is too much, those that dawdle go first, and then the one that grew.
- * Giving up on the oldest instead would waste the uploads that are nearest their end.
+ * Bounds what one loop's connections hold together: requests that are half read, and answers and
+ * events that are not yet sent. When it is too much, those that dawdle go first, and then the one
+ * that grew. Giving up on the oldest instead would waste the uploads that are nearest their end.
  */
 final class Holdings {
   /** An ordinary request that came in two packets is never the one to go. */
-  private static final int SMALL_BYTES = 8 << 10;
+  static final int SMALL_BYTES = 8 << 10;
 
   private static final long DAWDLING_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -23,20 +28,33 @@ final class Holdings {
     void shed();
   }
 
+  /** A larger value is shared by the connections that send it, instead of copied for each. */
+  static final int COPIED_BYTES = 16 << 10;
+
   private record Held(long bytes, long sinceNanos) {}
 
-  private final Budget.Share share;
+  private static final class SharedValue {
+    final ByteBuf buffer;
+    int borrowers;
+
+    SharedValue(ByteBuf buffer) {
+      this.buffer = buffer;
+    }
+  }
+
+  private final Limiter limiter;
+  private final IdentityHashMap<ByteString, SharedValue> sharedValues = new IdentityHashMap<>();
   private final LongSupplier nanoTime;
   private final SequencedMap<Holder, Held> holders = new LinkedHashMap<>();
   private long shedCount;
 
-  Holdings(Budget budget, LongSupplier nanoTime) {
-    this.share = budget.newShare();
+  Holdings(ByteBudget budget, LongSupplier nanoTime) {
+    this.limiter = budget.newLimiter();
     this.nanoTime = nanoTime;
   }
 
   long bytes() {
-    return share.bytes();
+    return limiter.bytes();
   }
 
   long shedCount() {
@@ -46,18 +64,54 @@ final class Holdings {
   void hold(Holder holder, long heldBytes) {
     Held before = holders.getOrDefault(holder, new Held(0, nanoTime.getAsLong()));
     holders.put(holder, new Held(heldBytes, before.sinceNanos()));
-    share.add(heldBytes - before.bytes());
-    while (share.isExceeded() && isDawdling(holders.firstEntry())) {
+    limiter.addBytes(heldBytes - before.bytes());
+    if (!makeRoomFor(0) && heldBytes > SMALL_BYTES && holders.containsKey(holder)) {
+      shed(holder);
+    }
+  }
+
+  /** Sheds as many dawdlers as it takes. Returns false if there is still no room. */
+  boolean makeRoomFor(long itemBytes) {
+    while (!limiter.hasRoomFor(itemBytes)
+        && !holders.isEmpty()
+        && isDawdling(holders.firstEntry())) {
       shed(holders.firstEntry().getKey());
     }
-    if (share.isExceeded() && heldBytes > SMALL_BYTES && holders.containsKey(holder)) {
-      shed(holder);
+    return limiter.hasRoomFor(itemBytes);
+  }
+
+  /**
+   * Returns a buffer from which one connection can send the value, or null if there is no room.
+   * However many connections send one value at a time, it is copied and counted once.
+   */
+  ByteBuf borrow(ByteString value, ByteBufAllocator allocator) {
+    SharedValue shared = sharedValues.get(value);
+    if (shared == null) {
+      if (!makeRoomFor(value.size())) {
+        return null;
+      }
+      shared =
+          new SharedValue(
+              allocator.ioBuffer(value.size()).writeBytes(value.asReadOnlyByteBuffer()));
+      sharedValues.put(value, shared);
+      limiter.addBytes(value.size());
+    }
+    shared.borrowers++;
+    return shared.buffer.retainedDuplicate();
+  }
+
+  /** A connection has sent the value, or never will. */
+  void giveBack(ByteString value) {
+    SharedValue shared = sharedValues.get(value);
+    if (--shared.borrowers == 0) {
+      sharedValues.remove(value).buffer.release();
+      limiter.addBytes(-value.size());
     }
   }
 
   void release(Holder holder) {
     Held held = holders.remove(holder);
-    share.add(held == null ? 0 : -held.bytes());
+    limiter.addBytes(held == null ? 0 : -held.bytes());
   }
 
   private boolean isDawdling(Map.Entry<Holder, Held> holder) {

@@ -2,9 +2,9 @@ package io.tenure.edge.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -16,6 +16,8 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tenure.edge.Client;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
 import io.tenure.edge.http.EncodedResponse.Ending;
 import io.tenure.loop.Fatal;
 import java.io.IOException;
@@ -123,37 +125,56 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return request.protocolVersion().isKeepAliveDefault() ? Ending.PLAIN : Ending.KEEP_ALIVE;
   }
 
+  void answer(Result result) {
+    ByteString value = result.value();
+    if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
+      respond(Responses.of(result));
+      return;
+    }
+    ByteBuf body = context.channel().isActive() ? holding.borrow(value) : null;
+    if (body == null) {
+      respond(Responses.of(result.undeliverable()));
+    } else {
+      context.write(encode(Responses.headOf(result)), context.voidPromise());
+      send(body, _ -> holding.giveBack(value));
+    }
+  }
+
   void respond(EncodedResponse response) {
-    ending = bells > 0 ? Ending.CLOSE : ending;
-    ByteBuf encoded = response.encode(context.alloc(), ending, wantsBody);
+    ByteBuf encoded = encode(response);
     int bytes = encoded.readableBytes();
+    holding.addUnsent(bytes);
+    send(encoded, _ -> holding.addUnsent(-bytes));
+  }
+
+  private ByteBuf encode(EncodedResponse response) {
+    ending = bells > 0 ? Ending.CLOSE : ending;
+    return response.encode(context.alloc(), ending, wantsBody);
+  }
+
+  private void send(ByteBuf last, ChannelFutureListener whenSent) {
     if (ending != Ending.CLOSE) {
-      context.writeAndFlush(encoded, context.voidPromise());
-      holding.wrote(bytes);
+      context.writeAndFlush(last).addListener(whenSent);
+      holding.report();
       served++;
       carryOn();
     } else {
       closing = true;
       dropWaiting();
-      context.writeAndFlush(encoded).addListener(_ -> closeGently());
-      holding.wrote(bytes);
+      context.writeAndFlush(last).addListener(whenSent).addListener(_ -> closeGently());
+      holding.report();
     }
   }
 
   /** Between two requests no lane knows of the connection, so it can change to another loop. */
   private void carryOn() {
     Routes next = served < SERVED_BEFORE_MOVING ? routes : wanted.get();
-    if (next == routes || inputEnded || !waiting.isEmpty() || hasUnsentBytes()) {
+    if (next == routes || inputEnded || !waiting.isEmpty() || holding.hasUnsentBytes()) {
       busy = false;
       serveWaiting();
     } else {
       context.deregister().addListener(_ -> moveTo(next));
     }
-  }
-
-  private boolean hasUnsentBytes() {
-    Channel channel = context.channel();
-    return channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
   }
 
   private void moveTo(Routes next) {
@@ -199,7 +220,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private boolean isIdle() {
-    return !busy && waiting.isEmpty() && !holding.isReading() && !hasUnsentBytes();
+    return !busy && waiting.isEmpty() && !holding.isReading() && !holding.hasUnsentBytes();
   }
 
   private void closeIfDone() {

@@ -45,12 +45,24 @@ final class Responses {
     if (isShed(result)) {
       return SHED;
     }
-    String lines = FIRST_LINES.get(result.code());
-    if (!result.owner().isEmpty()) {
-      lines += "Tenure-Owner: " + result.owner() + "\r\nTenure-Epoch: " + result.epoch() + "\r\n";
-    }
     return EncodedResponse.of(
-        lines, result.code() == Code.OK ? result.value().toByteArray() : encode(result));
+        linesOf(result), result.code() == Code.OK ? result.value().toByteArray() : encode(result));
+  }
+
+  static EncodedResponse headOf(Result result) {
+    return EncodedResponse.headOnly(linesOf(result), result.value().size());
+  }
+
+  private static String linesOf(Result result) {
+    String lines = FIRST_LINES.get(result.code());
+    return result.owner().isEmpty()
+        ? lines
+        : lines
+            + "Tenure-Owner: "
+            + result.owner()
+            + "\r\nTenure-Epoch: "
+            + result.epoch()
+            + "\r\n";
   }
 
   static byte[] problem(Result result) {

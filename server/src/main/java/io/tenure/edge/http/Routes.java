@@ -43,8 +43,8 @@ final class Routes {
     this.node = node;
     this.lane = lane;
     this.loop = loop;
-    this.holdings = new Holdings(budgets.holdings(), System::nanoTime);
-    this.flusher = new Flusher(loop, budgets.copies());
+    this.holdings = new Holdings(budgets.connections(), System::nanoTime);
+    this.flusher = new Flusher(loop);
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
@@ -120,7 +120,7 @@ final class Routes {
             isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)));
-    lane.call(client.share, invocation, result -> client.respond(Responses.of(result)));
+    lane.call(client.share, invocation, client::answer);
   }
 
   private static ByteString bodyOf(FullHttpRequest request) {

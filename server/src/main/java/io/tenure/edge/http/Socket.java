@@ -127,7 +127,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       pipeline.addLast(new FrameAggregator(MAX_FRAME_BYTES, holding), this);
       channel.config().setAutoRead(true);
       writer =
-          new SocketWriter(pipeline.context(WebSocketFrameEncoder.class), flusher, seat::resume);
+          new SocketWriter(
+              pipeline.context(WebSocketFrameEncoder.class), flusher, holding, seat::resume);
       write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number));
     }
     upgrade = null;
@@ -142,7 +143,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void event(Event event) {
-    write(event.encodedBy(Frames::event));
+    if (event.json.size() <= Holdings.COPIED_BYTES) {
+      write(event.encodedBy(Frames::event));
+    } else if (writer != null && !writer.write(Frames.eventStart(event), event.json)) {
+      writer.closeAsTooSlow();
+    }
   }
 
   @Override
@@ -152,7 +157,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void view(View view) {
-    write(view.encodedBy(Frames::view));
+    if (writer != null && !writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
+      writer.closeAsTooSlow();
+    }
   }
 
   @Override
@@ -235,7 +242,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         frame.key,
         result -> {
           answer(id, result);
-          holding.wrote(result.value().size());
+
           countUnanswered(-1);
         });
   }
@@ -285,7 +292,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private void answer(String id, Result result) {
-    write(Frames.answer(id, result));
+    if (result.code() != Code.OK) {
+      write(Frames.error(id, result));
+    } else if (!writer.write(Frames.resultStart(id), result.value())) {
+      write(Frames.error(id, result.undeliverable()));
+    }
   }
 
   @Override

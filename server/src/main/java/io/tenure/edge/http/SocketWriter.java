@@ -3,8 +3,8 @@ package io.tenure.edge.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,13 +23,16 @@ final class SocketWriter {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
   private static final int READY_BELOW_BYTES = 256 << 10;
 
-  /** A larger frame is shared by all the sockets that it goes to, instead of copied for each. */
-  private static final int COPIED_BYTES = 16 << 10;
+  /** Frames are counted only once they are flushed, so no larger one is made and left to wait. */
+  private static final int GATHERED_BYTES = 1 << 10;
+
+  private static final ByteBuffer END = ByteBuffer.wrap(new byte[] {'}'});
 
   private static final int SECONDS_TO_READ_CLOSE = 60;
 
   private final ChannelHandlerContext wire;
   private final Flusher flusher;
+  private final Holding holding;
   private final Runnable onDrained;
 
   /**
@@ -42,7 +45,8 @@ final class SocketWriter {
   private boolean closing;
 
   /** Writes through {@code wire} go straight to the socket. */
-  SocketWriter(ChannelHandlerContext wire, Flusher flusher, Runnable onDrained) {
+  SocketWriter(ChannelHandlerContext wire, Flusher flusher, Holding holding, Runnable onDrained) {
+    this.holding = holding;
     this.wire = wire;
     this.flusher = flusher;
     this.onDrained = onDrained;
@@ -50,19 +54,22 @@ final class SocketWriter {
 
   /** A whole frame whose text is the start, the JSON value, and a closing brace. */
   static ByteBuffer frame(String start, byte[] json) {
+    return begin(start, json.length, json.length + 1).put(json).put((byte) '}').flip();
+  }
+
+  /** A frame up to its JSON value, in a buffer with room for so much more. */
+  private static ByteBuffer begin(String start, int jsonBytes, int spareBytes) {
     byte[] head = start.getBytes(UTF_8);
-    int length = head.length + json.length + 1;
+    int length = head.length + jsonBytes + 1;
     int lengthBytes = length < 126 ? 0 : length <= 0xffff ? Short.BYTES : Long.BYTES;
-    int size = 2 + lengthBytes + length;
-    ByteBuffer frame =
-        size > COPIED_BYTES ? ByteBuffer.allocateDirect(size) : ByteBuffer.allocate(size);
+    ByteBuffer frame = ByteBuffer.allocate(2 + lengthBytes + head.length + spareBytes);
     frame.put((byte) 0x81);
     switch (lengthBytes) {
       case 0 -> frame.put((byte) length);
       case Short.BYTES -> frame.put((byte) 126).putShort((short) length);
       default -> frame.put((byte) 127).putLong(length);
     }
-    return frame.put(head).put(json).put((byte) '}').flip();
+    return frame.put(head);
   }
 
   boolean isReady() {
@@ -75,71 +82,119 @@ final class SocketWriter {
 
   /** Leaves the frame as it is, for the next socket. */
   void write(ByteBuffer frame) {
-    if (closing || (owed == null && !keepsUp())) {
-      return;
+    if (isOpenForMore()) {
+      owed.add(frame);
+      backlogBytes += frame.remaining();
     }
-    if (owed == null) {
-      owed = new ArrayList<>(2);
-      flusher.add(this);
-    }
-    owed.add(frame);
-    backlogBytes += frame.remaining();
   }
 
-  /** Judged only between passes: the reader has had no chance at what this one writes. */
-  private boolean keepsUp() {
-    if (backlogBytes > MAX_BACKLOG_BYTES
-        || (backlogBytes > COPIED_BYTES && flusher.copies.isExceeded())) {
-      close(WebSocketCloseStatus.TRY_AGAIN_LATER, "reading too slowly; resume with ?after=");
+  /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
+  boolean write(String start, ByteString json) {
+    if (json.size() <= Holdings.COPIED_BYTES) {
+      write(frame(start, json.toByteArray()));
+      if (json.size() > GATHERED_BYTES) {
+        passOnOwed();
+        wire.flush();
+        holding.report();
+      }
+      return true;
     }
-    return !closing;
+    if (isOpenForMore()) {
+      passOnOwed();
+    }
+    if (!isOpenForMore()) {
+      return true;
+    }
+    ByteBuf value = holding.borrow(json);
+    if (value == null) {
+      return false;
+    }
+    passOnCopyOf(List.of(begin(start, json.size(), 0).flip()));
+    backlogBytes += json.size();
+    wire.write(value)
+        .addListener(
+            _ -> {
+              holding.giveBack(json);
+              sent(json.size());
+            });
+    passOnCopyOf(List.of(END));
+    return true;
+  }
+
+  /**
+   * A backlog is judged only between passes: the reader has had no chance at what this one writes.
+   */
+  private boolean isOpenForMore() {
+    if (owed == null && !closing) {
+      if (backlogBytes > MAX_BACKLOG_BYTES) {
+        closeAsTooSlow();
+      } else if (wire.channel().isActive()) {
+        owed = new ArrayList<>(2);
+        flusher.add(this);
+      }
+    }
+    return owed != null && !closing;
+  }
+
+  void closeAsTooSlow() {
+    close(WebSocketCloseStatus.TRY_AGAIN_LATER, "reading too slowly; resume with ?after=");
   }
 
   void flush() {
-    if (owed == null) {
+    if (owed != null) {
+      passOnOwed();
+      owed = null;
+      wire.flush();
+      holding.report();
+    }
+  }
+
+  /** With no room for them, the frames are dropped, and the client is told to resume. */
+  private void passOnOwed() {
+    if (owed == null || owed.isEmpty()) {
       return;
     }
     List<ByteBuffer> frames = owed;
-    owed = null;
-    int from = 0;
-    for (int i = 0; i < frames.size(); i++) {
-      if (frames.get(i).isDirect()) {
-        writeCopyOf(frames.subList(from, i));
-        write(Unpooled.wrappedBuffer(frames.get(i)), 0);
-        from = i + 1;
-      }
+    owed = new ArrayList<>(0);
+    int bytes = sizeOf(frames);
+    backlogBytes -= bytes;
+    if (holding.hasRoomToSend(bytes)) {
+      passOnCopyOf(frames);
+    } else {
+      closeAsTooSlow();
     }
-    writeCopyOf(frames.subList(from, frames.size()));
-    wire.flush();
   }
 
-  private void writeCopyOf(List<ByteBuffer> frames) {
+  private void passOnCopyOf(List<ByteBuffer> frames) {
+    int bytes = sizeOf(frames);
+    ByteBuf copy = wire.alloc().ioBuffer(bytes);
+    for (ByteBuffer frame : frames) {
+      copy.writeBytes(frame.duplicate());
+    }
+    backlogBytes += bytes;
+    holding.addUnsent(bytes);
+    wire.write(copy)
+        .addListener(
+            _ -> {
+              holding.addUnsent(-bytes);
+              sent(bytes);
+            });
+  }
+
+  private static int sizeOf(List<ByteBuffer> frames) {
     int bytes = 0;
     for (ByteBuffer frame : frames) {
       bytes += frame.remaining();
     }
-    if (bytes > 0) {
-      ByteBuf copy = wire.alloc().ioBuffer(bytes);
-      for (ByteBuffer frame : frames) {
-        copy.writeBytes(frame.duplicate());
-      }
-      flusher.copies.add(bytes);
-      write(copy, bytes);
-    }
+    return bytes;
   }
 
-  private void write(ByteBuf frames, int copiedBytes) {
-    int bytes = frames.readableBytes();
-    wire.write(frames)
-        .addListener(
-            _ -> {
-              boolean wasReady = isReady();
-              backlogBytes -= bytes;
-              flusher.copies.add(-copiedBytes);
-              if (!wasReady && isReady()) {
-                wire.executor().execute(onDrained);
-              }
-            });
+  private void sent(int bytes) {
+    boolean wasReady = isReady();
+    backlogBytes -= bytes;
+    if (!wasReady && isReady()) {
+      wire.executor().execute(onDrained);
+    }
   }
 
   /** Waits for no answer: the client has begun to close, or can no longer be understood. */

@@ -2,7 +2,8 @@ package io.tenure.edge.rooms;
 
 import io.tenure.cluster.GroupClient;
 import io.tenure.edge.Event;
-import io.tenure.edge.admission.Budget;
+import io.tenure.flow.Limiter;
+import io.tenure.flow.ReadQueue;
 import io.tenure.wire.Events;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
@@ -17,8 +18,12 @@ import java.util.Set;
  * seat has missed, by joining late or through a failover, comes from storage.
  */
 final class EventFeed {
+  /** Storage ends a page with the event that passes this size. */
+  private static final int PAGE_BYTES = 1 << 20;
+
   private final String object;
   private final GroupClient groupClient;
+  private final ReadQueue fetches;
   private final Set<RoomMember> seats = new LinkedHashSet<>();
   private final Set<RoomMember> behind = new LinkedHashSet<>();
 
@@ -29,7 +34,8 @@ final class EventFeed {
   private long latest;
   private boolean fetching;
 
-  EventFeed(String object, GroupClient groupClient, Budget.Share keptByLane) {
+  EventFeed(String object, GroupClient groupClient, Limiter keptByLane, ReadQueue fetches) {
+    this.fetches = fetches;
     this.recent = new RecentEvents(keptByLane);
     this.object = object;
     this.groupClient = groupClient;
@@ -102,18 +108,41 @@ final class EventFeed {
     if (behind.isEmpty()) {
       recent.clear();
     } else if (oldestWanted != Long.MAX_VALUE && !fetching) {
-      fetchFrom(oldestWanted);
+      fetchFrom(oldestWanted, Limiter.SMALL_BYTES);
     }
   }
 
-  private void fetchFrom(long first) {
+  /** Most gaps are small, so a fetch asks for a whole page only if a small one was not enough. */
+  private void fetchFrom(long first, int mostBytes) {
     fetching = true;
+    fetches.submit(mostBytes, this::keepsFetching, permit -> fetch(first, mostBytes, permit));
+  }
+
+  private boolean keepsFetching() {
+    fetching = !behind.isEmpty();
+    return fetching;
+  }
+
+  private void fetch(long first, int mostBytes, Limiter.Permit permit) {
     ReadEvents.Builder read = ReadEvents.newBuilder().setAfter(first - 1).setUpTo(latest);
+    read.setMostBytes(mostBytes < PAGE_BYTES ? mostBytes : 0);
     groupClient.ask(
         shard,
         Question.newBuilder().setObject(object).setReadEvents(read),
-        () -> fetching = !behind.isEmpty(),
-        answer -> fetched(first, answer.getEvents()));
+        () -> {
+          if (!keepsFetching()) {
+            permit.release();
+          }
+          return fetching;
+        },
+        answer -> {
+          if (answer.getEvents().getIsCutShort()) {
+            fetchFrom(first, PAGE_BYTES);
+          } else {
+            fetched(first, answer.getEvents());
+          }
+          permit.release();
+        });
   }
 
   private void fetched(long firstWanted, Events page) {

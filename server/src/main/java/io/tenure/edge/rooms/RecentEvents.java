@@ -1,7 +1,7 @@
 package io.tenure.edge.rooms;
 
 import io.tenure.edge.Event;
-import io.tenure.edge.admission.Budget;
+import io.tenure.flow.Limiter;
 import java.util.TreeMap;
 
 /** A room's latest events, for seats that are catching up. Whatever is dropped is in storage. */
@@ -9,11 +9,11 @@ final class RecentEvents {
   private static final long MAX_BYTES = 4 << 20;
   private static final int EVENT_OVERHEAD_BYTES = 100;
 
-  private final Budget.Share lane;
+  private final Limiter lane;
   private final TreeMap<Long, Event> events = new TreeMap<>();
   private long bytes;
 
-  RecentEvents(Budget.Share lane) {
+  RecentEvents(Limiter lane) {
     this.lane = lane;
   }
 
@@ -26,7 +26,7 @@ final class RecentEvents {
     if (events.put(event.number, event) == null) {
       charge(sizeOf(event));
     }
-    while (bytes > MAX_BYTES || (lane.isExceeded() && bytes > 0)) {
+    while (bytes > MAX_BYTES || (lane.isFull() && bytes > 0)) {
       charge(-sizeOf(events.pollFirstEntry().getValue()));
     }
   }
@@ -38,7 +38,7 @@ final class RecentEvents {
 
   private void charge(long changeBytes) {
     bytes += changeBytes;
-    lane.add(changeBytes);
+    lane.addBytes(changeBytes);
   }
 
   private static long sizeOf(Event event) {

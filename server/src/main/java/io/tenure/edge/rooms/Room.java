@@ -49,7 +49,7 @@ public final class Room implements Hosts.Listener {
     this.router = router;
     this.pace = new RoomPace(router.context.nanoTime());
     this.onClose = onClose;
-    this.feed = new EventFeed(object, groupClient, router.recentEvents);
+    this.feed = new EventFeed(object, groupClient, router.recentEvents, router.eventFetches);
     this.edgePresence = new EdgePresence(router.context);
     this.calls = new SocketCalls(this, router);
   }

@@ -144,6 +144,11 @@ final class SocketCalls {
       sent = router.hosts.send(route, toCall(route.shard()).setOrder(order), this);
     }
 
+    @Override
+    protected boolean mayWrite() {
+      return !isPlainRead();
+    }
+
     private boolean isPlainRead() {
       return invocation.key().isEmpty() && readOnlyMethods.contains(invocation.method());
     }

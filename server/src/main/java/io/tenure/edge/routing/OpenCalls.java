@@ -9,8 +9,9 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.AdmissionController;
-import io.tenure.edge.admission.Budget;
 import io.tenure.edge.admission.ReadDelayLimit;
+import io.tenure.flow.ByteBudget;
+import io.tenure.flow.Limiter;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -34,10 +35,10 @@ public final class OpenCalls {
   private final Map<Code, Counter> answers = new EnumMap<>(Code.class);
   private final Counter taken;
   private final Timer waits;
-  private final Budget.Share arguments;
+  private final Limiter limiter;
 
-  public OpenCalls(Context context, Hints hints, Budget budget) {
-    this.arguments = budget.newShare();
+  public OpenCalls(Context context, Hints hints, ByteBudget budget) {
+    this.limiter = budget.newLimiter(MAX_CALLS);
     this.admission = new AdmissionController(context, hints);
     this.context = context;
     this.keys = new KeyMaker(context);
@@ -66,18 +67,28 @@ public final class OpenCalls {
   /** If there is no room, the call has been answered when this returns false. */
   public boolean admit(PendingCall call) {
     taken.increment();
-    if (open.size() >= MAX_CALLS || arguments.isExceeded()) {
+    if (!limiter.tryAcquire(call.heldBytes)) {
       call.fail(Code.OVERLOADED, "this edge has too many calls waiting");
       return false;
     }
     open.add(call);
-    arguments.add(call.invocation.arguments().size());
+
+    return true;
+  }
+
+  /** Counts a result that the call has to keep for a while, if there is room for it. */
+  boolean tryToKeep(PendingCall call, int resultBytes) {
+    if (!limiter.hasRoomFor(resultBytes)) {
+      return false;
+    }
+    call.heldBytes += resultBytes;
+    limiter.addBytes(resultBytes);
     return true;
   }
 
   void finished(PendingCall call, Result result) {
     if (open.remove(call)) {
-      arguments.add(-call.invocation.arguments().size());
+      limiter.release(call.heldBytes);
     }
     answers.get(result.code()).increment();
     long waitNanos = nanoTime() - call.startedNanos;

@@ -18,6 +18,9 @@ public abstract class PendingCall {
   /** The attempt that is out now, or null. */
   public Hosts.Sent sent;
 
+  /** What the lane has counted for this call. */
+  int heldBytes;
+
   private final OpenCalls calls;
   private final boolean isEdgeKey;
   private String key;
@@ -27,6 +30,7 @@ public abstract class PendingCall {
   public PendingCall(Invocation invocation, OpenCalls calls) {
     this.invocation = invocation;
     this.calls = calls;
+    this.heldBytes = invocation.arguments().size();
     this.startedNanos = calls.nanoTime();
     this.isEdgeKey = invocation.key().isEmpty() && invocation.mayWrite();
     this.key = isEdgeKey ? calls.keys.next() : invocation.key();
@@ -50,6 +54,10 @@ public abstract class PendingCall {
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
         .setCatchingUp(calls.admission.isCatchingUp());
+  }
+
+  protected boolean mayWrite() {
+    return invocation.mayWrite();
   }
 
   /** Stops waiting for the attempt that is out, which may have run or may yet. */
@@ -82,10 +90,8 @@ public abstract class PendingCall {
     // These outcomes are recorded under the key, so every other attempt gets the same.
     boolean isRecorded = code == Code.REJECTED || code == Code.OBJECT_FAILED;
     String owner = reply.getEpoch() == 0 ? "" : host;
-    finish(
-        new Result(
-            code, reply.getValue(), owner, reply.getEpoch(), hasUnknownAttempt && !isRecorded),
-        reply);
+    boolean mayHaveApplied = code == Code.OK ? mayWrite() : hasUnknownAttempt && !isRecorded;
+    finish(new Result(code, reply.getValue(), owner, reply.getEpoch(), mayHaveApplied), reply);
   }
 
   public void fail(Code code, String detail) {

@@ -184,6 +184,8 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private void tried(Code code, Reply reply) {
     if (code == null) {
       create();
+    } else if (!router.calls.tryToKeep(this, reply.getValue().size())) {
+      fail(Code.OVERLOADED, "this edge has no room for the result");
     } else if (code == Code.OK || code == Code.REJECTED || code == Code.OBJECT_FAILED) {
       router.homes.confirm(
           object(),

@@ -3,7 +3,9 @@ package io.tenure.edge.routing;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
-import io.tenure.edge.admission.Budget;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.flow.Limiter;
+import io.tenure.flow.ReadQueue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +18,8 @@ public final class Router {
   public final Context context;
   public final OpenCalls calls;
   public final Hints hints;
-  public final Budget.Share recentEvents;
+  public final Limiter recentEvents;
+  public final ReadQueue eventFetches;
   final Homes homes;
   public final Hosts hosts;
   public final Rosters rosters;
@@ -36,8 +39,9 @@ public final class Router {
       Homes homes,
       Hosts hosts,
       Rosters rosters,
-      Budget events) {
-    this.recentEvents = events.newShare();
+      Budgets budgets) {
+    this.recentEvents = budgets.events().newLimiter();
+    this.eventFetches = new ReadQueue(budgets.fetches().newLimiter());
     this.context = context;
     this.calls = calls;
     this.hints = hints;

@@ -18,7 +18,7 @@ import java.util.ArrayDeque;
 public final class CommitStream {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
-  private static final int WINDOW_BYTES = 8 << 20;
+  static final int WINDOW_BYTES = 8 << 20;
   private static final long RENEW_NANOS = Duration.ofMillis(350).toNanos();
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();

@@ -1,5 +1,6 @@
 package io.tenure.host.commit;
 
+import io.tenure.flow.Limiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -19,14 +20,13 @@ public final class OutputGate {
     void abandon();
   }
 
-  private static final long MAX_HELD_BYTES = 32 << 20;
-
   private final CommitStream stream;
   private final BooleanSupplier tenancyIsValid;
   private final TreeMap<Long, List<Output>> held = new TreeMap<>();
-  private long heldBytes;
+  private final Limiter limiter;
 
-  public OutputGate(CommitStream stream, BooleanSupplier tenancyIsValid) {
+  public OutputGate(CommitStream stream, BooleanSupplier tenancyIsValid, Limiter limiter) {
+    this.limiter = limiter;
     this.stream = stream;
     this.tenancyIsValid = tenancyIsValid;
   }
@@ -38,7 +38,7 @@ public final class OutputGate {
       output.send();
     } else {
       held.computeIfAbsent(batch, _ -> new ArrayList<>()).add(output);
-      heldBytes += output.bytes();
+      limiter.addBytes(output.bytes());
     }
   }
 
@@ -48,14 +48,14 @@ public final class OutputGate {
         && held.firstKey() <= stream.lastApplied()
         && tenancyIsValid.getAsBoolean()) {
       for (Output output : held.pollFirstEntry().getValue()) {
-        heldBytes -= output.bytes();
+        limiter.addBytes(-output.bytes());
         output.send();
       }
     }
   }
 
-  public boolean hasRoom() {
-    return heldBytes < MAX_HELD_BYTES;
+  public boolean hasRoomFor(int outputBytes) {
+    return limiter.hasRoomFor(outputBytes);
   }
 
   public boolean isEmpty() {
@@ -65,5 +65,6 @@ public final class OutputGate {
   public void abandon() {
     held.values().forEach(outputs -> outputs.forEach(Output::abandon));
     held.clear();
+    limiter.addBytes(-limiter.bytes());
   }
 }

@@ -14,19 +14,21 @@ import java.util.List;
  * What one call sends out: its events, to those who were subscribed when it ran, and its reply.
  *
  * @param events null if there are none
+ * @param commitBytes the size of its commit, or 0 if it changed nothing
  */
 public record Response(
     Request request,
     Reply.Builder reply,
     Activation activation,
     Events events,
-    List<Subscriptions.Id> subscribers)
+    List<Subscriptions.Id> subscribers,
+    int commitBytes)
     implements OutputGate.Output {
-  private static final int LARGE_BYTES = 16 << 10;
 
   @Override
   public int bytes() {
-    return reply.getValue().size();
+    // A commit holds the same events, and under a key the same result.
+    return Math.max(commitBytes, reply.getValue().size());
   }
 
   @Override
@@ -38,12 +40,8 @@ public record Response(
             subscriber.edge(), events.toBuilder().setSubscription(subscriber.number()).build());
       }
     }
-    // Storage paces whatever is committed. Nothing paces reads, which could overrun the link.
-    boolean isLargeRead = request.readOnly && !request.isKeyed() && bytes() > LARGE_BYTES;
-    request.reply(
-        isLargeRead && outbox.isBackedUp(request.edge)
-            ? Replies.error(Status.OVERLOADED, "the object's host has too many answers to send")
-            : reply);
+    // Storage paces whatever is committed. Nothing paces reads and repeats, so they may be refused.
+    request.reply(commitBytes > 0 ? reply : Replies.ifRoom(reply, outbox, request.edge));
     activation.outputSent();
   }
 

@@ -18,10 +18,17 @@ public final class KeyCheck {
   private long newestRecentMillis = Keys.NO_TIME;
   private boolean hasStoredOpaqueKeys;
   private long lastForgottenBatch;
+  private int largestResultBytes;
 
   public KeyCheck(Lease lease) {
     this.newestStoredMillis = lease.getNewestKeyMillis();
     this.hasStoredOpaqueKeys = lease.getHasOpaqueKeys();
+    this.largestResultBytes = lease.getLargestResultBytes();
+  }
+
+  /** The most that a lookup may bring, unless that is tiny. */
+  public int largestResultBytes() {
+    return largestResultBytes;
   }
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
@@ -46,7 +53,8 @@ public final class KeyCheck {
     return request.lookedUpAtBatch >= lastForgottenBatch;
   }
 
-  void recorded(long millis) {
+  void recorded(long millis, int resultBytes) {
+    largestResultBytes = Math.max(largestResultBytes, resultBytes);
     newestRecentMillis = Math.max(newestRecentMillis, millis);
   }
 

@@ -31,7 +31,7 @@ public final class RecentKeys {
   }
 
   public void add(KeyCheck owner, KeyRecord record, long keyMillis, long batch, long nowNanos) {
-    owner.recorded(keyMillis);
+    owner.recorded(keyMillis, record.getValue().size());
     recent.put(new Id(owner, record.getKey()), new Recent(record, keyMillis, batch, nowNanos));
     bytes += record.getValue().size() + OVERHEAD_BYTES;
   }

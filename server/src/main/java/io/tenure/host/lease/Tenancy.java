@@ -3,6 +3,7 @@ package io.tenure.host.lease;
 import io.tenure.host.HostContext;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.host.commit.OutputGate;
+import io.tenure.host.commit.StalledObjects;
 import io.tenure.host.idempotency.RecentKeys;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
@@ -20,8 +21,6 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Release;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -47,7 +46,8 @@ public final class Tenancy {
   private final long id;
   private final TenancyClock clock;
   private final OutputGate gate;
-  private final SequencedSet<Activation> stalled = new LinkedHashSet<>();
+  private final StalledObjects stalled = new StalledObjects();
+  private volatile boolean isWindowFull;
   private BatchResult lastResult = BatchResult.getDefaultInstance();
 
   Tenancy(HostContext shared, int shard, long id) {
@@ -57,7 +57,7 @@ public final class Tenancy {
     this.activations = new Activations(shared.context().random().nextLong());
     this.clock = new TenancyClock(nanoTime());
     this.stream = new CommitStream(shared, shard, id);
-    this.gate = new OutputGate(stream, this::isValid);
+    this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
     this.loads = new Loads(this, shared.memory());
   }
 
@@ -118,16 +118,31 @@ public final class Tenancy {
   }
 
   /** Whether a turn may start now. If not, the activation is advanced when one may. */
-  public boolean mayRun(Activation activation) {
-    if (mayRun()) {
+  public boolean mayRun(Activation activation, int expectedBytes) {
+    if (mayRun(expectedBytes)) {
       return true;
     }
-    stalled.add(activation);
+    stalled.add(activation, expectedBytes);
     return false;
   }
 
-  private boolean mayRun() {
-    return isValid() && stream.hasRoom() && gate.hasRoom() && shared.memory().allowsTurns();
+  private boolean mayRun(int expectedBytes) {
+    checkWindow();
+    return mayStart(expectedBytes) && shared.memory().allowsTurns();
+  }
+
+  /**
+   * The last check before a turn's code runs, on whichever thread. Since the turn was scheduled,
+   * the process may have been frozen, or a thousand other turns may have taken the room.
+   */
+  public boolean mayStart(int expectedBytes) {
+    return isValid() && !isWindowFull && gate.hasRoomFor(expectedBytes);
+  }
+
+  private void checkWindow() {
+    if (isWindowFull == stream.hasRoom()) {
+      isWindowFull = !stream.hasRoom();
+    }
   }
 
   /** Returns the number of the batch that carries the commit. */
@@ -138,6 +153,7 @@ public final class Tenancy {
 
   public void hold(long batch, OutputGate.Output output) {
     gate.hold(batch, output);
+    checkWindow();
   }
 
   /** Asks the shard, to be answered only from state that has all of our applied batches. */
@@ -152,9 +168,8 @@ public final class Tenancy {
     gate.release();
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     result.getClaimsList().forEach(this::decided);
-    while (!stalled.isEmpty() && mayRun()) {
-      stalled.removeFirst().advance();
-    }
+    checkWindow();
+    stalled.wake(this::mayRun);
     if (!isValid()) {
       // The answer took too long to be of use, so renew at once.
       stream.nextBatch();

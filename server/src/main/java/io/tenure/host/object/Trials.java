@@ -7,13 +7,14 @@ import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
+import io.tenure.wire.Outbox;
 import io.tenure.wire.Status;
 
 /**
  * Calls to names that have no home yet. A read is answered from empty state, and a write is only
  * checked, so that neither a read nor a mistake leaves anything behind in the directory.
  */
-public record Trials(Turns turns) {
+public record Trials(Turns turns, Outbox outbox) {
   private static final Outcome UNSTOPPABLE = new Outcome.Failed("its code would not stop");
   private static final Outcome NOTHING = new Outcome.Returned(ByteString.EMPTY);
 
@@ -28,7 +29,7 @@ public record Trials(Turns turns) {
       turns.run(
           request.kind(),
           () -> instance.run(method, request.arguments(), turn),
-          outcome -> request.reply(Replies.of(outcome)),
+          outcome -> request.reply(Replies.ifRoom(Replies.of(outcome), outbox, request.edge)),
           abandoned);
     } else {
       checkArguments(request, abandoned);

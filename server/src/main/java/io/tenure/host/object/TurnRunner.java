@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.flow.Limiter;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.commit.Response;
@@ -7,15 +8,16 @@ import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
-import io.tenure.host.state.Loads;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -63,7 +65,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** Starts the next call, unless something has to happen first. */
   void runWaiting() {
-    while (!busy && !waiting.isEmpty() && tenancy.mayRun(activation) && keepsTempo()) {
+    while (!busy
+        && !waiting.isEmpty()
+        && tenancy.mayRun(activation, expectedBytes())
+        && keepsTempo()) {
       Request request = waiting.first();
       FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
       if (seen == null) {
@@ -74,7 +79,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         break;
       }
       if (seen.hasRecord() || seen.getExpired()) {
-        respond(repeat(request, seen), null);
+        respond(repeat(request, seen), null, 0);
       } else if (request.isJoin()) {
         join(request);
       } else {
@@ -83,6 +88,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
     }
+  }
+
+  private int expectedBytes() {
+    return tenancy.shared.outputSizes().expectedBytes(waiting.first());
   }
 
   void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
@@ -102,19 +111,47 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     return live.keys.check(request, tenancy.recentKeys, tenancy.keyClock().getHorizonMillis());
   }
 
+  /** Results may be large, so a call that is not yet first is looked up only if there is room. */
   void lookUpKeyIfNeeded(Request request) {
     if (!request.isKeyed() || live.keys.hasFreshLookup(request) || checkKey(request) != null) {
       return;
     }
+    int mostBytes = live.keys.largestResultBytes();
+    boolean needsPermit = mostBytes > Keys.TINY_RESULT_BYTES && request.lookupPermit == null;
+    if (needsPermit && !request.equals(waiting.first())) {
+      request.lookupPermit = tenancy.loads.tryToReadAhead(mostBytes);
+      if (request.lookupPermit == null) {
+        return;
+      }
+      needsPermit = false;
+    }
     long batch = tenancy.lastAppliedBatch();
     request.found = null;
     request.lookedUpAtBatch = batch;
+    BooleanSupplier isWanted = () -> !request.isAnswered() && request.lookedUpAtBatch == batch;
+    if (needsPermit) {
+      tenancy.loads.queue.submit(
+          mostBytes,
+          isWanted,
+          permit -> {
+            request.lookupPermit = permit;
+            lookUpKey(request, isWanted);
+          });
+    } else {
+      lookUpKey(request, isWanted);
+    }
+  }
+
+  private void lookUpKey(Request request, BooleanSupplier isWanted) {
     tenancy.shared.keyLookups().increment();
     tenancy.ask(
         Question.newBuilder().setObject(activation.object).setFindKey(request.call.getKey()),
-        () -> !activation.isClosed() && request.lookedUpAtBatch == batch,
+        isWanted,
         answer -> {
           request.found = answer.getKey();
+          if (!request.found.hasRecord()) {
+            request.releaseLookupPermit();
+          }
           activation.advance();
         });
   }
@@ -137,20 +174,20 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
       reply.setWantsIds(request.type.hasPresenceHook());
     }
-    respond(reply, null);
+    respond(reply, null, 0);
   }
 
   private void run(Request request) {
     busy = true;
     Turn turn = live.newTurn();
     Supplier<Outcome> code = live.code(request, turn);
+    int expectedBytes = expectedBytes();
     tenancy
         .shared
         .turns()
         .run(
             request.kind(),
-            // The process may have been frozen since the check above.
-            () -> tenancy.isValid() ? code.get() : turn.callOff(),
+            () -> tenancy.mayStart(expectedBytes) ? code.get() : turn.callOff(),
             outcome -> ran(turn, outcome),
             this::abandoned);
   }
@@ -172,7 +209,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private void load(Turn turn) {
-    int mostBytes = live.bytes() < Loads.SMALL_PAGE_BYTES / 2 ? Loads.SMALL_PAGE_BYTES : 0;
+    int mostBytes = live.bytes() < Limiter.SMALL_BYTES / 2 ? Limiter.SMALL_BYTES : 0;
     tenancy.loads.ask(
         activation.object,
         turn.missing().toBuilder().setMostBytes(mostBytes).build(),
@@ -227,6 +264,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
               .setRecordedMillis(tenancy.shared.context().loop().wallMillis()));
     }
     Events events = null;
+    int commitBytes = 0;
     if (commit.getEventsCount() > 0 && !activation.subscribers().isEmpty()) {
       events = Events.newBuilder().setFirst(live.lastEvent() + 1).addAllData(turn.events()).build();
     }
@@ -237,16 +275,17 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       Commit built = commit.build();
       long batch = tenancy.commit(activation.object, built);
       live.committed(built, batch);
+      commitBytes = built.getSerializedSize();
       if (built.hasKey()) {
         tenancy.recentKeys.add(
             live.keys, built.getKey(), request.keyMillis, batch, tenancy.nanoTime());
       }
     }
     live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
-    respond(reply, events);
+    respond(reply, events, commitBytes);
   }
 
-  private void respond(Reply.Builder reply, Events events) {
+  private void respond(Reply.Builder reply, Events events, int commitBytes) {
     long nowNanos = tenancy.nanoTime();
     Request request = waiting.served(nowNanos);
     if (eventRate != null && events != null) {
@@ -257,7 +296,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     // A write has such a batch already, and its events must not fall behind those of the next.
     boolean confirm = request.call.getQuorum() && events == null;
     long batch = confirm ? tenancy.nextBatch() : live.lastBatch();
-    tenancy.hold(batch, new Response(request, reply, activation, events, activation.subscribers()));
+    var response =
+        new Response(request, reply, activation, events, activation.subscribers(), commitBytes);
+    tenancy.shared.outputSizes().record(request, response.bytes());
+    tenancy.hold(batch, response);
     waiting.takeExcess(nowNanos).forEach(activation::shed);
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.wire.Events;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
+import io.tenure.wire.ReadEvents;
 import io.tenure.wire.StateKeys;
 import java.util.function.Predicate;
 
@@ -83,7 +84,10 @@ final class Contents {
    * A page of the events in (after, upTo]. It starts later if the first ones are no longer kept.
    * Any thread may call this.
    */
-  Events events(String object, long after, long upTo, long lastEvent) {
+  Events events(String object, ReadEvents read, long lastEvent) {
+    long after = read.getAfter();
+    long upTo = read.getUpTo();
+    int mostBytes = read.getMostBytes() > 0 ? read.getMostBytes() : PAGE_BYTES;
     long first = Math.max(after, lastEvent - EVENTS_KEPT) + 1;
     Events.Builder page = Events.newBuilder().setFirst(first);
     long[] bytes = {0};
@@ -98,9 +102,10 @@ final class Contents {
             page.setFirst(Rows.eventNumber(key) - page.getDataCount());
             page.addData(UnsafeByteOperations.unsafeWrap(event));
             bytes[0] += event.length;
-            return bytes[0] < PAGE_BYTES;
+            return bytes[0] <= mostBytes;
           });
     }
-    return page.build();
+    boolean isCutShort = read.getMostBytes() > 0 && bytes[0] > mostBytes;
+    return (isCutShort ? page.clearData().setIsCutShort(true) : page).build();
   }
 }

@@ -37,6 +37,10 @@ final class KeyRecords {
     } else {
       lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), millis));
     }
+    if (record.getValue().size()
+        > Math.max(Keys.TINY_RESULT_BYTES, lease.getLargestResultBytes())) {
+      lease.setLargestResultBytes(record.getValue().size());
+    }
     if (clock.getFirstKeyMillis() == 0 || millis + 1 < clock.getFirstKeyMillis()) {
       save(clock.toBuilder().setFirstKeyMillis(millis + 1));
     }

@@ -61,8 +61,7 @@ record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
     if (last < read.getUpTo()) {
       return false;
     }
-    table.readAside(
-        () -> reply.accept(ledger.contents.events(object, read.getAfter(), read.getUpTo(), last)));
+    table.readAside(() -> reply.accept(ledger.contents.events(object, read, last)));
     return true;
   }
 

@@ -15,6 +15,7 @@ import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
+import io.tenure.wire.Leader;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
@@ -102,9 +103,18 @@ public final class Shard implements Machine {
               .setOpen(question.getOpenTenancy()));
     } else if (question.hasEndTenancy()) {
       endEarly(asker, question);
-    } else if (!queries.answer(question, it -> leadership.answer(asker, question.getId(), it))) {
+    } else if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
       leadership.decline(asker, question);
     }
+  }
+
+  /** Any thread may call this. An asker that is declined for want of room asks again soon. */
+  private void answer(Address asker, Question question, Answer answer) {
+    boolean fits = parts.outbox().hasRoomFor(asker, answer.getSerializedSize());
+    leadership.answer(
+        asker,
+        question.getId(),
+        fits ? answer.toBuilder() : Answer.newBuilder().setDeclined(Leader.getDefaultInstance()));
   }
 
   /** A batch that is still on its way voids this end, and the host then asks again. */

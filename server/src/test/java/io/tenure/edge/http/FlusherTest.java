@@ -19,7 +19,8 @@ class FlusherTest {
   private static final int BYSTANDER = -1;
 
   private final EmbeddedChannel loop = new EmbeddedChannel();
-  private final Flusher flusher = new Flusher(loop.eventLoop(), Budgets.ofHeap().copies());
+  private final Flusher flusher = new Flusher(loop.eventLoop());
+  private final Holdings holdings = new Holdings(Budgets.ofHeap().connections(), () -> 0);
   private final List<Integer> written = new ArrayList<>();
 
   @Test
@@ -36,7 +37,7 @@ class FlusherTest {
 
     assertThat(written).hasSize(ROOM + 1).doesNotHaveDuplicates();
     assertThat(written.indexOf(BYSTANDER)).isBetween(1, ROOM / 4);
-    assertThat(flusher.copies.bytes()).isZero();
+    assertThat(holdings.bytes()).isZero();
   }
 
   @Test
@@ -63,7 +64,8 @@ class FlusherTest {
             promise.setSuccess();
           }
         };
-    var channel = new EmbeddedChannel(recorder, new ChannelInboundHandlerAdapter());
-    return new SocketWriter(channel.pipeline().lastContext(), flusher, () -> {});
+    var holding = new Holding(holdings);
+    var channel = new EmbeddedChannel(recorder, holding, new ChannelInboundHandlerAdapter());
+    return new SocketWriter(channel.pipeline().lastContext(), flusher, holding, () -> {});
   }
 }

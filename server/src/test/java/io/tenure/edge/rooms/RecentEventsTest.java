@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Event;
-import io.tenure.edge.admission.Budget;
+import io.tenure.flow.ByteBudget;
+import io.tenure.flow.Limiter;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ class RecentEventsTest {
 
   private static final long LANE_BYTES = 32 << 20;
 
-  private final Budget.Share lane = new Budget(0, LANE_BYTES, LANE_BYTES).newShare();
+  private final Limiter lane = new ByteBudget(0, LANE_BYTES, LANE_BYTES).newLimiter();
 
   @Test
   void roomOutgrowsItsBound_theOldestGo() {

@@ -3,6 +3,7 @@ package io.tenure.host.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.flow.Limiter;
 import io.tenure.host.StubbedHost;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.object.Activation;
@@ -78,7 +79,7 @@ class MemoryTest {
     call("counter/x");
     loop.runFor(1000);
 
-    assertThat(host.loads).map(Load::getMostBytes).containsExactly(Loads.SMALL_PAGE_BYTES, 0);
+    assertThat(host.loads).map(Load::getMostBytes).containsExactly(Limiter.SMALL_BYTES, 0);
     assertThat(statuses).containsExactly(Status.OK);
   }
 

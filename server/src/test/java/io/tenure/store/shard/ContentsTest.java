@@ -10,6 +10,7 @@ import io.tenure.wire.Events;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
+import io.tenure.wire.ReadEvents;
 import io.tenure.wire.StateKeys;
 import java.util.List;
 import java.util.NavigableMap;
@@ -102,12 +103,25 @@ class ContentsTest {
       write(Commit.newBuilder().addEvents(ByteString.copyFromUtf8("event " + number)));
     }
 
-    Events page = contents.events(OBJECT, 0, 4, /* lastEvent= */ 4);
+    Events page =
+        contents.events(OBJECT, ReadEvents.newBuilder().setUpTo(4).build(), /* lastEvent= */ 4);
 
     assertThat(page.getFirst()).isEqualTo(3);
     assertThat(page.getDataList())
         .map(ByteString::toStringUtf8)
         .containsExactly("event 3", "event 4");
+  }
+
+  @Test
+  void eventsTakeMoreThanWasAskedFor_thePageIsEmptyAndSaysSo() {
+    write(Commit.newBuilder().addEvents(ByteString.copyFrom(new byte[1000])));
+    ReadEvents.Builder read = ReadEvents.newBuilder().setUpTo(1);
+
+    Events tooSmall = contents.events(OBJECT, read.setMostBytes(999).build(), 1);
+    Events enough = contents.events(OBJECT, read.setMostBytes(1000).build(), 1);
+
+    assertThat(tooSmall).matches(page -> page.getIsCutShort() && page.getDataCount() == 0);
+    assertThat(enough).matches(page -> !page.getIsCutShort() && page.getDataCount() == 1);
   }
 
   private Lease write(Commit.Builder commit) {

@@ -45,6 +45,11 @@ public final class Glutton extends DurableObject {
     return fetch().length();
   }
 
+  public String feast(int bytes) {
+    eat();
+    return "x".repeat(bytes);
+  }
+
   public int fatten(int bytes) {
     belly = new byte[bytes];
     return belly.length;

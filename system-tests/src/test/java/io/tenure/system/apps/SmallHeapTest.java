@@ -159,6 +159,55 @@ class SmallHeapTest {
     }
   }
 
+  @Test
+  void aCrowdOfSocketsAsksForOneLargeResultAndReadsNothing_othersAreStillServed()
+      throws IOException {
+    Name glutton = Name.fresh("glutton");
+    edge.insist(store(glutton)).value();
+    for (int i = 0; i < 2 * MORE_THAN_FIT; i++) {
+      upgrade(glutton);
+    }
+
+    for (Socket socket : rude) {
+      socket.getOutputStream().write(frame("{\"t\":\"call\",\"id\":1,\"method\":\"fetch\"}"));
+    }
+
+    Patience.letPass(Duration.ofSeconds(2));
+    assertThat(edge.insist(glutton.get("weigh")).value().intValue()).isEqualTo(LARGE);
+  }
+
+  @Test
+  void aKeyWithALargeResultIsRepeatedByACrowd_eachGetsTheResultOrIsRefused() {
+    Name glutton = Name.fresh("glutton");
+    Call feast = post(glutton, "feast", "{\"bytes\": " + LARGE + "}");
+    edge.insist(feast).value();
+    // By then the host has forgotten the result, and has to ask storage for it.
+    Patience.letPass(Duration.ofSeconds(3));
+
+    var repeats = Stream.generate(() -> edge.sendAsync(feast)).limit(2 * MORE_THAN_FIT).toList();
+
+    assertThat(repeats)
+        .map(CompletableFuture::join)
+        .anyMatch(Reply::isOk)
+        .allMatch(
+            reply ->
+                reply.isOk()
+                    ? reply.body().length() == LARGE + 2
+                    : reply.json().required("retryable").booleanValue());
+    assertThat(edge.insist(post(glutton, "eat", "{}")).value().intValue()).isEqualTo(2);
+  }
+
+  /** A short text frame, with a mask of zeros. */
+  private static byte[] frame(String text) {
+    ByteBuffer frame = ByteBuffer.allocate(6 + text.length());
+    return frame
+        .put((byte) 0x81)
+        .put((byte) (0x80 | text.length()))
+        .putInt(0)
+        .put(text.getBytes(US_ASCII))
+        .array();
+  }
+
   private Socket upgrade(Name room) throws IOException {
     String request =
         "GET %s HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n".formatted(room.path())

@@ -1,0 +1,34 @@
+package io.tenure.flow;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that one process allows for one kind of buffer, however many threads or shards have
+ * such a buffer. Each of them draws on the budget through a {@link Limiter} of its own.
+ */
+public final class ByteBudget {
+  final long reservedBytes;
+  final long limiterBytes;
+  final long processBytes;
+  final AtomicLong heldBytes = new AtomicLong();
+
+  /**
+   * @param reservedBytes what each limiter may hold whatever the others do, so that a stuck one
+   *     cannot shut out the rest
+   * @param limiterBytes the most that one limiter may hold
+   * @param processBytes the most that all may hold together
+   */
+  public ByteBudget(long reservedBytes, long limiterBytes, long processBytes) {
+    this.reservedBytes = reservedBytes;
+    this.limiterBytes = limiterBytes;
+    this.processBytes = processBytes;
+  }
+
+  public Limiter newLimiter() {
+    return newLimiter(Integer.MAX_VALUE);
+  }
+
+  public Limiter newLimiter(int maxCalls) {
+    return new Limiter(this, maxCalls);
+  }
+}

@@ -1,0 +1,25 @@
+package io.tenure.host.state;
+
+import io.tenure.flow.ByteBudget;
+
+/**
+ * How a host's heap is shared among the buffers of all its loops and shards.
+ *
+ * @param calls those that have arrived and have no reply yet, with their arguments
+ * @param output commits, results and events that wait for their batch to be applied
+ * @param reads pages of state and recorded results that are on their way from storage
+ */
+public record HostBudgets(ByteBudget calls, ByteBudget output, ByteBudget reads) {
+  private static final long RESERVED_BYTES = 512 << 10;
+
+  public static HostBudgets ofHeap() {
+    return of(Runtime.getRuntime().maxMemory());
+  }
+
+  public static HostBudgets of(long heapBytes) {
+    return new HostBudgets(
+        new ByteBudget(RESERVED_BYTES, 256 << 20, heapBytes / 8),
+        new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 8),
+        new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16));
+  }
+}
