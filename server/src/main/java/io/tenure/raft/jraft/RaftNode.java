@@ -18,6 +18,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotExecutorImpl;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
@@ -113,6 +114,16 @@ public final class RaftNode {
   /** Raft's own entries count too. */
   public long lastApplied() {
     return applying.getLastAppliedIndex();
+  }
+
+  /** 0 if the log does not hold that entry. */
+  public long termAt(long index) {
+    return log.getTerm(index);
+  }
+
+  /** The last entry that the newest checkpoint stands for, or 0 if there is none. */
+  public long checkpointIndex() {
+    return Internals.<SnapshotExecutorImpl>field(node, "snapshotExecutor").getLastSnapshotIndex();
   }
 
   public boolean isFollower() {
