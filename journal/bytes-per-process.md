@@ -37,7 +37,15 @@ All of these but the links use one class, `Limiter`. It keeps the last quarter o
 Three nodes with every role and 1 GiB of heap each, one run each, on a shared machine. The crowd never reads its answers. Meanwhile another object in the same shard is written
 ten times a second for 20 s, and the table gives its longest wait.
 
-TABLE
+| The crowd | Before (`0476bc1`) | After |
+|---|---|---|
+| 3,000 connections read one board of 1 MB, six times each | 0.2 s, and 2,933 were closed | 0.2 s, and none was closed |
+| 3,000 connections read 300 such boards | 1.9 s | 1.1 s |
+| 1,500 sockets read them 19 times each, half of the reads under keys | 2.7 s | 1.6 s |
+| 3,000 sockets resume from the start of 200 rooms of 4 MB | 0.3 s | 0.2 s |
+| 1,000 connections repeat 40 keys with results of 15 MB | a node ran out of memory | 1.3 s |
+| 300 objects each return 15 MB from a write | a node ran out of memory | 2.0 s |
+| 2,000 bodies of 1 MB at once | 3.5 s | 1.4 s |
 
 ## How it got past the tests
 
