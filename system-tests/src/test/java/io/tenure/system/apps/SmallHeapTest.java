@@ -131,9 +131,16 @@ class SmallHeapTest {
     Name glutton = Name.fresh("glutton");
     edge.send(store(glutton)).value();
 
-    // Several each, since the kernel takes the first few.
-    sendRudely(("GET " + glutton.path() + "/fetch HTTP/1.1\r\n\r\n").repeat(8));
+    double shedBefore = metric("tenure_edge_connections_shed");
 
+    // Several each, since the kernel takes the first few. Unlike GETs, they share no answer.
+    String fetch = "POST " + glutton.path() + "/fetch HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
+    for (int i = 0; i < MORE_THAN_FIT; i++) {
+      connect().getOutputStream().write(fetch.repeat(8).getBytes(US_ASCII));
+    }
+
+    Patience.await("some to make way for a client that reads")
+        .until(() -> edge.send(glutton.get("fetch")).isOk() && metric("tenure_edge_connections_shed") > shedBefore);
     assertThat(edge.insist(glutton.get("weigh")).value().intValue()).isEqualTo(LARGE);
   }
 
