@@ -35,6 +35,10 @@ final class Frames {
     return SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, NOTHING);
   }
 
+  static ByteBuffer pong() {
+    return SocketWriter.frame("{\"t\":\"pong\"", NOTHING);
+  }
+
   static String viewStart(View view) {
     return "{\"t\":\"presence\",\"count\":" + view.count + ",\"peers\":";
   }

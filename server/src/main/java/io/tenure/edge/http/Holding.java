@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
 
 /** Counts one connection's part of the {@link Holdings}. It comes before any decoder. */
 final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
@@ -24,6 +25,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   private int borrowedValues;
   private boolean isHolding;
   private boolean isShed;
+  private boolean isEncrypted;
 
   Holding(Holdings holdings) {
     this.holdings = holdings;
@@ -83,15 +85,29 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
 
   /** See {@link Holdings#borrow}. */
   ByteBuf borrow(ByteString value) {
-    ByteBuf buffer = holdings.borrow(value, channel.alloc());
-    borrowedValues += buffer == null ? 0 : 1;
+    isEncrypted |= channel.pipeline().get(SslHandler.class) != null;
+    int ownBytes = ownBytesFor(value);
+    ByteBuf buffer =
+        ownBytes == 0 || holdings.makeRoomFor(ownBytes)
+            ? holdings.borrow(value, channel.alloc())
+            : null;
+    if (buffer != null) {
+      borrowedValues++;
+      unsentBytes += ownBytes;
+    }
     return buffer;
   }
 
   void giveBack(ByteString value) {
     borrowedValues--;
+    unsentBytes -= ownBytesFor(value);
     holdings.giveBack(value);
     report();
+  }
+
+  /** A connection that encrypts makes a copy of its own even of a shared value. */
+  private int ownBytesFor(ByteString value) {
+    return isEncrypted ? value.size() : 0;
   }
 
   boolean hasUnsentBytes() {

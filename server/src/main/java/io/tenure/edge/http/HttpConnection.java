@@ -55,6 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean inputEnded;
   private Ending ending;
   private boolean wantsBody;
+  private String corsHeaders = "";
   private int bells;
 
   HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
@@ -102,6 +103,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     holding.taken();
     ending = endingFor(request);
     wantsBody = !request.method().equals(HttpMethod.HEAD);
+    corsHeaders = routes.origins.corsHeaders(request);
     try {
       if (request.decoderResult().cause() instanceof Refusal refusal) {
         throw refusal;
@@ -149,7 +151,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private ByteBuf encode(EncodedResponse response) {
     ending = bells > 0 ? Ending.CLOSE : ending;
-    return response.encode(context.alloc(), ending, wantsBody);
+    return response.with(corsHeaders).encode(context.alloc(), ending, wantsBody);
   }
 
   private void send(ByteBuf last, ChannelFutureListener whenSent) {

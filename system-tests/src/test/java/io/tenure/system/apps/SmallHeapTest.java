@@ -140,7 +140,10 @@ class SmallHeapTest {
     }
 
     Patience.await("some to make way for a client that reads")
-        .until(() -> edge.send(glutton.get("fetch")).isOk() && metric("tenure_edge_connections_shed") > shedBefore);
+        .until(
+            () ->
+                edge.send(glutton.get("fetch")).isOk()
+                    && metric("tenure_edge_connections_shed") > shedBefore);
     assertThat(edge.insist(glutton.get("weigh")).value().intValue()).isEqualTo(LARGE);
   }
 
