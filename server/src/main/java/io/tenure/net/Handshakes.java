@@ -1,0 +1,61 @@
+package io.tenure.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Sets up what stands between a socket and its {@link Connection}: the {@link Preface}, mutual TLS
+ * if this node has a certificate, the cutting into frames, and the check of each frame's sender.
+ */
+final class Handshakes {
+  private final RefusalLog refusals;
+  private final Set<PeerAuthorizer> open = new HashSet<>();
+  private volatile Preface preface;
+
+  /** Null without TLS. */
+  private volatile Supplier<NodeCredentials> credentials;
+
+  Handshakes(String node, Tally tally) {
+    this.refusals = new RefusalLog(tally);
+    this.preface = Preface.ofThisBuild(node, /* usesTls= */ false);
+  }
+
+  void requireTls(Supplier<NodeCredentials> current, EventLoop loop) {
+    credentials = current;
+    preface = Preface.ofThisBuild(preface.node(), /* usesTls= */ true);
+    loop.scheduleWithFixedDelay(this::reviewAll, 1, 1, SECONDS);
+  }
+
+  Preface preface() {
+    return preface;
+  }
+
+  /** If this node dialled, the future is failed with the reason for a refusal. If not, it is null. */
+  void install(Channel channel, CompletableFuture<?> dialling) {
+    ChannelPipeline pipeline = channel.pipeline().addLast(new PrefaceExchange(preface));
+    if (credentials == null) {
+      pipeline.addLast(new FrameDecoder());
+    } else {
+      NodeCredentials current = credentials.get();
+      var authorizer = new PeerAuthorizer(current, refusals);
+      pipeline.addLast(
+          current.newHandler(channel.alloc(), dialling != null), new FrameDecoder(), authorizer);
+      open.add(authorizer);
+      channel.closeFuture().addListener(_ -> open.remove(authorizer));
+    }
+    pipeline.addLast(new RefusalReporter(refusals, dialling));
+  }
+
+  private void reviewAll() {
+    NodeCredentials current = credentials.get();
+    List.copyOf(open).forEach(authorizer -> authorizer.review(current));
+  }
+}

@@ -1,0 +1,113 @@
+package io.tenure.net;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.security.peers.MessageRules;
+import io.tenure.wire.Hello;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * Holds the peer on one connection to its certificate. Its hello must describe the node that the
+ * certificate names, so every receiver can trust a sender's id. After that each frame must pass the
+ * {@link MessageRules}, or it is dropped.
+ *
+ * <p>TLS checks a certificate only as a connection opens, and links stay open for months. So {@link
+ * #review} checks it again when it expires, and whenever this node's own credentials change.
+ */
+final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
+  private final RefusalLog refusals;
+  private final X509Certificate ownCertificate;
+  private NodeCredentials checkedAgainst;
+  private ChannelHandlerContext context;
+  private List<X509Certificate> chain;
+  private Instant expiry;
+  private NodeIdentity peer;
+
+  PeerAuthorizer(NodeCredentials credentials, RefusalLog refusals) {
+    this.ownCertificate = credentials.certificate;
+    this.checkedAgainst = credentials;
+    this.refusals = refusals;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message)
+      throws SSLPeerUnverifiedException {
+    var frame = (Frame) message;
+    if (!context.channel().isActive()) {
+      return;
+    }
+    if (peer == null) {
+      peer = authenticate(frame);
+      context.fireChannelRead(frame);
+    } else if (MessageRules.permits(peer, frame.message())) {
+      context.fireChannelRead(frame);
+    } else {
+      refusals.messageRefused(peer, frame.message());
+    }
+  }
+
+  private NodeIdentity authenticate(Frame first) throws SSLPeerUnverifiedException {
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    chain =
+        Stream.of(tls.engine().getSession().getPeerCertificates())
+            .map(X509Certificate.class::cast)
+            .toList();
+    expiry =
+        chain.stream()
+            .map(each -> each.getNotAfter().toInstant())
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
+    NodeIdentity identity = verifiedIdentity();
+    if (!(first.message() instanceof Hello hello) || !MessageRules.permits(identity, hello)) {
+      throw new PeerRefusedException(
+          "it has the certificate of " + identity + ", but did not greet us as that node");
+    }
+    // The preface travels before TLS, so somebody on the way could have changed it.
+    if (!hello.getPreface().equals(context.channel().attr(PrefaceExchange.PEER_LINE).get())) {
+      throw new PeerRefusedException("the preface of " + identity + " was changed on its way");
+    }
+    return identity;
+  }
+
+  private NodeIdentity verifiedIdentity() {
+    try {
+      return checkedAgainst.authorities.verify(chain);
+    } catch (CertificateException e) {
+      throw new PeerRefusedException(e.getMessage());
+    }
+  }
+
+  /**
+   * Closes the connection if the peer's certificate is no longer good. Replaces it if our own has
+   * been renewed, because the peer would otherwise close it on the day that the old one expires.
+   */
+  void review(NodeCredentials current) {
+    if (peer == null) {
+      return;
+    }
+    try {
+      if (!current.equals(checkedAgainst) || Instant.now().isAfter(expiry)) {
+        checkedAgainst = current;
+        verifiedIdentity();
+      }
+      if (!current.certificate.equals(ownCertificate)) {
+        context.pipeline().get(Connection.class).replace();
+      }
+    } catch (PeerRefusedException refusal) {
+      context.fireExceptionCaught(refusal);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.tenure.net;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.AttributeKey;
+import java.util.List;
+
+/**
+ * Sends this node's {@link Preface}, checks the peer's, and then leaves the pipeline. Neither end
+ * waits for the other's line before it goes on, so the exchange costs no round trip.
+ */
+final class PrefaceExchange extends ByteToMessageDecoder {
+  /** The line that the peer sent. */
+  static final AttributeKey<String> PEER_LINE = AttributeKey.valueOf("tenure.preface");
+
+  private static final int MAX_LINE_BYTES = 256;
+
+  private final Preface own;
+
+  PrefaceExchange(Preface own) {
+    this.own = own;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.writeAndFlush(
+        ByteBufUtil.writeAscii(context.alloc(), own.line() + "\n"), context.voidPromise());
+    context.fireChannelActive();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    int length = in.bytesBefore(Math.min(in.readableBytes(), MAX_LINE_BYTES), (byte) '\n');
+    if (length < 0 && in.readableBytes() < MAX_LINE_BYTES) {
+      return;
+    }
+    String line = length < 0 ? "" : in.toString(in.readerIndex(), length, US_ASCII);
+    String objection =
+        Preface.parse(line)
+            .map(peer -> own.objectionTo(peer).orElse(""))
+            .orElse("it does not speak Tenure's protocol");
+    if (!objection.isEmpty()) {
+      in.skipBytes(in.readableBytes());
+      throw new PeerRefusedException(objection);
+    }
+    in.skipBytes(length + 1);
+    context.channel().attr(PEER_LINE).set(line);
+    context.pipeline().remove(this);
+  }
+}

@@ -1,0 +1,55 @@
+package io.tenure.net;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
+
+/** Closes a connection that either end has refused, and tells the log and whoever dialled why. */
+final class RefusalReporter extends ChannelInboundHandlerAdapter {
+  /** Builds of protocol version 1 hang up on any other without a word. */
+  private static final String NO_PREFACE =
+      "it hung up without a greeting, so it is going down or speaks protocol version 1";
+
+  private final RefusalLog refusals;
+  private final CompletableFuture<?> dialling;
+
+  /** The future is null if the peer dialled. */
+  RefusalReporter(RefusalLog refusals, CompletableFuture<?> dialling) {
+    this.refusals = refusals;
+    this.dialling = dialling;
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Throwable inner = cause.getCause() == null ? cause : cause.getCause();
+    if (cause instanceof PeerRefusedException) {
+      refuse(context, cause.getMessage());
+    } else if (cause instanceof SSLException || inner instanceof SSLException) {
+      refuse(context, "TLS failed; check both nodes' certificates and ca.crt: " + rootOf(cause));
+    } else {
+      context.fireExceptionCaught(cause);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (dialling != null && !context.channel().hasAttr(PrefaceExchange.PEER_LINE)) {
+      dialling.completeExceptionally(new IOException(NO_PREFACE));
+    }
+    context.fireChannelInactive();
+  }
+
+  private void refuse(ChannelHandlerContext context, String reason) {
+    refusals.connectionRefused(context.channel().remoteAddress(), reason);
+    if (dialling != null) {
+      dialling.completeExceptionally(new IOException(reason));
+    }
+    context.close();
+  }
+
+  private static String rootOf(Throwable cause) {
+    return cause.getCause() == null ? cause.getMessage() : rootOf(cause.getCause());
+  }
+}

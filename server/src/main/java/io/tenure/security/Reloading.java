@@ -1,0 +1,104 @@
+package io.tenure.security;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A credential that is read from files, and read again when they change, so that it can be rotated
+ * without a restart.
+ *
+ * <p>Files that cannot be used stop a node from starting. Later they only cause a warning, and the
+ * last good value stays in use: an operator may have replaced a key and not yet its certificate.
+ * The files are compared by content, because Kubernetes and others replace them by swapping a
+ * symbolic link, which file watchers and modification times both miss.
+ */
+public final class Reloading<T> implements Supplier<T> {
+  private static final Logger log = LoggerFactory.getLogger(Reloading.class);
+  private static final ScheduledExecutorService POLLER =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("credentials").daemon().factory());
+
+  /** Reads the files, and throws if they cannot be used. */
+  public interface Loader<T> {
+    T load() throws IOException, GeneralSecurityException;
+  }
+
+  private final String description;
+  private final List<Path> files;
+  private final Loader<T> loader;
+  private List<ByteBuffer> loadedContents;
+  private String lastFailure = "";
+  private volatile T value;
+
+  /** Throws an IllegalArgumentException that says what is wrong, if the first load fails. */
+  public Reloading(String description, List<Path> files, Loader<T> loader) {
+    this.description = description;
+    this.files = files;
+    this.loader = loader;
+    try {
+      loadedContents = contents();
+      value = loader.load();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException("cannot use " + description + ": " + reasonOf(e), e);
+    }
+  }
+
+  /** From now on the files are checked once a second. */
+  public Reloading<T> watched() {
+    POLLER.scheduleWithFixedDelay(this::reloadIfChanged, 1, 1, SECONDS);
+    return this;
+  }
+
+  @Override
+  public T get() {
+    return value;
+  }
+
+  public synchronized void reloadIfChanged() {
+    try {
+      List<ByteBuffer> contents = contents();
+      if (!contents.equals(loadedContents)) {
+        value = loader.load();
+        loadedContents = contents;
+        log.info("Reloaded {}", description);
+      }
+      lastFailure = "";
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      if (!lastFailure.equals(reasonOf(e))) {
+        lastFailure = reasonOf(e);
+        log.warn("Cannot reload {}, so what was there before stays in use: {}", description, lastFailure);
+      }
+    }
+  }
+
+  private List<ByteBuffer> contents() throws IOException {
+    List<ByteBuffer> contents = new ArrayList<>();
+    for (Path file : files) {
+      contents.add(ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]));
+    }
+    return contents;
+  }
+
+  /** In words for an operator. The message of a file system exception is often just a path. */
+  public static String reasonOf(Exception failure) {
+    return switch (failure) {
+      case NoSuchFileException missing -> "there is no file " + missing.getFile();
+      case FileSystemException other -> other.toString();
+      default -> String.valueOf(failure.getMessage());
+    };
+  }
+}

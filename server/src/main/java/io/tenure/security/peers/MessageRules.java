@@ -1,0 +1,173 @@
+package io.tenure.security.peers;
+
+import com.google.protobuf.Message;
+import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Contested;
+import io.tenure.wire.Dismissal;
+import io.tenure.wire.Echo;
+import io.tenure.wire.Events;
+import io.tenure.wire.Farewell;
+import io.tenure.wire.Hello;
+import io.tenure.wire.KeepAlive;
+import io.tenure.wire.Leader;
+import io.tenure.wire.LossNotice;
+import io.tenure.wire.MapOffered;
+import io.tenure.wire.MapWanted;
+import io.tenure.wire.Pace;
+import io.tenure.wire.Ping;
+import io.tenure.wire.PresenceReport;
+import io.tenure.wire.PresenceView;
+import io.tenure.wire.Question;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.Reply;
+import io.tenure.wire.ReportWanted;
+import io.tenure.wire.Reports;
+import io.tenure.wire.Role;
+import io.tenure.wire.Roster;
+import io.tenure.wire.Suspended;
+import io.tenure.wire.Unsubscribe;
+import io.tenure.wire.WhoLeads;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/**
+ * Who may send each kind of message. A kind with no rule is refused, and {@code MessageRulesTest}
+ * fails until it has one.
+ *
+ * <p>The rules limit what a stolen key, or a compromised machine, can do. Edges face the public and
+ * hosts run application code, so they may send only what their own work needs. Stores and
+ * coordinators hold the data and the cluster map, and Raft does not tolerate a replica that lies,
+ * so those two roles are trusted alike.
+ */
+public final class MessageRules {
+  private static final Predicate<NodeIdentity> ANY_NODE = _ -> true;
+  private static final Predicate<NodeIdentity> EDGE = having(Role.EDGE);
+  private static final Predicate<NodeIdentity> HOST = having(Role.HOST);
+  private static final Predicate<NodeIdentity> COORDINATOR = having(Role.COORDINATOR);
+  private static final Predicate<NodeIdentity> REPLICA = having(Role.STORE).or(COORDINATOR);
+
+  private static final Map<Class<?>, BiPredicate<NodeIdentity, Message>> MESSAGES = new HashMap<>();
+  private static final Map<Question.KindCase, Predicate<NodeIdentity>> QUESTIONS =
+      new EnumMap<>(Question.KindCase.class);
+
+  static {
+    // The link itself.
+    allowIf(Hello.class, (sender, hello) -> sender.covers(hello.getNode()));
+    allow(KeepAlive.class, ANY_NODE);
+    allow(Farewell.class, ANY_NODE);
+    allow(LossNotice.class, ANY_NODE);
+    // It ends the process that receives it.
+    allow(Dismissal.class, REPLICA);
+
+    // Membership.
+    allow(Echo.class, ANY_NODE);
+    allow(MapWanted.class, ANY_NODE);
+    allowIf(MapOffered.class, MessageRules::mayOffer);
+    allowIf(Reports.class, MessageRules::mayReport);
+    allow(ReportWanted.class, COORDINATOR);
+
+    // To and from the groups.
+    allow(RaftMessage.class, REPLICA);
+    allow(WhoLeads.class, ANY_NODE);
+    allow(Leader.class, REPLICA);
+    allowIf(Question.class, MessageRules::mayAsk);
+    allow(Answer.class, REPLICA);
+    allow(Batch.class, HOST);
+    allow(BatchResult.class, REPLICA);
+    allow(Contested.class, REPLICA);
+    allow(Roster.class, REPLICA);
+
+    // Between edges and hosts.
+    allow(Call.class, EDGE);
+    allow(Pace.class, EDGE);
+    allow(PresenceReport.class, EDGE);
+    allow(Reply.class, HOST);
+    allow(Events.class, HOST);
+    allow(Suspended.class, HOST);
+    allow(PresenceView.class, HOST);
+    allow(ClaimAhead.class, EDGE.or(HOST));
+    allow(Unsubscribe.class, EDGE.or(HOST));
+    allow(Ping.class, EDGE.or(HOST));
+
+    // Questions to the coordinator. Every node passes on an operator's.
+    allow(Question.KindCase.REPORTS, COORDINATOR);
+    allow(Question.KindCase.OVERVIEW, ANY_NODE);
+    allow(Question.KindCase.WISH, ANY_NODE);
+
+    // Questions to the directory.
+    allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));
+    allow(Question.KindCase.CONFIRM_HOME, EDGE.or(HOST));
+    allow(Question.KindCase.CREATE_HOME, EDGE);
+
+    // Questions to a shard.
+    allow(Question.KindCase.OPEN_TENANCY, HOST);
+    allow(Question.KindCase.END_TENANCY, HOST);
+    allow(Question.KindCase.LOAD, HOST);
+    allow(Question.KindCase.FIND_KEY, HOST);
+    allow(Question.KindCase.READ_EVENTS, EDGE);
+    allow(Question.KindCase.DESCRIBE, EDGE);
+    allow(Question.KindCase.ROSTER, EDGE.or(HOST));
+  }
+
+  private MessageRules() {}
+
+  public static boolean permits(NodeIdentity sender, Message message) {
+    BiPredicate<NodeIdentity, Message> rule = MESSAGES.get(message.getClass());
+    return rule != null && rule.test(sender, message);
+  }
+
+  static boolean hasRuleFor(Class<?> kind) {
+    return MESSAGES.containsKey(kind);
+  }
+
+  static boolean hasRuleFor(Question.KindCase kind) {
+    return QUESTIONS.containsKey(kind);
+  }
+
+  private static boolean mayAsk(NodeIdentity sender, Question question) {
+    Predicate<NodeIdentity> rule = QUESTIONS.get(question.getKindCase());
+    return rule != null && rule.test(sender);
+  }
+
+  /**
+   * A forged map could make stores delete their replicas. So others may say only which version they
+   * have, or who they are if they have none.
+   */
+  private static boolean mayOffer(NodeIdentity sender, MapOffered offer) {
+    boolean hasContent = offer.toBuilder().clearVersion().clearNode().build().getSerializedSize() > 0;
+    return (!offer.hasNode() || sender.covers(offer.getNode()))
+        && (!hasContent || REPLICA.test(sender));
+  }
+
+  /** Only stores and coordinators pass on the reports of others. */
+  private static boolean mayReport(NodeIdentity sender, Reports reports) {
+    return REPLICA.test(sender)
+        || reports.getReportsList().stream()
+            .allMatch(report -> sender.covers(report.getNode()) && report.getLedCount() == 0);
+  }
+
+  private static Predicate<NodeIdentity> having(Role role) {
+    return node -> node.roles().contains(role);
+  }
+
+  private static void allow(Question.KindCase kind, Predicate<NodeIdentity> senders) {
+    QUESTIONS.put(kind, senders);
+  }
+
+  private static void allow(Class<? extends Message> kind, Predicate<NodeIdentity> senders) {
+    MESSAGES.put(kind, (sender, _) -> senders.test(sender));
+  }
+
+  private static <M extends Message> void allowIf(
+      Class<M> kind, BiPredicate<NodeIdentity, M> rule) {
+    MESSAGES.put(kind, (sender, message) -> rule.test(sender, kind.cast(message)));
+  }
+}
