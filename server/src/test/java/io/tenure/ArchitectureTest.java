@@ -20,8 +20,9 @@ class ArchitectureTest {
           Map.entry("wire", ""),
           Map.entry("loop", ""),
           Map.entry("store.kv", ""),
-          Map.entry("dev", ""),
-          Map.entry("net", "wire loop"),
+          Map.entry("security", "wire"),
+          Map.entry("dev", "security wire"),
+          Map.entry("net", "wire loop security"),
           Map.entry("raft.api", "wire loop store.kv"),
           Map.entry("cluster", "wire loop"),
           Map.entry("flow", "wire cluster"),
@@ -67,6 +68,7 @@ class ArchitectureTest {
   @Test
   void eachLibrary_staysBehindItsPackage() {
     confine("com.alipay..", "io.tenure.raft..");
+    confine("org.bouncycastle..", "io.tenure.security..");
     confine("org.rocksdb..", "io.tenure.store.kv", "io.tenure.raft..");
     confine("io.netty..", "io.tenure.net", "io.tenure.edge.http", "io.tenure.node");
   }

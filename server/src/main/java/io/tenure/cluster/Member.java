@@ -1,5 +1,6 @@
 package io.tenure.cluster;
 
+import io.tenure.wire.Role;
 import com.google.protobuf.Message;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -156,7 +157,14 @@ public final class Member implements Receiver {
     if (copy.version() > 0) {
       dependents.receive(from, reports);
     }
-    fetchIfBehind(from.node(), reports.getMapVersion());
+    if (context.layout().node(from.node()).filter(Member::mayPassOnMap).isPresent()) {
+      fetchIfBehind(from.node(), reports.getMapVersion());
+    }
+  }
+
+  /** With certificates, a map from an edge or a host would be dropped. */
+  private static boolean mayPassOnMap(NodeInfo node) {
+    return node.getRolesList().contains(Role.STORE) || node.getRolesList().contains(Role.COORDINATOR);
   }
 
   private void offerMap(Address to, long theirs) {

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,6 +12,9 @@ import java.util.stream.Stream;
  * The tree up which reports go, and down which the map comes: a node, a relay in its region, the
  * nearest coordinator, the leading one. Every node works it out from the map, and a node that joins
  * or leaves changes little of it.
+ *
+ * <p>Relays are stores. A relay could forge the map and the reports that it passes on, and edges
+ * and hosts are not trusted so far.
  */
 final class Relays {
   /** A region of so few nodes does without relays. */
@@ -48,6 +52,7 @@ final class Relays {
     }
     List<String> coordinators = layout.group(Layout.MAP_GROUP).getMembersList();
     return there.stream()
+        .filter(node -> node.getRolesList().contains(Role.STORE))
         .map(NodeInfo::getId)
         .filter(id -> layout.isServing(id) && !coordinators.contains(id))
         .map(id -> new Ranked(id, Hashes.of(id)))

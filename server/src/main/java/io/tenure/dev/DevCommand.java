@@ -60,6 +60,11 @@ public final class DevCommand implements Callable<Integer> {
   List<Path> apps = new ArrayList<>();
 
   @Option(
+      names = "--secure",
+      description = "Make credentials in DIR/security, and have the nodes require them.")
+  boolean isSecure;
+
+  @Option(
       names = "--node-option",
       paramLabel = "FLAG",
       description = "A flag for every node, like --node-option=--idle-release=5s.")
@@ -95,6 +100,9 @@ public final class DevCommand implements Callable<Integer> {
       Preflight.checkNoSurvivors(commands.folder(), commands.nodes());
       Preflight.checkPorts(commands.nodes());
       commands.folder().claim(layout, commands.nodes());
+      if (isSecure) {
+        commands.folder().credentials().prepare(commands.nodes());
+      }
       serve(commands, new NodeProcesses(err));
     } catch (CannotStart e) {
       err.println("tenure dev: " + e.getMessage());
@@ -118,7 +126,8 @@ public final class DevCommand implements Callable<Integer> {
         RoundTrips.parse(rtt),
         jars.stream().distinct().toList(),
         jvmOptions,
-        Stream.concat(nodeOptions.stream(), trailingNodeOptions.stream()).toList());
+        Stream.concat(nodeOptions.stream(), trailingNodeOptions.stream()).toList(),
+        isSecure);
   }
 
   /** Ends only by failing to start, or with the whole process on a signal. */

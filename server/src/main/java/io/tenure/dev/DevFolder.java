@@ -36,6 +36,10 @@ final class DevFolder {
     return path.resolve(node.id() + ".log");
   }
 
+  DevCredentials credentials() {
+    return new DevCredentials(path.resolve("security"));
+  }
+
   Path scratch() {
     return path.resolve("node-scratch");
   }

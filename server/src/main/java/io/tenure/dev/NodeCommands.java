@@ -20,7 +20,8 @@ record NodeCommands(
     RoundTrips roundTrips,
     List<Path> apps,
     List<String> jvmOptions,
-    List<String> nodeOptions) {
+    List<String> nodeOptions,
+    boolean isSecure) {
 
   private static final long SMALLEST_HEAP_MIB = 256;
   private static final long LARGEST_HEAP_MIB = 10 << 10;
@@ -61,6 +62,9 @@ record NodeCommands(
     if (nodeOptions.stream().noneMatch(option -> option.startsWith("--cores"))) {
       long share = Math.ceilDiv(coresSeenBy(node), Layout.REGIONS.size());
       Collections.addAll(flags, "--cores", Long.toString(share));
+    }
+    if (isSecure) {
+      flags.addAll(folder.credentials().flagsFor(node));
     }
     if (roundTrips.any()) {
       Collections.addAll(flags, "--rtt", roundTrips.asNodeOption());

@@ -1,6 +1,5 @@
 package io.tenure.net;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -17,6 +16,7 @@ import io.tenure.wire.KeepAlive;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.NodeInfo;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +43,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private long roundTripNanos;
   private boolean saidFarewell;
   private boolean hasParted;
+  private CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
 
   /** If we dialled, {@code met} hears who answered. It is null if the peer dialled. */
   Connection(Transport transport, Consumer<NodeInfo> met) {
@@ -84,6 +85,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     return saidFarewell;
   }
 
+  /** Dials the peer again, and gives this connection up only once the new one carries the link. */
+  void replace() {
+    if (link != null && !saidFarewell && replacement.isDone()) {
+      replacement = transport.dial(peer).thenRun(this::sayFarewell);
+    }
+  }
+
   void tellOfLoss() {
     send(Frame.of(LossNotice.getDefaultInstance()));
   }
@@ -99,10 +107,6 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     transport.tally.connections.incrementAndGet();
     Sockets.avoidProbingPauses(channel);
     if (met != null) {
-      ByteBuf preface = context.alloc().buffer();
-      String self = transport.hello().getNode().getId();
-      preface.writeCharSequence(FrameDecoder.PREFACE + self + "\n", US_ASCII);
-      channel.write(preface, channel.voidPromise());
       send(Frame.of(transport.hello()));
     }
     scheduleTick();

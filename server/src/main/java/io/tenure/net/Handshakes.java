@@ -38,7 +38,9 @@ final class Handshakes {
     return preface;
   }
 
-  /** If this node dialled, the future is failed with the reason for a refusal. If not, it is null. */
+  /**
+   * If this node dialled, the future is failed with the reason for a refusal. If not, it is null.
+   */
   void install(Channel channel, CompletableFuture<?> dialling) {
     ChannelPipeline pipeline = channel.pipeline().addLast(new PrefaceExchange(preface));
     if (credentials == null) {

@@ -46,7 +46,8 @@ public final class NodeCredentials {
         SslContextBuilder.forClient()
             .keyManager(own.key(), own.chain())
             .trustManager(authorities.trust())
-            // A node is known by the id in its certificate, and not by the address that was dialled.
+            // A node is known by the id in its certificate, and not by the address that was
+            // dialled.
             .endpointIdentificationAlgorithm(null)
             .protocols(PROTOCOL)
             .build();
@@ -79,10 +80,8 @@ public final class NodeCredentials {
   SslHandler newHandler(ByteBufAllocator buffers, boolean isDialling) {
     SslHandler handler =
         new SslHandler((isDialling ? dialling : accepting).newEngine(buffers)) {
-          /**
-           * Netty would first wait to send TLS's closing alert, to a peer that may read nothing. A
-           * link must be dead as soon as it is closed, and its frames show a truncation anyway.
-           */
+          // Netty would first wait to send TLS's closing alert, to a peer that may read nothing. A
+          // link must be dead as soon as it is closed, and its frames show a truncation anyway.
           @Override
           public void close(ChannelHandlerContext context, ChannelPromise promise) {
             context.close(promise);

@@ -1,16 +1,19 @@
 package io.tenure.net;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
 
-/** Closes a connection that either end has refused, and tells the log and whoever dialled why. */
+/**
+ * Closes and logs a connection that either end has refused. Tells whoever dialled why it failed.
+ */
 final class RefusalReporter extends ChannelInboundHandlerAdapter {
   /** Builds of protocol version 1 hang up on any other without a word. */
   private static final String NO_PREFACE =
-      "it hung up without a greeting, so it is going down or speaks protocol version 1";
+      "it sent no greeting, so it is frozen, going down, or a build of protocol version 1";
 
   private final RefusalLog refusals;
   private final CompletableFuture<?> dialling;
@@ -35,10 +38,16 @@ final class RefusalReporter extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (dialling != null && !context.channel().hasAttr(PrefaceExchange.PEER_LINE)) {
-      dialling.completeExceptionally(new IOException(NO_PREFACE));
+    if (dialling != null && !dialling.isDone()) {
+      dialling.completeExceptionally(new IOException(whyEnded(context.channel())));
     }
     context.fireChannelInactive();
+  }
+
+  private static String whyEnded(Channel channel) {
+    return channel.hasAttr(PrefaceExchange.PEER_LINE)
+        ? "it did not let this node in, and its log may say why"
+        : NO_PREFACE;
   }
 
   private void refuse(ChannelHandlerContext context, String reason) {

@@ -15,7 +15,14 @@ public final class Tally {
 
   final AtomicLong bytes = new AtomicLong();
 
+  final AtomicLong refusedConnections = new AtomicLong();
+  final AtomicLong refusedMessages = new AtomicLong();
+
   public void bindTo(MeterRegistry meters) {
+    FunctionCounter.builder("tenure.net.refused.connections", refusedConnections, AtomicLong::get)
+        .register(meters);
+    FunctionCounter.builder("tenure.net.refused.messages", refusedMessages, AtomicLong::get)
+        .register(meters);
     Gauge.builder("tenure.net.connections", connections::get).register(meters);
     FunctionCounter.builder("tenure.net.sent.frames", frames, AtomicLong::get).register(meters);
     FunctionCounter.builder("tenure.net.sent.writes", writes, AtomicLong::get).register(meters);

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +50,7 @@ public final class Transport {
 
   private final NodeInfo self;
   private final EventLoop loop;
+  private final Handshakes handshakes;
   private final ToLongFunction<String> delayNanosByRegion;
   private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
@@ -75,7 +76,13 @@ public final class Transport {
     this.ticksWhenUnused = ticksWhenUnused;
     this.self = self;
     this.loop = loop;
+    this.handshakes = new Handshakes(self.getId(), tally);
     this.delayNanosByRegion = delayNanosByRegion;
+  }
+
+  /** Every link then needs mutual TLS. Call it before this node listens or dials. */
+  public void requireTls(Supplier<NodeCredentials> credentials) {
+    handshakes.requireTls(credentials, loop);
   }
 
   public void listen(InetSocketAddress address) {
@@ -177,11 +184,14 @@ public final class Transport {
         .channelFactory(Sockets::newChannel)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
-        .handler(pipeline(met::complete))
+        .handler(pipeline(met))
         .connect(Sockets.parse(address))
-        .channel()
-        .closeFuture()
-        .addListener(_ -> met.cancel(false));
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                met.completeExceptionally(connected.cause());
+              }
+            });
     return met;
   }
 
@@ -193,7 +203,12 @@ public final class Transport {
   }
 
   Hello hello() {
-    return Hello.newBuilder().setNode(self).setCluster(cluster).setProcess(process).build();
+    return Hello.newBuilder()
+        .setNode(self)
+        .setCluster(cluster)
+        .setProcess(process)
+        .setPreface(handshakes.preface().line())
+        .build();
   }
 
   /** Whether it is another node of this cluster, or may become one. */
@@ -258,13 +273,15 @@ public final class Transport {
     return link != null ? link : links.computeIfAbsent(peer, _ -> new Link(this, peer, loop));
   }
 
-  private ChannelInitializer<Channel> pipeline(Consumer<NodeInfo> met) {
+  /** The future is null for a connection that the peer dials. */
+  ChannelInitializer<Channel> pipeline(CompletableFuture<NodeInfo> met) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        handshakes.install(channel, met);
         channel
             .pipeline()
-            .addLast(new FrameDecoder(met == null), new Connection(Transport.this, met));
+            .addLast(new Connection(Transport.this, met == null ? null : met::complete));
       }
     };
   }

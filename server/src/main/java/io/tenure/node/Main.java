@@ -6,6 +6,7 @@ import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
 import io.tenure.dev.DevCommand;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.security.certificates.CertCommand;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,7 +19,8 @@ import picocli.CommandLine.Command;
       StatusCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
-      VouchCommand.class
+      VouchCommand.class,
+      CertCommand.class
     })
 public final class Main {
   private Main() {}

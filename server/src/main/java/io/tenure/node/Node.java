@@ -36,6 +36,7 @@ final class Node implements NodeControls {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final HeapMonitor heap = HeapMonitor.watch();
   private final Optional<Application> application;
+  private final NodeSecurity security;
   private final DataFolder folder;
   private final SocketLoops sockets;
   private final Wiring wiring;
@@ -52,6 +53,7 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
+    security = new NodeSecurity(options.security, self, meters);
     application =
         options.has(Role.HOST)
             ? Optional.of(Application.load(options.host.apps))
@@ -60,6 +62,7 @@ final class Node implements NodeControls {
     sockets = new SocketLoops(options);
     EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
+    security.protect(transport);
     sockets.allowPauses(links, transport::patienceNanos);
     wiring = new Wiring(self, transport, meters);
     membership =

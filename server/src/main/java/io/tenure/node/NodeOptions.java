@@ -79,6 +79,7 @@ final class NodeOptions {
       description = "How many cores to start threads for, on a shared machine. Default: all.")
   int cores = Runtime.getRuntime().availableProcessors();
 
+  @Mixin SecurityOptions security;
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
   @Mixin StoreOptions store;
@@ -130,6 +131,7 @@ final class NodeOptions {
     host.check();
     store.check();
     coordinator.check();
+    security.check(this);
   }
 
   static void require(boolean condition, String otherwise) {

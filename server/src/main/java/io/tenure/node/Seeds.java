@@ -19,6 +19,7 @@ final class Seeds {
   private final Transport transport;
   private final ScheduledExecutorService timer;
   private final Map<String, NodeInfo> met = new ConcurrentHashMap<>();
+  private final Map<String, String> failures = new ConcurrentHashMap<>();
 
   Seeds(List<String> addresses, Transport transport, ScheduledExecutorService timer) {
     this.addresses = addresses;
@@ -44,6 +45,7 @@ final class Seeds {
               if (failure == null) {
                 met.put(address, node);
               } else {
+                failures.put(address, String.valueOf(failure.getMessage()));
                 long nextPauseMillis = Math.min(pauseMillis * 11 / 10, LONGEST_PAUSE_MILLIS);
                 timer.schedule(() -> meet(address, nextPauseMillis), pauseMillis, MILLISECONDS);
               }
@@ -59,6 +61,14 @@ final class Seeds {
   }
 
   List<String> silent() {
-    return addresses.stream().filter(address -> !met.containsKey(address)).toList();
+    return addresses.stream()
+        .filter(address -> !met.containsKey(address))
+        .map(this::withLastFailure)
+        .toList();
+  }
+
+  private String withLastFailure(String address) {
+    String failure = failures.get(address);
+    return failure == null ? address : "%s (%s)".formatted(address, failure);
   }
 }

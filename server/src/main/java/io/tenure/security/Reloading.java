@@ -80,7 +80,10 @@ public final class Reloading<T> implements Supplier<T> {
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       if (!lastFailure.equals(reasonOf(e))) {
         lastFailure = reasonOf(e);
-        log.warn("Cannot reload {}, so what was there before stays in use: {}", description, lastFailure);
+        log.warn(
+            "Cannot reload {}, so what was there before stays in use: {}",
+            description,
+            lastFailure);
       }
     }
   }

@@ -63,7 +63,8 @@ class PlanTest {
             RoundTrips.parse("30,80,150"),
             List.of(),
             List.of("-Xmx1g"),
-            List.of("--partitions=5"));
+            List.of("--partitions=5"),
+            /* isSecure= */ false);
 
     assertThat(commands.of(nodes.get(6)))
         .containsSequence("-Xmx1g", "-jar")

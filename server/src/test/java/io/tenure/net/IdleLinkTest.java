@@ -66,9 +66,9 @@ class IdleLinkTest {
   @BeforeEach
   void connect() {
     caller.channel =
-        new EmbeddedChannel(new FrameDecoder(false), new Connection(caller.transport, _ -> {}));
+        new EmbeddedChannel(new FrameDecoder(), new Connection(caller.transport, _ -> {}));
     callee.channel =
-        new EmbeddedChannel(new FrameDecoder(true), new Connection(callee.transport, null));
+        new EmbeddedChannel(new FrameDecoder(), new Connection(callee.transport, null));
     carryAll();
   }
 

@@ -55,7 +55,11 @@ public final class LinkFuzzer {
             });
     assertThat(log.lines())
         .filteredOn(line -> line.contains("] WARN ") || line.contains("] ERROR "))
-        .allMatch(line -> line.contains("] WARN Connection - ") || line.contains("Turning away"));
+        .allMatch(
+            line ->
+                line.contains("] WARN Connection - ")
+                    || line.contains("] WARN RefusalLog - ")
+                    || line.contains("Turning away"));
   }
 
   private static Outcome send(byte[] start, List<byte[]> pieces) {
@@ -80,7 +84,7 @@ public final class LinkFuzzer {
   }
 
   private static Wire accept(Wire wire, Transport transport) {
-    wire.channel.pipeline().addLast(new FrameDecoder(true), new Connection(transport, null));
+    wire.channel.pipeline().addLast(transport.pipeline(null));
     wire.channel.pipeline().fireChannelActive();
     return wire;
   }
@@ -101,7 +105,7 @@ public final class LinkFuzzer {
 
   private static byte[] greeting(String id) {
     var bytes = new ByteArrayOutputStream();
-    bytes.writeBytes((FrameDecoder.PREFACE + id + "\n").getBytes(US_ASCII));
+    bytes.writeBytes((Preface.ofThisBuild(id, false).line() + "\n").getBytes(US_ASCII));
     bytes.writeBytes(encoded(Hello.newBuilder().setNode(node(id)).build()));
     return bytes.toByteArray();
   }

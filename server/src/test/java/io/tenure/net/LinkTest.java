@@ -85,9 +85,9 @@ class LinkTest {
 
       standby.setSoTimeout(30_000);
       try (Socket dialled = standby.accept()) {
-        assertThat(dialled.getInputStream().readNBytes(FrameDecoder.PREFACE.length()))
+        assertThat(dialled.getInputStream().readNBytes("TENURE/".length()))
             .asString(US_ASCII)
-            .isEqualTo(FrameDecoder.PREFACE);
+            .isEqualTo("TENURE/");
       }
     }
   }

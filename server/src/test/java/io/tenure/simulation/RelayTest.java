@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import io.tenure.wire.Group;
 import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,20 +26,27 @@ class RelayTest {
   }
 
   @Test
-  void aRelayDies_nothingMovesAndChangesStillReachEveryNode() {
+  void aRelayDies_onlyItsOwnReplicasMoveAndChangesStillReachEveryNode() {
     ClusterMap before = cluster.newest().map();
 
-    busiestEdge().node.kill();
+    SimNode relay = busiestStore().node;
+    relay.kill();
     world.runFor(15_000);
 
-    assertThat(cluster.newest().map().getGroupsList()).isEqualTo(before.getGroupsList());
+    List<Group> uninvolved =
+        before.getGroupsList().stream()
+            .filter(group -> !group.getMembersList().contains(relay.id()))
+            .filter(group -> !group.getLearnersList().contains(relay.id()))
+            .toList();
+    assertThat(cluster.newest().map().getGroupsList()).containsAll(uninvolved);
+    assertThat(hostsWithDuties(cluster.newest().map())).containsAll(hostsWithDuties(before));
     assertNewcomerIsKnownEverywhere();
   }
 
   @Test
   void aRelayAnswersButReachesNoCoordinator_nothingMoves() {
     ClusterMap before = cluster.newest().map();
-    String relay = busiestEdge().node.id();
+    String relay = busiestStore().node.id();
 
     cluster.network.drops = (from, to) -> from.equals(relay) && to.contains("coordinator");
     world.runFor(40_000);
@@ -116,14 +124,18 @@ class RelayTest {
     assertThat(cluster.refusals).isNotEmpty().allMatch(why -> why.contains("belongs to a node in"));
   }
 
+  private static List<String> hostsWithDuties(ClusterMap map) {
+    return map.getGroupsList().stream().flatMap(group -> group.getHostsList().stream()).toList();
+  }
+
   private void assertNewcomerIsKnownEverywhere() {
     assertThat(cluster.welcomeMillis()).isLessThan(5000);
   }
 
-  /** An idle edge has no peers but its relay, unless it is one. */
-  private ScaleProcess busiestEdge() {
-    List<ScaleProcess> edges = cluster.alive(Role.EDGE);
-    ScaleProcess busiest = edges.stream().max(comparingInt(this::peersOf)).orElseThrow();
+  /** Relays are stores. */
+  private ScaleProcess busiestStore() {
+    List<ScaleProcess> stores = cluster.alive(Role.STORE);
+    ScaleProcess busiest = stores.stream().max(comparingInt(this::peersOf)).orElseThrow();
     assertThat(peersOf(busiest)).isGreaterThan(5);
     return busiest;
   }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Standbys;
+import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.security.peers.MessageRules;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
@@ -106,6 +108,9 @@ final class ScaleNetwork {
   private void send(Address from, Address to, Message message) {
     SimNode sender = nodes.get(from.node());
     SimNode receiver = nodes.get(to.node());
+    if (!MessageRules.permits(NodeIdentity.of(sender.info), message)) {
+      throw new AssertionError("with certificates, " + sender.id() + " could not send " + message);
+    }
     Wire wire = wires.get(from.node()).computeIfAbsent(to.node(), _ -> new Wire());
     if (!receiver.isAlive() || drops.test(from.node(), to.node())) {
       if (!wire.isFailing) {

@@ -30,22 +30,39 @@ import java.util.stream.Collectors;
  * @param bug planted in every node, or null
  */
 record Run(
-    long seed, Layout layout, int threads, List<Fault> faults, int objectsPerType, PlantedBug bug) {
+    long seed,
+    Layout layout,
+    int threads,
+    List<Fault> faults,
+    int objectsPerType,
+    PlantedBug bug,
+    boolean isSecure) {
   private static final Cluster.Tuning TUNING =
       new Cluster.Tuning(
           128 * 1024, Duration.ofSeconds(3), Duration.ofSeconds(40), Duration.ofSeconds(15));
+
+  Run(
+      long seed,
+      Layout layout,
+      int threads,
+      List<Fault> faults,
+      int objectsPerType,
+      PlantedBug bug) {
+    this(seed, layout, threads, faults, objectsPerType, bug, /* isSecure= */ false);
+  }
 
   record Result(Verdict verdict, List<Fault> injected) {}
 
   /** The seed decides the faults, their victims and the load, but not how threads interleave. */
   String command() {
-    return "./tenure torture --seed %d --layout %s --threads %d --objects %d --faults %s%s"
+    return "./tenure torture --seed %d --layout %s --threads %d --objects %d --faults %s%s%s"
         .formatted(
             seed,
             layout,
             threads,
             objectsPerType,
             faults.stream().map(Fault::toString).collect(Collectors.joining(",")),
+            isSecure ? " --secure" : "",
             bug == null ? "" : " --plant " + bug.name().toLowerCase(Locale.ROOT).replace('_', '-'));
   }
 
@@ -57,6 +74,9 @@ record Run(
     Server server = bug == null ? Server.AS_BUILT : Server.with(bug, folder);
     try (var cluster = new Cluster(folder, layout, TUNING, server)) {
       cluster.giveThreads(threads);
+      if (isSecure) {
+        cluster.secure();
+      }
       start(cluster, folder);
       try (var recorder = new Recorder(evidence.history(), seed, TUNING.keyWindow(), progress)) {
         var load =

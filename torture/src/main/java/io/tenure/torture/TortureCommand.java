@@ -64,6 +64,9 @@ final class TortureCommand implements Callable<Integer> {
   @Option(names = "--objects", paramLabel = "N", description = "Busy objects of each type.")
   int objectsPerType = 3;
 
+  @Option(names = "--secure", description = "Run with security on; see docs/security.md.")
+  boolean isSecure;
+
   @Option(
       names = "--plant",
       paramLabel = "BUG",
@@ -126,7 +129,13 @@ final class TortureCommand implements Callable<Integer> {
     // Not drawn, since a draw would change all that the seed decides after it.
     int seedsThreads = seed % 2 == 0 ? 3 : 1;
     return new Run(
-        seed, chosen, threads != null ? threads : seedsThreads, schedule, objectsPerType, bug);
+        seed,
+        chosen,
+        threads != null ? threads : seedsThreads,
+        schedule,
+        objectsPerType,
+        bug,
+        isSecure);
   }
 
   private static void summarize(PrintWriter console, Map<Fault, Integer> injected, Verdict total) {

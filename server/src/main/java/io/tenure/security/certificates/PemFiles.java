@@ -83,7 +83,8 @@ final class PemFiles {
     Path next = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".next");
     try (var writer = new JcaPEMWriter(Files.newBufferedWriter(next, ISO_8859_1))) {
       for (Object each : contents) {
-        writer.writeObject(each instanceof PrivateKey key ? new JcaPKCS8Generator(key, null) : each);
+        writer.writeObject(
+            each instanceof PrivateKey key ? new JcaPKCS8Generator(key, null) : each);
       }
     }
     Files.setPosixFilePermissions(

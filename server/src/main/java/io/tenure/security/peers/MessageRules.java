@@ -48,11 +48,11 @@ import java.util.function.Predicate;
  * so those two roles are trusted alike.
  */
 public final class MessageRules {
-  private static final Predicate<NodeIdentity> ANY_NODE = _ -> true;
   private static final Predicate<NodeIdentity> EDGE = having(Role.EDGE);
   private static final Predicate<NodeIdentity> HOST = having(Role.HOST);
   private static final Predicate<NodeIdentity> COORDINATOR = having(Role.COORDINATOR);
   private static final Predicate<NodeIdentity> REPLICA = having(Role.STORE).or(COORDINATOR);
+  private static final Predicate<NodeIdentity> ANY_NODE = EDGE.or(HOST).or(REPLICA);
 
   private static final Map<Class<?>, BiPredicate<NodeIdentity, Message>> MESSAGES = new HashMap<>();
   private static final Map<Question.KindCase, Predicate<NodeIdentity>> QUESTIONS =
@@ -142,7 +142,8 @@ public final class MessageRules {
    * have, or who they are if they have none.
    */
   private static boolean mayOffer(NodeIdentity sender, MapOffered offer) {
-    boolean hasContent = offer.toBuilder().clearVersion().clearNode().build().getSerializedSize() > 0;
+    boolean hasContent =
+        offer.toBuilder().clearVersion().clearNode().build().getSerializedSize() > 0;
     return (!offer.hasNode() || sender.covers(offer.getNode()))
         && (!hasContent || REPLICA.test(sender));
   }

@@ -73,6 +73,9 @@ public final class Shard implements Machine {
       leadership.tell(host);
       return;
     }
+    if (isAnothers(batch.getTenancy(), host)) {
+      return;
+    }
     if (batch.getHostIsFull()) {
       expiry.unsettle(batch.getTenancy(), loop.nanoTime());
     }
@@ -85,6 +88,12 @@ public final class Shard implements Machine {
     } else {
       ledger.prepare(batch);
     }
+  }
+
+  /** A host may neither write under another's tenancy nor end it. */
+  private boolean isAnothers(long tenancy, Address sender) {
+    TenancyRecord found = ledger.tenancies.find(tenancy);
+    return found != null && !found.getHost().equals(sender.node());
   }
 
   private void consider(Address asker, Question question) {
@@ -112,7 +121,7 @@ public final class Shard implements Machine {
     TenancyRecord tenancy = ledger.tenancies.find(question.getEndTenancy());
     if (tenancy == null) {
       leadership.answer(host, question.getId(), Answer.newBuilder());
-    } else {
+    } else if (!isAnothers(tenancy.getId(), host)) {
       Command.End.Builder end =
           Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(tenancy.getLastBatch());
       batcher.add(Command.newBuilder().setEnd(end));

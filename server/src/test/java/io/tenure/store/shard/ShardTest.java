@@ -101,6 +101,20 @@ class ShardTest {
   }
 
   @Test
+  void anotherHostUsesATenancy_canNeitherCommitUnderItNorEndIt() {
+    long tenancy = open();
+    send(tenancy, 1, claim());
+
+    shard.receive(Address.host("impostor"), batch(tenancy, 2, commit(write(1, 1, "forged"))));
+    pass(10);
+    shard.receive(Address.host("impostor"), Question.newBuilder().setEndTenancy(tenancy).build());
+    pass(10);
+
+    send(tenancy, 2, commit(write(1, 1, "genuine")));
+    assertThat(stored()).containsExactly("genuine");
+  }
+
+  @Test
   void afterATakeover_theOldOwnersCommitIsRefused() {
     long old = open();
     send(old, 1, claim());

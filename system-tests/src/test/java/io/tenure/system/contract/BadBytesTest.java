@@ -122,7 +122,11 @@ class BadBytesTest extends OnSharedCluster {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"GET / HTTP/1.1\r\n\r\n", "TENURE/99 future\n", "TENURE/1 stranger\nÿÿÿÿÿÿÿÿÿÿÿÿ"})
+      strings = {
+        "GET / HTTP/1.1\r\n\r\n",
+        "TENURE/99 future\n",
+        "TENURE/1-99 stranger\nÿÿÿÿÿÿÿÿÿÿÿÿ"
+      })
   void strangerTalksToTheNodeToNodePort_isCutOffAndHarmsNobody(String bytes) throws IOException {
     Name counter = Name.fresh("counter");
     Reply before = edge.send(add(counter, 1));

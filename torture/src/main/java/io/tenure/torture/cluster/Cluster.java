@@ -38,6 +38,7 @@ public final class Cluster implements AutoCloseable {
   private final Path logs;
   private final Path shim;
   private final Set<Node> lost = ConcurrentHashMap.newKeySet();
+  private volatile Optional<Credentials> credentials = Optional.empty();
 
   public Cluster(Path folder, Layout layout, Tuning tuning) throws IOException {
     this(folder, layout, tuning, Server.AS_BUILT);
@@ -66,6 +67,7 @@ public final class Cluster implements AutoCloseable {
   public Node add(String region, List<Role> roles) throws IOException {
     Node node = create(region + "-new-" + everyNode.size(), region, roles);
     node.addFlags(flags);
+    credentials.ifPresent(secure -> node.addFlags(secure.issueTo(node)));
     return node;
   }
 
@@ -98,6 +100,13 @@ public final class Cluster implements AutoCloseable {
   /** So many for each host and each edge that starts from now on, instead of one. */
   public void giveThreads(int threads) {
     addFlags(List.of("--host-threads=" + threads, "--edge-threads=" + threads));
+  }
+
+  /** Turns security on. Call it before any node starts. */
+  public void secure() {
+    var secure = new Credentials(Folders.emptied(homes.resolve("security")), server);
+    credentials = Optional.of(secure);
+    everyNode.forEach(node -> node.addFlags(secure.issueTo(node)));
   }
 
   /** The nodes that are not lost for good. */

@@ -62,6 +62,10 @@ public final class Node {
     return identity.region();
   }
 
+  List<Role> roles() {
+    return identity.roles();
+  }
+
   public boolean is(Role role) {
     return identity.roles().contains(role);
   }
