@@ -36,6 +36,15 @@ public record Responder(ReplicaContext seat, FailureLatch fuse, String peer, lon
     seat.send(peer, reply(callId, said));
   }
 
+  /** Refuses an append, and says where the two logs may meet. */
+  public void sendMismatch(Message refusal, RaftMessage.Conflict conflict) {
+    if (!fuse.isBlown()) {
+      RaftMessage.Builder message = reply(callId, refusal);
+      message.getReplyBuilder().setConflict(conflict);
+      seat.send(peer, message);
+    }
+  }
+
   @Override
   public String getRemoteAddress() {
     return peer;
