@@ -1,6 +1,5 @@
 package io.tenure.cluster;
 
-import io.tenure.wire.Role;
 import com.google.protobuf.Message;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -15,6 +14,7 @@ import io.tenure.wire.Report;
 import io.tenure.wire.ReportAnswer;
 import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
+import io.tenure.wire.Role;
 import io.tenure.wire.Vitals;
 import java.time.Duration;
 import java.util.Collection;
@@ -164,7 +164,8 @@ public final class Member implements Receiver {
 
   /** With certificates, a map from an edge or a host would be dropped. */
   private static boolean mayPassOnMap(NodeInfo node) {
-    return node.getRolesList().contains(Role.STORE) || node.getRolesList().contains(Role.COORDINATOR);
+    return node.getRolesList().contains(Role.STORE)
+        || node.getRolesList().contains(Role.COORDINATOR);
   }
 
   private void offerMap(Address to, long theirs) {

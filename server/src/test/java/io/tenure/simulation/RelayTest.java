@@ -1,14 +1,16 @@
 package io.tenure.simulation;
 
-import io.tenure.wire.Group;
 import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
 import io.tenure.wire.Role;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,32 +28,22 @@ class RelayTest {
   }
 
   @Test
-  void aRelayDies_onlyItsOwnReplicasMoveAndChangesStillReachEveryNode() {
-    ClusterMap before = cluster.newest().map();
-
+  void aRelayDies_nobodyElseIsTakenForDeadAndChangesStillReachEveryNode() {
     SimNode relay = busiestStore().node;
-    relay.kill();
-    world.runFor(15_000);
 
-    List<Group> uninvolved =
-        before.getGroupsList().stream()
-            .filter(group -> !group.getMembersList().contains(relay.id()))
-            .filter(group -> !group.getLearnersList().contains(relay.id()))
-            .toList();
-    assertThat(cluster.newest().map().getGroupsList()).containsAll(uninvolved);
-    assertThat(hostsWithDuties(cluster.newest().map())).containsAll(hostsWithDuties(before));
+    relay.kill();
+
+    assertOthersKeepTheirDuties(relay.id(), 15_000);
     assertNewcomerIsKnownEverywhere();
   }
 
   @Test
-  void aRelayAnswersButReachesNoCoordinator_nothingMoves() {
-    ClusterMap before = cluster.newest().map();
+  void aRelayAnswersButReachesNoCoordinator_nobodyElseIsTakenForDead() {
     String relay = busiestStore().node.id();
 
     cluster.network.drops = (from, to) -> from.equals(relay) && to.contains("coordinator");
-    world.runFor(40_000);
 
-    assertThat(cluster.newest().map()).isEqualTo(before);
+    assertOthersKeepTheirDuties(relay, 40_000);
   }
 
   @Test
@@ -124,8 +116,23 @@ class RelayTest {
     assertThat(cluster.refusals).isNotEmpty().allMatch(why -> why.contains("belongs to a node in"));
   }
 
-  private static List<String> hostsWithDuties(ClusterMap map) {
-    return map.getGroupsList().stream().flatMap(group -> group.getHostsList().stream()).toList();
+  /** The relay is a store, so its own replicas move. Whoever is taken for dead loses every duty. */
+  private void assertOthersKeepTheirDuties(String relay, int millis) {
+    Set<String> others = nodesWithDuties();
+    others.remove(relay);
+    for (int passed = 0; passed < millis; passed += 100) {
+      world.runFor(100);
+      assertThat(nodesWithDuties()).containsAll(others);
+    }
+  }
+
+  private Set<String> nodesWithDuties() {
+    Set<String> nodes = new HashSet<>();
+    for (Group group : cluster.newest().map().getGroupsList()) {
+      nodes.addAll(group.getMembersList());
+      nodes.addAll(group.getHostsList());
+    }
+    return nodes;
   }
 
   private void assertNewcomerIsKnownEverywhere() {

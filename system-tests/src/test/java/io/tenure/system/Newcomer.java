@@ -26,7 +26,9 @@ public final class Newcomer implements AutoCloseable {
   }
 
   public Newcomer with(String flag, String value) {
-    without(flag);
+    if (command.contains(flag)) {
+      without(flag);
+    }
     Collections.addAll(command, flag, value);
     return this;
   }
