@@ -39,6 +39,10 @@ final class KeyRecords {
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
   void add(String object, KeyRecord record, Lease.Builder lease) {
     String key = record.getKey();
+    int resultBytes = record.getValue().size();
+    if (resultBytes > Math.max(Keys.TINY_RESULT_BYTES, lease.getLargestResultBytes())) {
+      lease.setLargestResultBytes(resultBytes);
+    }
     long keyMillis = Keys.timeOf(key);
     long presentMillis =
         clock.getNowMillis() == 0
