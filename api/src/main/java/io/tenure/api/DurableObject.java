@@ -1,6 +1,7 @@
 package io.tenure.api;
 
 import io.tenure.api.spi.ObjectContext;
+import java.time.Instant;
 import java.util.Objects;
 
 /**
@@ -44,6 +45,24 @@ public abstract class DurableObject {
   /** This object's name, as callers give it. */
   protected final String name() {
     return context.name();
+  }
+
+  /** The time by the owner's clock. Tests can control this one, unlike {@link Instant#now}. */
+  protected final Instant now() {
+    return context.now();
+  }
+
+  /**
+   * A value or a secret that the host was given with {@code --config} or {@code --config-file}. If
+   * there is none of this name, the turn fails and says so.
+   */
+  protected final String config(String name) {
+    return context.config(name, null);
+  }
+
+  /** A value that the host was given, or the fallback if there is none of this name. */
+  protected final String config(String name, String fallback) {
+    return context.config(name, Objects.requireNonNull(fallback, "fallback"));
   }
 
   /**

@@ -27,7 +27,7 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
     return cluster.toPrettyString();
   }
 
-  String text(Duration startUp) {
+  String text(Duration startUp, String advice) {
     var table = new StringBuilder();
     for (NodeProcess each : processes) {
       DevNode node = each.node();
@@ -45,15 +45,12 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
         Tenure is ready, after %.1f s.
 
         %s
-        Try it:
-
-          curl %s/v1/objects/counter/visits/add -d '{"by": 1}'
-
+        %s
         State, logs and cluster.json are in %s. Ctrl-C stops the cluster.\
         """,
         startUp.toMillis() / 1000.0,
         table,
-        processes.getFirst().node().url(),
+        advice,
         folder.path());
   }
 }

@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,7 +23,8 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     showEndOfOptionsDelimiterInUsageHelp = true,
     description = {
-      "Starts a whole local cluster with the Quillroom types, and stops it on SIGINT or SIGTERM.",
+      "Starts a whole local cluster, with your application or else with the Quillroom types, and"
+          + " stops it on SIGINT or SIGTERM.",
       "Each of the regions a, b and c gets one process with every role, unless --edges, --hosts or"
           + " --stores asks for separate ones."
     })
@@ -29,7 +33,8 @@ public final class DevCommand implements Callable<Integer> {
       names = "--data",
       paramLabel = "DIR",
       description =
-          "State lives here, and a second start carries on from it (default: .tenure/dev).")
+          "State lives here, and a second start carries on from it (default: .tenure/dev, or"
+ + " .tenure/apps/NAME for --app NAME.jar).")
   Path data;
 
   @Option(
@@ -56,8 +61,7 @@ public final class DevCommand implements Callable<Integer> {
       description = "Round trips between regions a-b, a-c and b-c, like 30,80,150 (default: none).")
   String rtt = "0,0,0";
 
-  @Option(names = "--app", paramLabel = "JAR", description = "Your own object types, as well.")
-  List<Path> apps = new ArrayList<>();
+  @Mixin DevApp app = new DevApp();
 
   @Option(
       names = "--node-option",
@@ -106,17 +110,12 @@ public final class DevCommand implements Callable<Integer> {
 
   private NodeCommands plan(Layout layout) throws CannotStart {
     Path root = Path.of(System.getProperty("tenure.root", "")).toAbsolutePath().normalize();
-    var jars = new ArrayList<>(List.of(root.resolve("examples/quillroom/target/quillroom.jar")));
-    for (Path app : apps) {
-      Preflight.checkJar(app);
-      jars.add(app.toAbsolutePath().normalize());
-    }
     return new NodeCommands(
         root,
-        new DevFolder(data == null ? root.resolve(".tenure/dev") : data),
+        new DevFolder(data == null ? app.defaultFolder(root) : data),
         layout.nodes(port),
         RoundTrips.parse(rtt),
-        jars.stream().distinct().toList(),
+        app.hostFlags(root),
         jvmOptions,
         Stream.concat(nodeOptions.stream(), trailingNodeOptions.stream()).toList());
   }
@@ -133,8 +132,12 @@ public final class DevCommand implements Callable<Integer> {
     processes.awaitReady();
     var announcement = new Announcement(folder, processes.all(), commands.roundTrips());
     served = true;
+    if (app.isUsersOwn()) {
+      AppLogs.follow(processes.all(), out);
+    }
     folder.publish(announcement.json());
-    out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos)));
+    String advice = app.advice(commands.nodes().getFirst());
+    out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
     processes.reportDeaths();
     Thread.currentThread().join();
   }
@@ -143,7 +146,10 @@ public final class DevCommand implements Callable<Integer> {
   private void shutDown(NodeProcesses processes, DevFolder folder) {
     processes.stop();
     if (served) {
-      spec.commandLine().getOut().println("Stopped.");
+      // If nobody reads the output, the application's logs may have filled the pipe.
+      CompletableFuture.runAsync(() -> spec.commandLine().getOut().println("Stopped."))
+          .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+          .join();
       // A signal is how this command is meant to end, so it is no failure.
       Runtime.getRuntime().halt(0);
     }

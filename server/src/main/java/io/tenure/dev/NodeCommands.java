@@ -18,7 +18,7 @@ record NodeCommands(
     DevFolder folder,
     List<DevNode> nodes,
     RoundTrips roundTrips,
-    List<Path> apps,
+    List<String> hostFlags,
     List<String> jvmOptions,
     List<String> nodeOptions) {
 
@@ -66,7 +66,7 @@ record NodeCommands(
       Collections.addAll(flags, "--rtt", roundTrips.asNodeOption());
     }
     if (node.has("host")) {
-      apps.forEach(app -> Collections.addAll(flags, "--app", app.toString()));
+      flags.addAll(hostFlags);
     }
     if (node.has("coordinator")) {
       long stores = nodes.stream().filter(other -> other.has("store")).count();

@@ -7,6 +7,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
+import io.tenure.host.object.Activation;
 import io.tenure.host.object.Trials;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
@@ -105,7 +106,19 @@ public final class Host implements Receiver {
 
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
   public void dropInstances() {
-    residences.values().forEach(ShardClient::dropInstances);
+    residences.values().forEach(shard -> shard.forEachActivation(Activation::dropInstance));
+  }
+
+  /** Gives up every object as soon as its running call has ended, but keeps taking new ones. */
+  public void releaseObjects() {
+    residences.values().forEach(shard -> shard.forEachActivation(Host::retire));
+  }
+
+  /** One that is still being claimed has no instance yet, and has told no edge about its type. */
+  private static void retire(Activation activation) {
+    if (activation.isGranted()) {
+      activation.retire();
+    }
   }
 
   @Override

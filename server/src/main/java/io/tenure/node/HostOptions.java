@@ -5,14 +5,14 @@ import static io.tenure.node.NodeOptions.require;
 import io.tenure.host.lease.IdleRelease;
 import java.nio.file.Path;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What an operator can set on a host. */
 final class HostOptions {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  @Option(names = "--app", paramLabel = "JAR", description = "Host: a jar of object types.")
-  List<Path> apps = List.of();
+  @Mixin AppOptions app = new AppOptions();
 
   @Option(
       names = "--idle-release",

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +77,28 @@ final class HostRole {
       it.host().traffic().forEach((shard, calls) -> total.merge(shard, calls, Integer::sum));
     }
     return total;
+  }
+
+  /**
+   * Changes to another version of the application. Every object is released, and starts again from
+   * storage at its next call, as it does when it moves to another host. The loops stand still for
+   * the moment of the change, so that no call meant for the new version meets an old instance.
+   */
+  void deploy(Application next) {
+    var change = new Phaser(running.size() + 1);
+    for (Running it : running) {
+      it.loop()
+          .execute(
+              () -> {
+                change.arriveAndAwaitAdvance();
+                change.arriveAndAwaitAdvance();
+                it.host().releaseObjects();
+              });
+    }
+    change.arriveAndAwaitAdvance();
+    types.replaceWith(next);
+    change.arriveAndAwaitAdvance();
+    Application.forgetOldClasses();
   }
 
   private void reloadCode() {

@@ -35,6 +35,7 @@ final class Node implements NodeControls {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final HeapMonitor heap = HeapMonitor.watch();
+  private final AppReloader reloader;
   private final Optional<Application> application;
   private final DataFolder folder;
   private final SocketLoops sockets;
@@ -52,10 +53,8 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
-    application =
-        options.has(Role.HOST)
-            ? Optional.of(Application.load(options.host.apps))
-            : Optional.empty();
+    reloader = new AppReloader(options.host.app);
+    application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
     sockets = new SocketLoops(options);
     EventLoop links = sockets.links;
@@ -80,6 +79,7 @@ final class Node implements NodeControls {
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
     host = application.map(types -> new HostRole(options, wiring, types, heap));
+    host.ifPresent(role -> reloader.watch(role::deploy));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }

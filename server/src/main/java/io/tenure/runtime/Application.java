@@ -23,13 +23,17 @@ public final class Application {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
 
-  private final Map<String, ReloadableType> types = new HashMap<>();
+  /** It is replaced whole, and never changed once other threads can see it. */
+  private volatile Map<String, ReloadableType> types = new HashMap<>();
+
+  private Environment environment;
 
   /** Null if the classes did not come from jars. */
   private JarLoader loader;
 
-  private Application(List<Class<?>> classes, JarLoader loader) {
+  private Application(List<Class<?>> classes, JarLoader loader, Environment environment) {
     this.loader = loader;
+    this.environment = environment;
     for (Class<?> type : classes) {
       String name = typeName(type);
       ReloadableType other = types.put(name, new ReloadableType(inspect(name, type)));
@@ -47,7 +51,7 @@ public final class Application {
    *
    * @throws ApplicationException if they cannot be served
    */
-  public static Application load(List<Path> jars) {
+  public static Application load(List<Path> jars, Environment environment) {
     var loader = JarLoader.of(jars);
     var classes = new ArrayList<Class<?>>();
     for (String name : JarScan.objectClasses(jars)) {
@@ -57,12 +61,20 @@ public final class Application {
       throw new ApplicationException("no public class in " + jars + " extends DurableObject");
     }
     Codec.warmUp();
-    return new Application(classes, loader);
+    return new Application(classes, loader, environment);
+  }
+
+  public static Application load(List<Path> jars) {
+    return load(jars, Environment.EMPTY);
   }
 
   /** Serves classes that are loaded already, and whose loops therefore cannot be stopped. */
+  public static Application of(Environment environment, Class<?>... classes) {
+    return new Application(List.of(classes), null, environment);
+  }
+
   public static Application of(Class<?>... classes) {
-    return new Application(List.of(classes), null);
+    return of(Environment.EMPTY, classes);
   }
 
   public Optional<ObjectType> type(String name) {
@@ -86,6 +98,24 @@ public final class Application {
     OwnThreads.stopAllOf(old);
   }
 
+  /**
+   * Serves another version's types from now on, which may be more or fewer. As with {@link
+   * #reload}, the old classes' threads are stopped, and the caller has to drop their instances.
+   */
+  public synchronized void replaceWith(Application next) {
+    var merged = new HashMap<>(next.types);
+    types.forEach(
+        (name, kept) -> {
+          if (merged.containsKey(name)) {
+            kept.replaceWith(merged.put(name, kept).present());
+          }
+        });
+    types = merged;
+    environment = next.environment;
+    OwnThreads.stopAllOf(loader);
+    loader = next.loader;
+  }
+
   /** To be called after a reload, and again after each later use of the old classes. */
   public static void forgetOldClasses() {
     JsonMapping.VALUES.clearCaches();
@@ -105,12 +135,12 @@ public final class Application {
     return WORD_BOUNDARY.matcher(type.getSimpleName()).replaceAll("-").toLowerCase(Locale.ROOT);
   }
 
-  private static UserType inspect(String name, Class<?> type) {
+  private UserType inspect(String name, Class<?> type) {
     if (!DurableObject.class.isAssignableFrom(type)) {
       throw new ApplicationException(type.getName() + " does not extend DurableObject");
     }
     try {
-      return new UserType(name, type);
+      return new UserType(name, type, environment);
     } catch (LinkageError | TypeNotPresentException e) {
       throw new ApplicationException("cannot load " + type.getName() + ": " + e, e);
     }

@@ -17,6 +17,10 @@ final class ReloadableType implements ObjectType {
     return present.className();
   }
 
+  UserType present() {
+    return present;
+  }
+
   void replaceWith(UserType next) {
     present = next;
   }

@@ -14,6 +14,7 @@ import io.tenure.runtime.fields.StoredLog;
 import io.tenure.runtime.fields.StoredMap;
 import io.tenure.runtime.loading.JarLoader;
 import java.lang.reflect.Type;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -97,6 +98,20 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   @Override
   public String name() {
     return object.substring(object.indexOf('/') + 1);
+  }
+
+  @Override
+  public Instant now() {
+    return type.environment().clock().instant();
+  }
+
+  @Override
+  public String config(String name, String fallback) {
+    String value = type.environment().config().getOrDefault(name, fallback);
+    if (value == null) {
+      throw new Violation("nothing is configured under the name '" + Limits.shorten(name) + "'");
+    }
+    return value;
   }
 
   @Override

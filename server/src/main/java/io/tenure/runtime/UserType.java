@@ -20,13 +20,15 @@ import java.util.Set;
 /** One of the user's classes, inspected once. */
 final class UserType implements ObjectType {
   private final Class<?> type;
+  private final Environment environment;
   private final MethodHandle constructor;
   private final Map<String, UserMethod> methods = new HashMap<>();
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
   private final Fields fields = new Fields();
 
-  UserType(String name, Class<?> type) {
+  UserType(String name, Class<?> type, Environment environment) {
+    this.environment = environment;
     this.type = type;
     this.constructor = constructorOf(type);
     for (Method method : Signatures.callableMethods(type)) {
@@ -88,6 +90,10 @@ final class UserType implements ObjectType {
 
   Fields fields() {
     return fields;
+  }
+
+  Environment environment() {
+    return environment;
   }
 
   ClassLoader loader() {

@@ -4,6 +4,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import java.lang.reflect.Type;
+import java.time.Instant;
 import java.util.function.Supplier;
 
 /** The host's side of one {@link io.tenure.api.DurableObject}, which documents these methods. */
@@ -21,6 +22,11 @@ public interface ObjectContext {
   }
 
   String name();
+
+  Instant now();
+
+  /** A null fallback means that the value is required. */
+  String config(String name, String fallback);
 
   <T> Cell<T> cell(String name, Type type, T initial);
 

@@ -14,6 +14,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Suspended;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -218,9 +219,9 @@ public final class ShardClient {
     }
   }
 
-  public void dropInstances() {
+  public void forEachActivation(Consumer<Activation> action) {
     for (int part = 0; tenancy != null && part < Activations.PARTS; part++) {
-      tenancy.activations.copyOfPart(part).forEach(Activation::dropInstance);
+      tenancy.activations.copyOfPart(part).forEach(action);
     }
   }
 

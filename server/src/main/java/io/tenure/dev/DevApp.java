@@ -1,0 +1,93 @@
+package io.tenure.dev;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The application that {@code dev} runs: the user's own if there is one, and else Quillroom. */
+final class DevApp {
+  @Option(
+      names = "--app",
+      paramLabel = "JAR",
+      description =
+          "Your own object types, instead of Quillroom's. Their output is shown, and the jar is"
+              + " loaded again whenever it changes.")
+  List<Path> jars = new ArrayList<>();
+
+  @Option(
+      names = "--config",
+      paramLabel = "NAME=VALUE",
+      description = "A value that objects can read.")
+  List<String> config = new ArrayList<>();
+
+  @Option(
+      names = "--config-file",
+      paramLabel = "PATH",
+      description = "A file of NAME=VALUE lines, or a folder of files. Secrets belong here.")
+  List<Path> configFiles = new ArrayList<>();
+
+  boolean isUsersOwn() {
+    return !jars.isEmpty();
+  }
+
+  /** Each application has its own, or its counter would find the state of another's counter. */
+  Path defaultFolder(Path root) {
+    if (!isUsersOwn()) {
+      return root.resolve(".tenure/dev");
+    }
+    String name = String.valueOf(jars.getFirst().getFileName()).replaceFirst("\\.jar$", "");
+    return root.resolve(".tenure/apps").resolve(name);
+  }
+
+  List<String> hostFlags(Path root) throws CannotStart {
+    var flags = new ArrayList<String>();
+    for (Path jar : jars) {
+      Preflight.checkJar(jar);
+    }
+    jars.stream()
+        .map(DevApp::absolute)
+        .distinct()
+        .forEach(jar -> Collections.addAll(flags, "--app", jar));
+    if (isUsersOwn()) {
+      flags.add("--reload");
+    } else {
+      Path quillroom = root.resolve("examples/quillroom/target/quillroom.jar");
+      Collections.addAll(flags, "--app", quillroom.toString());
+    }
+    config.forEach(pair -> flags.add("--config=" + pair));
+    for (Path path : configFiles) {
+      if (!Files.isReadable(path)) {
+        throw new CannotStart("--config-file " + path + ": no such file, or it cannot be read");
+      }
+      Collections.addAll(flags, "--config-file", absolute(path));
+    }
+    return flags;
+  }
+
+  /** What to try first, once the cluster serves. */
+  String advice(DevNode edge) {
+    if (isUsersOwn()) {
+      return """
+      Call your objects with
+
+        curl %s/v1/objects/TYPE/NAME/METHOD -d '{"argument": 1}'
+
+      What they print appears below. Rebuild the jar, and it is loaded again.
+      """
+          .formatted(edge.url());
+    }
+    return """
+    Try it:
+
+      curl %s/v1/objects/counter/visits/add -d '{"by": 1}'
+    """
+        .formatted(edge.url());
+  }
+
+  private static String absolute(Path path) {
+    return path.toAbsolutePath().normalize().toString();
+  }
+}
