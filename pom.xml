@@ -21,6 +21,7 @@
     <module>examples/mill</module>
     <module>server</module>
     <module>clients/java</module>
+    <module>junit</module>
     <module>tools</module>
     <module>testkit</module>
     <module>bench</module>

@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>tenure-tools</artifactId>
-  <description>The commands for an application's author, such as call and watch.</description>
+  <description>The commands for an application's author, such as new, call and watch.</description>
 
   <properties>
     <main.class>io.tenure.tools.Main</main.class>
@@ -23,6 +23,20 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <!-- Has the jars that a new project gets built first, and puts none of them within reach. -->
+    <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-junit</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 

@@ -34,7 +34,7 @@ public final class DevCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description =
           "State lives here, and a second start carries on from it (default: .tenure/dev, or"
- + " .tenure/apps/NAME for --app NAME.jar).")
+              + " .tenure/apps/NAME for --app NAME.jar).")
   Path data;
 
   @Option(

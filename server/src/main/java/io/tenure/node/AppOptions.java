@@ -29,7 +29,8 @@ final class AppOptions {
 
   @Option(
       names = "--reload",
-      description = "Host: load the jars and configuration again when they change. For development.")
+      description =
+          "Host: load the jars and configuration again when they change. For development.")
   boolean reloads;
 
   Environment readEnvironment() {

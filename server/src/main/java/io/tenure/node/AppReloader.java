@@ -90,7 +90,8 @@ final class AppReloader {
       try {
         next = load();
       } catch (RuntimeException e) {
-        log.warn("The earlier version keeps running, because the new one fails: {}", e.getMessage());
+        log.warn(
+            "The earlier version keeps running, because the new one fails: {}", e.getMessage());
         return;
       }
       deploy.accept(next);

@@ -3,8 +3,6 @@ package io.tenure.node;
 import static io.tenure.node.NodeOptions.require;
 
 import io.tenure.host.lease.IdleRelease;
-import java.nio.file.Path;
-import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

@@ -130,7 +130,8 @@ final class NodeOptions {
     require(
         !has(Role.COORDINATOR) || seeds.size() >= 3,
         "a cluster needs three regions: --seeds must name a coordinator in each");
-    require(!has(Role.HOST) || !host.app.jars.isEmpty(), "a host needs object types: give --app JAR");
+    require(
+        !has(Role.HOST) || !host.app.jars.isEmpty(), "a host needs object types: give --app JAR");
     require(cores > 0, "--cores must be positive");
     originPolicy();
     edge.check();

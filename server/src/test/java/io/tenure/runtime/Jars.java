@@ -12,14 +12,14 @@ import java.util.List;
 import java.util.spi.ToolProvider;
 
 /** Builds jars with the JDK's tools, as an author would. */
-final class Jars {
+public final class Jars {
   private static final String IMPORTS =
       "import io.tenure.api.*; import java.util.*; import java.util.concurrent.*;\n";
 
   private Jars() {}
 
   /** Compiles the text as the members of a class, so that one text can hold several types. */
-  static Path compile(Path folder, String outerClass, String members, String... javacOptions)
+  public static Path compile(Path folder, String outerClass, String members, String... javacOptions)
       throws IOException {
     return pack(classes(folder, outerClass, members, javacOptions), folder);
   }

@@ -9,7 +9,7 @@ public final class TestObject {
   final ObjectType.Instance instance;
   MemoryState state = new MemoryState();
 
-  TestObject(ObjectType type) {
+  public TestObject(ObjectType type) {
     instance = type.newInstance("room/lobby");
   }
 
@@ -59,7 +59,7 @@ public final class TestObject {
     return ((Outcome.Returned) outcome).json().toStringUtf8().replace('"', '\'');
   }
 
-  String call(String method) {
+  public String call(String method) {
     return call(method, "");
   }
 }

@@ -13,7 +13,7 @@ public final class Clusters {
   public static final String SEPARATE_ROLES = "--hosts=1";
 
   /** These JVMs live too briefly to repay the optimising compiler, and many run at once. */
-  private static final List<String> SMALL_JVMS =
+  public static final List<String> SMALL_JVMS =
       List.of(
           "--jvm-option=-XX:TieredStopAtLevel=1",
           "--jvm-option=-Xmx1g",

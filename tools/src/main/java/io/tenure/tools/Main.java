@@ -8,7 +8,7 @@ import picocli.CommandLine.ScopeType;
 /** Runs one of the commands. */
 @Command(
     name = "tenure",
-    subcommands = {CallCommand.class, WatchCommand.class})
+    subcommands = {NewCommand.class, CallCommand.class, WatchCommand.class})
 public final class Main {
   @Option(
       names = {"-h", "--help"},

@@ -1,2 +1,5 @@
-/** The commands for an application's author. They reach a cluster only through the Java client. */
+/**
+ * The commands for an application's author. Those that reach a cluster do so through the Java
+ * client.
+ */
 package io.tenure.tools;

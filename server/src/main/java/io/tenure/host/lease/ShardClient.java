@@ -14,9 +14,9 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Suspended;
 import java.time.Duration;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

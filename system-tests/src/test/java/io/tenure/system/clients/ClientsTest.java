@@ -12,6 +12,7 @@ import io.tenure.client.RemoteObject;
 import io.tenure.client.Subscription;
 import io.tenure.client.TenureClient;
 import io.tenure.system.Clusters;
+import io.tenure.system.Markdown;
 import io.tenure.system.NodeJs;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Cluster;
@@ -42,6 +43,8 @@ import org.junit.jupiter.api.Test;
 
 @Order(2)
 class ClientsTest {
+  private static final String DOCS = "docs/clients.md";
+
   record Receipt(long seq) {}
 
   record Post(String text) {}
@@ -217,6 +220,53 @@ class ClientsTest {
       assertCommand(3, "repeat it with --key ", "call", room, "post", "text=x", "--timeout=2");
     } finally {
       edgeOf("a").thaw();
+    }
+  }
+
+  @Test
+  void javaAndShellExamplesInTheDocsAreRun_theySucceed() throws IOException {
+    int port = edges.getFirst().getPort();
+    Path folder = Files.createDirectories(cluster.folder().resolve("example"));
+    Files.writeString(folder.resolve("Example.java"), Markdown.firstBlock(DOCS, "java", port));
+    String classPath = "clients/java/target/tenure-client.jar:junit/target/lib/*";
+
+    assertScript(
+        """
+        "$JAVA_HOME/bin/javac" -parameters -cp '%2$s' '%1$s/Example.java'
+        "$JAVA_HOME/bin/java" -cp '%2$s:%1$s' Example
+        """
+            .formatted(folder, classPath),
+        "[Post[text=hello]]\nhello\n");
+    assertScript(Markdown.firstBlock(DOCS, "sh", port), "\"t\":\"event\"");
+  }
+
+  @Test
+  void typeScriptExamplesInTheDocsAreRun_theyCompileAndSucceed() throws IOException {
+    int port = edges.getFirst().getPort();
+    Path folder = NodeJs.prepare(TypeScriptPackageTest.FOLDER).resolve("target");
+    Files.createDirectories(folder);
+    Files.writeString(folder.resolve("docs.ts"), Markdown.firstBlock(DOCS, "ts", port));
+    Files.writeString(
+        folder.resolve("readme.js"),
+        Markdown.firstBlock(TypeScriptPackageTest.FOLDER + "/README.md", "js", port));
+
+    assertScript(
+        """
+        cd '%s'
+        ../node_modules/.bin/tsc --ignoreConfig --strict --module nodenext docs.ts
+        node readme.js
+        node docs.js
+        """
+            .formatted(folder),
+        "rejected\nhello\n");
+  }
+
+  private void assertScript(String script, String output) {
+    String setUp = "export TENURE_EDGES=" + edges.getFirst() + "\n";
+    Path log = cluster.folder().resolve("examples.log");
+    try (Program shell = Program.start(log, List.of("sh", "-ec", setUp + script))) {
+      assertThat(shell.awaitExit()).as(shell.output()).isZero();
+      assertThat(shell.output()).contains(output);
     }
   }
 

@@ -1,0 +1,85 @@
+package io.tenure.junit;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.TurnState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** An object's durable state. A turn changes it in place, and is then committed or rolled back. */
+final class MemoryState implements TurnState {
+  private final NavigableMap<ByteString, ByteString> entries =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private final List<ByteString> events = new ArrayList<>();
+
+  /** What each key that the turn has changed held before; null if it held nothing. */
+  private final Map<ByteString, ByteString> undo = new HashMap<>();
+
+  private int committedEvents;
+
+  MemoryState copy() {
+    var copy = new MemoryState();
+    copy.entries.putAll(entries);
+    copy.events.addAll(events);
+    copy.commit();
+    return copy;
+  }
+
+  List<ByteString> events() {
+    return List.copyOf(events);
+  }
+
+  void commit() {
+    undo.clear();
+    committedEvents = events.size();
+  }
+
+  void rollBack() {
+    undo.forEach((key, before) -> entries.compute(key, (_, _) -> before));
+    undo.clear();
+    events.subList(committedEvents, events.size()).clear();
+  }
+
+  @Override
+  public ByteString get(ByteString key) {
+    return entries.get(key);
+  }
+
+  @Override
+  public List<Map.Entry<ByteString, ByteString>> range(
+      ByteString from, ByteString to, int limit, boolean downwards) {
+    var range = entries.subMap(from, true, to, false);
+    return (downwards ? range.descendingMap() : range)
+        .entrySet().stream().limit(limit).map(Map.Entry::copyOf).toList();
+  }
+
+  @Override
+  public void put(ByteString key, ByteString value) {
+    remember(key, entries.put(key, value));
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    remember(key, entries.remove(key));
+  }
+
+  private void remember(ByteString key, ByteString before) {
+    if (!undo.containsKey(key)) {
+      undo.put(key, before);
+    }
+  }
+
+  @Override
+  public long emit(ByteString json) {
+    events.add(json);
+    return events.size();
+  }
+
+  @Override
+  public long lastEvent() {
+    return events.size();
+  }
+}

@@ -1,0 +1,149 @@
+package io.tenure.junit;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.Json;
+import io.tenure.api.Presence;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+
+/** Does for one object what its hosts and its shard do on a cluster: one turn at a time. */
+final class SimulatedOwner {
+  /** What a frozen owner still has in memory. */
+  private record StaleCopy(ObjectType.Instance instance, MemoryState state) {}
+
+  private final ObjectType type;
+  private final String object;
+  private final IntSupplier runsPerTurn;
+  private final List<String> sockets = new ArrayList<>();
+  private MemoryState state = new MemoryState();
+  private long socketCount;
+
+  /** Null while the object is not active. */
+  private ObjectType.Instance instance;
+
+  /** Null except while a frozen owner is about to run its turn. */
+  private StaleCopy waking;
+
+  SimulatedOwner(ObjectType type, String name, IntSupplier runsPerTurn) {
+    this.type = type;
+    this.object = "test/" + name;
+    this.runsPerTurn = runsPerTurn;
+  }
+
+  synchronized Outcome call(String method, String json) {
+    if (!type.methods().contains(method)) {
+      return new Outcome.BadArguments(
+          "there is no method '%s'; there are %s".formatted(method, new TreeSet<>(type.methods())));
+    }
+    var arguments = new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false);
+    if (waking != null) {
+      waking.instance.run(method, arguments, waking.state);
+      waking = null;
+    }
+    activate();
+    return runTurn(method, arguments);
+  }
+
+  synchronized List<ByteString> events() {
+    return state.events();
+  }
+
+  synchronized String connect() {
+    activate();
+    String id = "%016x".formatted(++socketCount);
+    sockets.add(id);
+    tell(new Presence(false, List.of(id), List.of(), sockets.size()));
+    return id;
+  }
+
+  synchronized void disconnect(String id) {
+    if (!sockets.remove(id)) {
+      throw new IllegalArgumentException("no socket with the id " + id + " is open");
+    }
+    tell(new Presence(false, List.of(), List.of(id), sockets.size()));
+  }
+
+  synchronized void crash() {
+    instance = null;
+    if (!sockets.isEmpty()) {
+      // Their edges subscribe again at once, which activates the object elsewhere.
+      activate();
+    }
+  }
+
+  synchronized <R> FrozenOwner<R> freezeDuring(Supplier<R> call) {
+    activate();
+    var stale = new StaleCopy(instance, state.copy());
+    var isThawed = new AtomicBoolean();
+    crash();
+    return () -> {
+      if (isThawed.getAndSet(true)) {
+        throw new IllegalStateException("this owner has been thawed already");
+      }
+      return wake(stale, call);
+    };
+  }
+
+  private synchronized <R> R wake(StaleCopy stale, Supplier<R> call) {
+    waking = stale;
+    try {
+      R result = call.get();
+      if (waking != null) {
+        throw new IllegalStateException("the code that was given made no call to this object");
+      }
+      return result;
+    } finally {
+      waking = null;
+    }
+  }
+
+  synchronized void forgetEverything() {
+    state = new MemoryState();
+    instance = null;
+    sockets.clear();
+  }
+
+  private void activate() {
+    if (instance == null) {
+      instance = type.newInstance(object);
+      tell(new Presence(true, List.of(), List.of(), 0));
+      if (!sockets.isEmpty()) {
+        tell(new Presence(false, sockets, List.of(), sockets.size()));
+      }
+    }
+  }
+
+  /** A cluster only logs the failure of a hook, but a test should not pass over it. */
+  private void tell(Presence change) {
+    if (type.hasPresenceHook()) {
+      var json = ByteString.copyFromUtf8(Json.of(Map.of("change", change)).toString());
+      Outcome outcome = runTurn(ObjectType.PRESENCE_HOOK, new Arguments(json, false));
+      if (outcome instanceof Outcome.Failed failed) {
+        throw new ObjectFailedException(failed.detail());
+      }
+    }
+  }
+
+  private Outcome runTurn(String method, Arguments arguments) {
+    for (int run = 1; run < runsPerTurn.getAsInt(); run++) {
+      instance.run(method, arguments, state);
+      state.rollBack();
+      instance = type.newInstance(object);
+    }
+    Outcome outcome = instance.run(method, arguments, state);
+    if (outcome instanceof Outcome.Returned) {
+      state.commit();
+    } else {
+      state.rollBack();
+    }
+    return outcome;
+  }
+}

@@ -1,0 +1,115 @@
+package io.tenure.junit;
+
+import io.tenure.api.DurableObject;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.Environment;
+import io.tenure.runtime.ObjectType;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Runs objects inside a test's own process. Each test starts with no objects.
+ *
+ * {@snippet :
+ * @RegisterExtension final TenureExtension tenure = new TenureExtension();
+ *
+ * @Test
+ * void totalSurvivesACrash() {
+ *   var counter = tenure.object(Counter.class, "visits");
+ *   counter.call(Counter::add, 5L);
+ *   counter.crashOwner();
+ *   assertEquals(5, counter.call(Counter::get));
+ * }
+ * }
+ *
+ * <p><b>Every turn is run twice, on purpose.</b> The first run is thrown away, and the second is on
+ * a new instance. A cluster does that only now and then. Doing it always exposes code that keeps
+ * its state in plain fields, or that acts on the outside world from inside a turn.
+ *
+ * <p>Settings that are made before a test starts hold for every test. Those made during a test, or
+ * in its {@code BeforeEach} methods, end with it.
+ */
+public final class TenureExtension implements BeforeEachCallback, AfterEachCallback {
+  private record Settings(Map<String, String> config, Instant now, int runsPerTurn) {}
+
+  private record Id(Class<?> type, String name) {}
+
+  private final Map<String, String> config = new ConcurrentHashMap<>();
+  private final Map<Class<?>, ObjectType> types = new HashMap<>();
+  private final Map<Id, TestObject<?>> objects = new HashMap<>();
+  private volatile Instant now = Instant.parse("2030-01-01T00:00:00Z");
+  private volatile int runsPerTurn = 2;
+  private Settings beforeTest;
+
+  /** Returns the object of this class and name, which exists from its first use. */
+  @SuppressWarnings("unchecked")
+  public synchronized <T extends DurableObject> TestObject<T> object(Class<T> type, String name) {
+    return (TestObject<T>)
+        objects.computeIfAbsent(
+            new Id(type, name),
+            _ -> {
+              ObjectType loaded = types.computeIfAbsent(type, this::load);
+              return new TestObject<>(type, new SimulatedOwner(loaded, name, () -> runsPerTurn));
+            });
+  }
+
+  private ObjectType load(Class<?> type) {
+    var application = Application.of(new Environment(config, this::now), type);
+    return application.type(application.typeNames().iterator().next()).orElseThrow();
+  }
+
+  /** Sets what objects get from {@code config(name)}. */
+  public TenureExtension config(String name, String value) {
+    config.put(name, value);
+    return this;
+  }
+
+  /** Sets how often each turn is run. With 1, an instance lasts until a turn throws or a crash. */
+  public TenureExtension runsPerTurn(int runs) {
+    if (runs < 1) {
+      throw new IllegalArgumentException("a turn has to run at least once");
+    }
+    runsPerTurn = runs;
+    return this;
+  }
+
+  /**
+   * What objects get from {@code now()}. The clock starts at 2030-01-01T00:00Z and stands still.
+   */
+  public Instant now() {
+    return now;
+  }
+
+  /** Sets the clock. It may go back, as it can when an object moves to another machine. */
+  public synchronized TenureExtension setTime(Instant time) {
+    now = time;
+    return this;
+  }
+
+  /** Moves the clock forward. */
+  public synchronized void advance(Duration time) {
+    setTime(now.plus(time));
+  }
+
+  @Override
+  public synchronized void beforeEach(ExtensionContext context) {
+    beforeTest = new Settings(Map.copyOf(config), now, runsPerTurn);
+  }
+
+  @Override
+  public synchronized void afterEach(ExtensionContext context) {
+    objects.values().forEach(TestObject::forgetEverything);
+    if (beforeTest != null) {
+      config.clear();
+      config.putAll(beforeTest.config);
+      now = beforeTest.now;
+      runsPerTurn = beforeTest.runsPerTurn;
+    }
+  }
+}

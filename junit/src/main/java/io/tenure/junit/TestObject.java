@@ -1,0 +1,153 @@
+package io.tenure.junit;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.DurableObject;
+import io.tenure.api.Json;
+import io.tenure.api.Rejected;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.Outcome;
+import java.io.Serializable;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * One object under test. Arguments and results pass through JSON, as they do for a real caller.
+ *
+ * <p>A call that the object refuses throws its {@link Rejected}. One whose code fails throws an
+ * {@link ObjectFailedException}. Either way its writes and events are rolled back.
+ */
+@SuppressWarnings({"FunctionalInterfaceClash", "TypeParameterUnusedInFormals"})
+public final class TestObject<T extends DurableObject> {
+  private final Class<T> type;
+  private final SimulatedOwner owner;
+
+  TestObject(Class<T> type, SimulatedOwner owner) {
+    this.type = type;
+    this.owner = owner;
+  }
+
+  /** Calls a method by its name, as a client does. It suits any number of arguments. */
+  public Json call(String method, Map<String, ?> arguments) {
+    return decode(run(method, arguments), Json.class);
+  }
+
+  /** Calls the method that a reference names, as in {@code call(Counter::get)}. */
+  public <R> R call(MethodReferences.Returning0<T, R> method) {
+    return invoke(method);
+  }
+
+  public void call(MethodReferences.Void0<T> method) {
+    invoke(method);
+  }
+
+  public <A, R> R call(MethodReferences.Returning1<T, A, R> method, A a) {
+    return invoke(method, a);
+  }
+
+  public <A> void call(MethodReferences.Void1<T, A> method, A a) {
+    invoke(method, a);
+  }
+
+  public <A, B, R> R call(MethodReferences.Returning2<T, A, B, R> method, A a, B b) {
+    return invoke(method, a, b);
+  }
+
+  public <A, B> void call(MethodReferences.Void2<T, A, B> method, A a, B b) {
+    invoke(method, a, b);
+  }
+
+  public <A, B, C, R> R call(MethodReferences.Returning3<T, A, B, C, R> method, A a, B b, C c) {
+    return invoke(method, a, b, c);
+  }
+
+  public <A, B, C> void call(MethodReferences.Void3<T, A, B, C> method, A a, B b, C c) {
+    invoke(method, a, b, c);
+  }
+
+  /** All the events that the object has emitted, oldest first. */
+  public <E> List<E> events(Class<E> eventType) {
+    return owner.events().stream().map(json -> this.<E>decode(json, eventType)).toList();
+  }
+
+  /** Opens a socket on the object, tells its {@code onPresence}, and returns the socket's id. */
+  public String connect() {
+    return owner.connect();
+  }
+
+  /** Closes the socket, and tells the object's {@code onPresence}. */
+  public void disconnect(String socketId) {
+    owner.disconnect(socketId);
+  }
+
+  /**
+   * Ends the object's owner between two calls. The next owner has only the durable state, and hears
+   * again of the sockets that are open. Static fields survive here, though not on a cluster.
+   */
+  public void crashOwner() {
+    owner.crash();
+  }
+
+  /**
+   * Makes a call whose owner crashes after running the turn, but before saving it. The call is
+   * retried at the next owner, as an edge would do, and its result there is returned.
+   */
+  public <R> R crashOwnerDuring(Supplier<R> call) {
+    return freezeOwnerDuring(call).thaw();
+  }
+
+  /** The same, for a call that returns nothing. */
+  public void crashOwnerDuring(Runnable call) {
+    freezeOwnerDuring(call).thaw();
+  }
+
+  /**
+   * Freezes the owner just as it starts this call's turn. A new owner takes over, and serves the
+   * calls that the test makes from now on. See {@link FrozenOwner#thaw} for what happens next.
+   */
+  public <R> FrozenOwner<R> freezeOwnerDuring(Supplier<R> call) {
+    return owner.freezeDuring(call);
+  }
+
+  /** The same, for a call that returns nothing. */
+  public FrozenOwner<Void> freezeOwnerDuring(Runnable call) {
+    return owner.freezeDuring(
+        () -> {
+          call.run();
+          return null;
+        });
+  }
+
+  void forgetEverything() {
+    owner.forgetEverything();
+  }
+
+  private <R> R invoke(Serializable reference, Object... values) {
+    Method method = MethodReferences.resolve(reference, type);
+    var arguments = new LinkedHashMap<String, Object>();
+    for (int i = 0; i < values.length; i++) {
+      arguments.put(method.getParameters()[i].getName(), values[i]);
+    }
+    ByteString result = run(method.getName(), arguments);
+    return method.getReturnType() == void.class
+        ? null
+        : decode(result, method.getGenericReturnType());
+  }
+
+  private ByteString run(String method, Map<String, ?> arguments) {
+    return switch (owner.call(method, JsonMapping.VALUES.writeValueAsString(arguments))) {
+      case Outcome.Returned returned -> returned.json();
+      case Outcome.Rejected rejected -> throw new Rejected(rejected.detail());
+      case Outcome.BadArguments bad -> throw new IllegalArgumentException(bad.detail());
+      case Outcome.Failed failed -> throw new ObjectFailedException(failed.detail());
+      case Outcome.Harmed harmed -> throw new ObjectFailedException(harmed.detail());
+    };
+  }
+
+  private <R> R decode(ByteString json, Type as) {
+    return JsonMapping.VALUES.readValue(json.toStringUtf8(), JsonMapping.VALUES.constructType(as));
+  }
+}

@@ -1,0 +1,128 @@
+package io.tenure.tools;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import javax.lang.model.SourceVersion;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "new",
+    description =
+        "Makes a Maven project with one object type and its test, ready to build and run.")
+final class NewCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FOLDER", description = "A new or empty folder. It names the project.")
+  Path given;
+
+  @Option(
+      names = "--package",
+      paramLabel = "NAME",
+      description = "The Java package. Default: made from the project's name.")
+  String javaPackage;
+
+  private final Path root = Path.of(System.getProperty("tenure.root", "")).toAbsolutePath();
+  private Path folder;
+  private String name;
+
+  @Override
+  public Integer call() {
+    folder = given.toAbsolutePath().normalize();
+    name = String.valueOf(folder.getFileName()).replaceAll("[^A-Za-z0-9._-]+", "-");
+    javaPackage = javaPackage == null ? packageFor(name) : javaPackage;
+    try {
+      if (!SourceVersion.isName(javaPackage)) {
+        return fail(javaPackage + " is not the name of a Java package");
+      }
+      if (!isNewOrEmpty(folder)) {
+        return fail(given + " exists already, and is not an empty folder");
+      }
+      writeSources();
+      copyJars();
+    } catch (IOException e) {
+      return fail("cannot make the project: " + e);
+    }
+    System.out.printf(
+        """
+        Made the project %s. Build it and run it:
+
+          cd %s
+          mvn package
+          %s dev --app target/%s.jar
+        """,
+        name, forShell(given), forShell(root.resolve("tenure")), name);
+    return 0;
+  }
+
+  private static String packageFor(String project) {
+    String letters = project.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "");
+    return SourceVersion.isName(letters) && !letters.equals("java") ? letters : "app" + letters;
+  }
+
+  /** A new Git repository counts as empty. */
+  private static boolean isNewOrEmpty(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return Files.notExists(folder);
+    }
+    try (var entries = Files.list(folder)) {
+      return entries.allMatch(entry -> entry.endsWith(".git"));
+    }
+  }
+
+  private void writeSources() throws IOException {
+    String packagePath = javaPackage.replace('.', '/');
+    write("pom.xml", "pom.xml");
+    write("README.md", "README.md");
+    write("gitignore", ".gitignore");
+    write("Counter.java", "src/main/java/" + packagePath + "/Counter.java");
+    write("CounterTest.java", "src/test/java/" + packagePath + "/CounterTest.java");
+  }
+
+  private void write(String template, String target) throws IOException {
+    try (InputStream in = NewCommand.class.getResourceAsStream("template/" + template + ".txt")) {
+      String text = new String(in.readAllBytes(), UTF_8);
+      Path file = folder.resolve(target);
+      Files.createDirectories(file.getParent());
+      Files.writeString(file, text.replace("{{name}}", name).replace("{{package}}", javaPackage));
+    }
+  }
+
+  /** Each jar's manifest names the libraries that it needs, by their paths under {@code lib}. */
+  private void copyJars() throws IOException {
+    Path jars = folder.resolve(".tenure-jars");
+    Files.createDirectories(jars.resolve("lib"));
+    Path extension = root.resolve("junit/target/tenure-junit.jar");
+    for (Path jar :
+        List.of(
+            root.resolve("api/target/tenure-api.jar"),
+            root.resolve("clients/java/target/tenure-client.jar"),
+            extension)) {
+      Files.copy(jar, jars.resolve(jar.getFileName()));
+    }
+    try (var jar = new JarFile(extension.toFile())) {
+      String classPath = jar.getManifest().getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
+      for (String library : classPath.split(" ", -1)) {
+        Files.copy(extension.resolveSibling(library), jars.resolve(library));
+      }
+    }
+  }
+
+  private static String forShell(Path path) {
+    String text = path.toString();
+    return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+
+  private static int fail(String why) {
+    System.err.println("tenure new: " + why);
+    return 1;
+  }
+}
