@@ -35,7 +35,8 @@ final class Terminals implements AutoCloseable {
       if (expected.isEmpty()) {
         assertThat(status).as(story).isZero();
       }
-      expected.forEach(line -> assertThat(program.output()).as(story).containsPattern(asLine(line)));
+      expected.forEach(
+          line -> assertThat(program.output()).as(story).containsPattern(asLine(line)));
     }
   }
 

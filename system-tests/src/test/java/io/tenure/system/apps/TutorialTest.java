@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.system.Markdown;
+import io.tenure.testkit.Folders;
 import io.tenure.testkit.Json;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Ports;
-import java.time.OffsetDateTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Order;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Order(2)
 class TutorialTest {
+  private static final List<String> NODES = List.of("a-node-1", "b-node-1", "c-node-1");
   private static final Pattern SOURCE_FILE = Pattern.compile("`(src/[\\w/]+\\.java)`:\\s*$");
 
   private final Path data = Clusters.emptyFolder("tutorial");
@@ -44,6 +46,10 @@ class TutorialTest {
         follow(block);
       }
       runTheReferencesExample();
+    } finally {
+      // The logs stay, for whoever has to explain a failure; the data, which is large, goes.
+      NODES.forEach(node -> Folders.emptied(data.resolve(node)));
+      Folders.emptied(data.resolve("node-scratch"));
     }
   }
 
@@ -69,7 +75,8 @@ class TutorialTest {
       terminals.prepare(command);
     } else if (command.startsWith("tenure dev")) {
       String smallJvms = String.join(" ", Clusters.SMALL_JVMS);
-      terminals.leaveRunning("%s --data '%s' --port %d %s".formatted(command, data, port, smallJvms));
+      terminals.leaveRunning(
+          "%s --data '%s' --port %d %s".formatted(command, data, port, smallJvms));
       terminals.await(expected);
     } else if (command.startsWith("tenure watch")) {
       terminals.leaveRunning(command);
@@ -86,12 +93,12 @@ class TutorialTest {
   }
 
   /**
-   * A second is enough for a reader, but not for a busy machine. A host has seen the jar once it has
-   * reported a reload after the jar was written.
+   * A second is enough for a reader, but not for a busy machine. A host has seen the jar once it
+   * has reported a reload after the jar was written.
    */
   private void awaitLatestJar() throws IOException {
     var built = Files.getLastModifiedTime(project.resolve("target/auction.jar")).toInstant();
-    for (String node : List.of("a-node-1", "b-node-1", "c-node-1")) {
+    for (String node : NODES) {
       Patience.await("a reload on " + node)
           .until(
               () ->
@@ -108,8 +115,7 @@ class TutorialTest {
     Files.writeString(
         project.resolve("src/main/java/TodoList.java"), Markdown.firstBlock(page, "java", port));
     terminals.run("mvn --quiet package -DskipTests", List.of());
-    terminals.await(
-        List.of("b-node-1 | Reloaded…todo-list]", "c-node-1 | Reloaded…todo-list]"));
+    terminals.await(List.of("b-node-1 | Reloaded…todo-list]", "c-node-1 | Reloaded…todo-list]"));
     follow(new Markdown.Block("", "console", Markdown.firstBlock(page, "console", port + 1)));
   }
 
