@@ -35,7 +35,11 @@ class StaleEpochTest {
             NoLeaseCheck.class);
     try (Cluster cluster =
         Clusters.startIn(
-            folder, Clusters.SEPARATE_ROLES, "--app=" + app, "--jvm-option=-javaagent:" + agent)) {
+            folder,
+            Clusters.SEPARATE_ROLES,
+            "--app=" + app,
+            "--app=examples/quillroom/target/quillroom.jar",
+            "--jvm-option=-javaagent:" + agent)) {
       Name tally = Name.fresh("tally");
       Client edge = cluster.edge("a");
       Reply old = edge.insist(add(tally, 1).withKey(Keys.timed()));
