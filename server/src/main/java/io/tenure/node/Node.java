@@ -36,6 +36,7 @@ final class Node implements NodeControls {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final HeapMonitor heap = HeapMonitor.watch();
+  private final AppReloader reloader;
   private final Optional<Application> application;
   private final NodeSecurity security;
   private final DataFolder folder;
@@ -55,10 +56,8 @@ final class Node implements NodeControls {
     }
     NodeInfo self = options.self();
     security = new NodeSecurity(options.security, self, meters);
-    application =
-        options.has(Role.HOST)
-            ? Optional.of(Application.load(options.host.apps))
-            : Optional.empty();
+    reloader = new AppReloader(options.host.app);
+    application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
     sockets = new SocketLoops(options);
     EventLoop links = sockets.links;
@@ -84,6 +83,7 @@ final class Node implements NodeControls {
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
     host = application.map(types -> new HostRole(options, wiring, types, heap));
+    host.ifPresent(role -> reloader.watch(role::deploy));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
