@@ -66,7 +66,7 @@ short firstLog[LAST_TERM + 1]; /* what each term's leader started from, with its
 
 byte restarted = NOBODY, heard, fencedTerm;
 bool admitted = true;
-short floor;
+short floor, highestHeard, heardFromPartial[2];
 
 #define takesPart(r) (r != restarted || admitted)
 #define mayStand(r) (r != restarted || admitted && floor == 0)
@@ -87,14 +87,21 @@ inline dropFloorIfReached() {
 #define onAnswer(peer) d_step { \
     !admitted && peer != restarted && !has(heard, peer) -> \
     printf("%d hears %d: term %d, log %o\n", restarted, peer, term[peer], log[peer]); \
-    heard = heard | only(peer); floor = max(floor, log[peer]); fencedTerm = max(fencedTerm, term[peer]) }
+    heard = heard | only(peer); highestHeard = max(highestHeard, log[peer]); \
+    floor = (peer < LEAVING -> max(floor, log[peer]) : floor); \
+    heardFromPartial[peer % 2] = (peer < LEAVING -> heardFromPartial[peer % 2] : log[peer]); \
+    fencedTerm = max(fencedTerm, term[peer]) }
 
 active proctype Gate() {
   do
   :: onAnswer(A) :: onAnswer(B) :: onAnswer(LEAVING) :: onAnswer(ARRIVING)
   :: d_step {
-       !admitted && floor != 0 && (stageOf(floor) == NEW || hasHeardEnough(OLD_VOTERS)) &&
-       (stageOf(floor) == OLD || hasHeardEnough(NEW_VOTERS)) ->
+       !admitted && highestHeard != 0 && (stageOf(highestHeard) == NEW || hasHeardEnough(OLD_VOTERS)) &&
+       (stageOf(highestHeard) == OLD || hasHeardEnough(NEW_VOTERS)) ->
+       /* RestartGate.highestAmongVoters */
+       floor = (isNamed(LEAVING, stageOf(highestHeard)) -> max(floor, heardFromPartial[0]) : floor);
+       floor = (isNamed(ARRIVING, stageOf(highestHeard)) -> max(floor, heardFromPartial[1]) : floor);
+       highestHeard = 0; heardFromPartial[0] = 0; heardFromPartial[1] = 0;
        printf("%d is let in: term %d, floor %o\n", restarted, fencedTerm, floor);
        admitted = true; heard = 0; follow(restarted, fencedTerm); dropFloorIfReached()
      }
@@ -216,7 +223,7 @@ proctype Replica(byte r) {
        fi;
        d_step {
          printf("%d restarts with log %o\n", r, log[r]);
-         restarted = r; admitted = false; floor = log[r]; fencedTerm = term[r];
+         restarted = r; admitted = false; floor = log[r]; highestHeard = log[r]; fencedTerm = term[r];
          hasVoted[r] = false; role[r] = follower; backers[r] = 0
        }
      }

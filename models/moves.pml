@@ -175,8 +175,13 @@ proctype Replica(byte r) {
          }
          if
          :: highest > 0 && hasHeardEnough(voters[highest]) && hasHeardEnough(oldVoters[highest]) ->
-            printf("%d hears from %x, and is let in with the floor %d\n", r, chosen, highest);
-            admitted = admitted | only(r); floor[r] = (highest > length[r] -> highest : 0)
+            printf("%d hears from %x, and is let in\n", r, chosen);
+            /* RestartGate.highestAmongVoters */
+            chosen = chosen & (voters[highest] | oldVoters[highest]);
+            for (i : 0 .. REPLICAS - 1) {
+              floor[r] = (has(chosen, i) && length[i] > length[r] && length[i] > floor[r] -> length[i] : floor[r])
+            }
+            admitted = admitted | only(r)
          :: else
          fi;
          clearScratch

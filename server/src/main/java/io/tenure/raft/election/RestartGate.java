@@ -188,7 +188,7 @@ public final class RestartGate {
     if (isProbing() && neededButSilent().isEmpty() && !hasLostEverything()) {
       // Each complete round is safe by itself, so the lowest will do. A floor that was only ever in
       // the memory of a peer that has since crashed would otherwise bar every candidate for good.
-      Position highest = highest().log;
+      Position highest = highestAmongVoters();
       floor = admitted && floor.isBelow(highest) ? floor : highest;
       admitted = true;
       heard.clear();
@@ -204,7 +204,7 @@ public final class RestartGate {
 
   /** Empty logs do not say who the voters are, so a round that finds only those proves nothing. */
   private boolean hasLostEverything() {
-    return placement.founded() && !vouched && highest().log.equals(Position.EMPTY);
+    return placement.founded() && !vouched && highestAmongVoters().equals(Position.EMPTY);
   }
 
   /** The unheard voters of each set in which they, with this replica, could have been a quorum. */
@@ -222,6 +222,18 @@ public final class RestartGate {
 
   private boolean isSilent(ReplicaId peer) {
     return !peer.equals(self) && !heard.containsKey(peer) && !excused.contains(peer);
+  }
+
+  /**
+   * Only voters' copies count toward a commit. A learner may hold entries that every voter has
+   * lost, and it can neither pass them on nor stand, so a floor that it set could never be reached.
+   */
+  private Position highestAmongVoters() {
+    Standing highest = highest();
+    return Stream.concat(highest.voters.stream(), highest.oldVoters.stream())
+        .filter(heard::containsKey)
+        .map(voter -> heard.get(voter).log)
+        .reduce(own.log, (one, other) -> one.isBelow(other) ? other : one);
   }
 
   /** Its own wins a tie, so that among empty logs it goes by its own map. */

@@ -197,6 +197,15 @@ class RestartGateTest {
     assertThat(gate.mayStand()).isFalse();
   }
 
+  @Test
+  void onlyALearnerHasTheHighestLog_itSetsNoFloor() {
+    hear("d", standing(2, 2, 20, "abc", ""));
+    hear("a", standing(2, 2, 10, "abc", ""));
+    hear("c", standing(2, 2, 10, "abc", ""));
+
+    assertThat(gate.mayStand()).isTrue();
+  }
+
   private void hear(String peer, Standing standing) {
     gate.heard(id(peer), gate.nonce(), standing);
   }
