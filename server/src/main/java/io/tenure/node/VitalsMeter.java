@@ -21,13 +21,14 @@ final class VitalsMeter {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final MeterRegistry meters;
   private final Supplier<List<String>> obstacles;
-  private final String application;
+  private final Supplier<String> application;
   private Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
   private long sampledNanos = System.nanoTime();
   private long cpuNanos = system.getProcessCpuTime();
   private double calls;
 
-  VitalsMeter(MeterRegistry meters, Supplier<List<String>> obstacles, String application) {
+  VitalsMeter(
+      MeterRegistry meters, Supplier<List<String>> obstacles, Supplier<String> application) {
     this.application = application;
     this.meters = meters;
     this.obstacles = obstacles;
@@ -53,7 +54,7 @@ final class VitalsMeter {
     return Vitals.newBuilder()
         .setCpuPercent((int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
-        .setApplication(application)
+        .setApplication(application.get())
         .setObjects((int) objects)
         .setObstacle(obstacle.substring(0, Math.min(obstacle.length(), LONGEST_OBSTACLE)))
         .build();

@@ -16,6 +16,7 @@ import io.tenure.wire.Suspended;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -218,9 +219,9 @@ public final class ShardClient {
     }
   }
 
-  public void dropInstances() {
+  public void forEachActivation(Consumer<Activation> action) {
     for (int part = 0; tenancy != null && part < Activations.PARTS; part++) {
-      tenancy.activations.copyOfPart(part).forEach(Activation::dropInstance);
+      tenancy.activations.copyOfPart(part).forEach(action);
     }
   }
 
