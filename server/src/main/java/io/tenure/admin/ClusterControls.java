@@ -24,5 +24,8 @@ public interface ClusterControls {
 
   CompletableFuture<Status> status();
 
+  /** Everything, on a node that is not an edge. */
+  Reachability reachability();
+
   CompletableFuture<Outcome> change(String node, Change change);
 }

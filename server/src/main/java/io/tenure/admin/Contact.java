@@ -54,7 +54,11 @@ final class Contact {
   }
 
   Status status() throws Failure, InterruptedException {
-    return JsonMapper.shared().readValue(statusJson(), Status.class);
+    return parse(statusJson());
+  }
+
+  static Status parse(String statusJson) {
+    return JsonMapper.shared().readValue(statusJson, Status.class);
   }
 
   /** The suffix follows the node's own path. */

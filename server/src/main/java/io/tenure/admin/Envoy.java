@@ -11,34 +11,84 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Question;
 import io.tenure.wire.Receiver;
+import io.tenure.wire.Report;
+import io.tenure.wire.ReportWanted;
+import io.tenure.wire.Reports;
+import io.tenure.wire.Role;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes an operator's questions to the coordinator. It costs nothing while there are none. */
+/**
+ * Takes an operator's questions to the coordinator. When that is down the operator needs an answer
+ * most, so the envoy then asks every node for its report itself.
+ */
 public final class Envoy implements ClusterControls, Receiver {
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
   private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** The poll runs during the last part of the wait for the coordinator. */
+  private static final long POLL_NANOS = Duration.ofMillis(Problems.SILENT_MILLIS).toNanos();
+
   private final Context context;
   private final GroupClient groupClient;
+  private final ReachabilityProbe probe;
+
+  /** For each status that is polling the nodes, their answers so far. */
+  private final Map<CompletableFuture<?>, Map<String, Report>> polls = new HashMap<>();
 
   public Envoy(Context context) {
     this.context = context;
     this.groupClient = new GroupClient(context);
+    this.probe = new ReachabilityProbe(context);
+    if (context.self().getRolesList().contains(Role.EDGE)) {
+      probe.start();
+    }
+  }
+
+  @Override
+  public Reachability reachability() {
+    return probe.reachability();
   }
 
   @Override
   public CompletableFuture<Status> status() {
-    return ask(Question.newBuilder().setOverview(Question.Plain.getDefaultInstance()))
-        .thenApply(answer -> answer.map(Answer::getOverview).orElseGet(this::ownMapAlone))
+    Map<String, Report> reports = new HashMap<>();
+    var asked = ask(Question.newBuilder().setOverview(Question.Plain.getDefaultInstance()));
+    context.loop().after(PATIENCE_NANOS - POLL_NANOS, () -> pollNodes(asked, reports));
+    return asked
+        .thenApply(answer -> answer.map(Answer::getOverview).orElseGet(() -> overviewOf(reports)))
         .thenApply(overview -> new Survey(overview).status());
   }
 
-  private Overview ownMapAlone() {
-    return Overview.newBuilder().setMap(context.layout().map()).build();
+  private void pollNodes(CompletableFuture<?> asked, Map<String, Report> reports) {
+    if (!asked.isDone()) {
+      polls.put(asked, reports);
+      context.loop().after(POLL_NANOS, () -> polls.remove(asked));
+      for (NodeInfo node : context.layout().map().getNodesList()) {
+        context.outbox().send(Address.member(node.getId()), ReportWanted.getDefaultInstance());
+      }
+    }
+  }
+
+  private Overview overviewOf(Map<String, Report> reports) {
+    Overview.Builder overview =
+        Overview.newBuilder().setMap(context.layout().map()).setIsPolled(true);
+    for (NodeInfo node : overview.getMap().getNodesList()) {
+      Overview.Sighting.Builder sighting = overview.addSightingsBuilder().setNode(node.getId());
+      Report report = reports.get(node.getId());
+      if (report == null) {
+        sighting.setSilentMillis(Problems.SILENT_MILLIS);
+      } else {
+        sighting.setAlive(true).setVitals(report.getVitals());
+        report.getLedList().forEach(led -> sighting.addLeads(led.getGroup()));
+      }
+    }
+    return overview.build();
   }
 
   @Override
@@ -90,7 +140,13 @@ public final class Envoy implements ClusterControls, Receiver {
 
   @Override
   public void receive(Address from, Message message) {
+    probe.receive(from, message);
     switch (message) {
+      case Reports reports -> {
+        for (Report report : reports.getReportsList()) {
+          polls.values().forEach(poll -> poll.put(report.getNode().getId(), report));
+        }
+      }
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> groupClient.heardOf(leader);
       default -> {}

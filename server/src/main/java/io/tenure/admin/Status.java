@@ -5,11 +5,20 @@ import java.util.List;
 /**
  * The body of {@code /v1/admin/status}.
  *
- * @param live false if no coordinator answered, and this is only the asked node's copy of the map
- * @param problems what is wrong, in words
+ * @param live false if no coordinator answered. The map is then the asked node's copy, and the rest
+ *     is what the other nodes told it
+ * @param ok false if some object cannot be served, a replica is stuck or no coordinator answers
+ * @param complete false while the coordinator cannot yet tell whether some node is alive
+ * @param problems what is wrong, since when and what to do, in words and the worst first
  */
 public record Status(
-    long mapVersion, boolean live, List<String> problems, List<Node> nodes, List<Group> groups) {
+    long mapVersion,
+    boolean live,
+    boolean ok,
+    boolean complete,
+    List<String> problems,
+    List<Node> nodes,
+    List<Group> groups) {
 
   /**
    * One process.
@@ -34,7 +43,8 @@ public record Status(
       int shards,
       int replicas,
       int leading,
-      List<String> hindrances) {
+      List<String> hindrances,
+      List<Replica> troubledReplicas) {
 
     boolean is(String word) {
       return state.equals(word);
@@ -42,8 +52,24 @@ public record Status(
   }
 
   /**
+   * A replica that could not stand in for a peer just now.
+   *
+   * @param seconds for how long that has been so
+   * @param stuck it is making no progress
+   * @param detail what it waits for, and what to do
+   */
+  public record Replica(
+      int group,
+      long seconds,
+      long leaderlessSeconds,
+      boolean lacksOnlyLeader,
+      boolean stuck,
+      String detail) {}
+
+  /**
    * Three replicas.
    *
+   * @param founded whether it has ever had a leader
    * @param leader null if none has reported that it leads
    * @param leaving the replica that is being replaced, or null
    */
@@ -51,6 +77,7 @@ public record Status(
       int id,
       String kind,
       String home,
+      boolean founded,
       String leader,
       List<String> replicas,
       String leaving,

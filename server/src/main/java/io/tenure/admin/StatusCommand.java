@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -10,8 +11,12 @@ import picocli.CommandLine.Option;
     name = "status",
     sortOptions = false,
     description = "Shows a cluster's nodes and groups, and what is wrong with it.",
-    footer = "Exits with 1 if no node answers.")
+    footer =
+        "Exits with 1 if any object cannot be served, a replica is stuck, the coordinators have no quorum, or no node answers.")
 public final class StatusCommand implements Callable<Integer> {
+  /** A new coordinator knows within a few seconds which nodes are alive. */
+  private static final int MOST_REPEATS = 5;
+
   @Option(names = "--all", description = "Lists every node and group, however many there are.")
   boolean all;
 
@@ -23,9 +28,14 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try {
-      System.out.println(
-          json ? contact.statusJson() : new StatusText(contact.status(), all).text());
-      return 0;
+      String text = contact.statusJson();
+      for (int i = 0; i < MOST_REPEATS && !Contact.parse(text).complete(); i++) {
+        Thread.sleep(Duration.ofSeconds(1));
+        text = contact.statusJson();
+      }
+      Status status = Contact.parse(text);
+      System.out.println(json ? text : new StatusText(status, all).text());
+      return status.ok() ? 0 : 1;
     } catch (Contact.Failure e) {
       System.err.println("tenure status: " + e.getMessage());
       return 1;

@@ -72,7 +72,7 @@ record StatusText(Status status, boolean all) {
         .forEach(
             like -> {
               Node any = like.getFirst();
-              String alive = status.live() ? sum(like, node -> node.alive() ? 1 : 0) : "?";
+              String alive = sum(like, node -> node.alive() ? 1 : 0);
               table.add(List.of(any.region(), rolesOf(any), "" + like.size(), alive), loadOf(like));
             });
     return table.text();
@@ -89,10 +89,8 @@ record StatusText(Status status, boolean all) {
   }
 
   private String healthOf(Node node) {
-    if (!status.live()) {
-      return "?";
-    } else if (!node.alive()) {
-      return "silent " + node.silentSeconds() + " s";
+    if (!node.alive()) {
+      return status.live() ? "silent " + node.silentSeconds() + " s" : "silent";
     }
     return node.obstacle() == null ? "ready" : "not ready";
   }
@@ -119,7 +117,7 @@ record StatusText(Status status, boolean all) {
     var table = new Columns("GROUP KIND HOME LEADER HOSTS REPLICAS");
     for (Group group : groups) {
       String move = group.leaving() == null ? "" : " (moving off " + group.leaving() + ")";
-      String leader = Objects.requireNonNullElse(group.leader(), status.live() ? "none" : "?");
+      String leader = Objects.requireNonNullElse(group.leader(), "none");
       table.add(
           List.of("" + group.id(), group.kind(), group.home(), leader),
           List.of("" + group.hosts().size(), String.join(" ", group.replicas()) + move));

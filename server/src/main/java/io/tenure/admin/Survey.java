@@ -6,6 +6,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Overview.Sighting;
+import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Role;
 import io.tenure.wire.Vitals;
 import java.util.ArrayList;
@@ -21,9 +22,11 @@ final class Survey {
   private final Map<String, Sighting> sightings = new HashMap<>();
   private final Map<Integer, String> leaders = new HashMap<>();
   private final boolean hasServingHost;
+  private final boolean isLive;
 
   Survey(Overview overview) {
     map = overview.getMap();
+    isLive = !overview.getIsPolled();
     duties = new Duties(map);
     for (Sighting sighting : overview.getSightingsList()) {
       sightings.put(sighting.getNode(), sighting);
@@ -36,21 +39,26 @@ final class Survey {
   }
 
   Status status() {
-    boolean isLive = !sightings.isEmpty();
-    List<Status.Node> nodes = map.getNodesList().stream().map(this::describe).toList();
-    List<Status.Group> groups = map.getGroupsList().stream().map(this::describe).toList();
-    List<String> problems =
-        isLive ? Problems.among(nodes, groups) : List.of(Problems.NO_COORDINATOR);
-    return new Status(map.getVersion(), isLive, problems, nodes, groups);
+    List<Status.Node> nodes = map.getNodesList().stream().map(this::describeNode).toList();
+    List<Status.Group> groups = map.getGroupsList().stream().map(this::describeGroup).toList();
+    var problems = new Problems(nodes, groups, isLive);
+    return new Status(
+        map.getVersion(),
+        isLive,
+        !problems.hasFailures(),
+        problems.isComplete(),
+        problems.all(),
+        nodes,
+        groups);
   }
 
-  private Status.Node describe(NodeInfo node) {
+  private Status.Node describeNode(NodeInfo node) {
     String id = node.getId();
     Sighting sighting = sightingOf(node);
     Vitals vitals = sighting.getVitals();
     boolean isDrained =
         node.getState() == NodeInfo.State.DRAINING
-            && sightings.containsKey(id)
+            && isLive
             && duties.hasNone(id)
             && vitals.getObjects() == 0
             // A node that has only just missed a report may still hold objects.
@@ -70,7 +78,18 @@ final class Survey {
         duties.hosts(id).size(),
         duties.replicaCount(id),
         sighting.getLeadsCount(),
-        hindrancesOf(node));
+        hindrancesOf(node),
+        vitals.getTroubledReplicasList().stream().map(Survey::describe).toList());
+  }
+
+  private static Status.Replica describe(ReplicaTrouble trouble) {
+    return new Status.Replica(
+        trouble.getGroup(),
+        trouble.getMillis() / 1000,
+        trouble.getLeaderlessMillis() / 1000,
+        trouble.getLacksOnlyLeader(),
+        trouble.getStuck(),
+        trouble.getDetail());
   }
 
   private List<String> hindrancesOf(NodeInfo node) {
@@ -88,11 +107,12 @@ final class Survey {
     return hindrances;
   }
 
-  private Status.Group describe(Group group) {
+  private Status.Group describeGroup(Group group) {
     return new Status.Group(
         group.getId(),
         word(group.getKind()),
         group.getHome(),
+        group.getFounded(),
         leaders.get(group.getId()),
         group.getMembersList(),
         nullIfEmpty(group.getLeaving()),

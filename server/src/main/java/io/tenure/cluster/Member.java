@@ -147,9 +147,12 @@ public final class Member implements Receiver {
     return Reports.newBuilder().setMapVersion(copy.soundVersion());
   }
 
-  private void reportDirectly(Address leader) {
-    context.outbox().send(leader, bundle().addReports(report(news())).build());
-    uplink.doubt();
+  private void reportDirectly(Address asker) {
+    context.outbox().send(asker, bundle().addReports(report(news())).build());
+    // A node that asks on an operator's behalf says nothing about the way our reports take.
+    if (!asker.equals(Address.admin(asker.node()))) {
+      uplink.doubt();
+    }
   }
 
   private void relay(Address from, Reports reports) {

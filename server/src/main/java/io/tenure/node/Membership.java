@@ -111,7 +111,9 @@ final class Membership implements Member.Owner {
 
   @Override
   public Vitals vitals() {
-    return vitals.read();
+    return vitals.read().toBuilder()
+        .addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
+        .build();
   }
 
   /** Lingers a moment, so that the other founders get to hear enough to say the same. */

@@ -6,6 +6,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
+import io.tenure.admin.Reachability;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** One process: starts its roles in order, and answers for them to an operator. */
 final class Node implements NodeControls {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
+  private static final String DRAINING = "this node is draining";
   private static final Duration WARMING_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeOptions options;
@@ -111,24 +113,51 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> obstacles() {
-    boolean isDraining =
-        wiring
+    return isDraining() ? List.of(DRAINING) : troubles();
+  }
+
+  @Override
+  public List<String> edgeObstacles() {
+    return isDraining() ? List.of(DRAINING) : edgeTroubles();
+  }
+
+  @Override
+  public List<String> warnings() {
+    Reachability reach = reachability();
+    return reach.servesMost() ? reach.outages() : List.of();
+  }
+
+  private boolean isDraining() {
+    return !isStopping
+        && wiring
             .layout()
             .node(wiring.self.getId())
             .filter(it -> it.getState() == NodeInfo.State.DRAINING)
             .isPresent();
-    return isDraining && !isStopping ? List.of("this node is draining") : troubles();
   }
 
   private List<String> troubles() {
+    List<String> troubles = new ArrayList<>(edgeTroubles());
+    if (!isStopping) {
+      replicas.map(ReplicaRoles::obstacles).ifPresent(troubles::addAll);
+      host.flatMap(HostRole::obstacle).ifPresent(troubles::add);
+    }
+    return troubles;
+  }
+
+  private List<String> edgeTroubles() {
     if (isStopping) {
       return List.of("this node is stopping");
     }
-    List<String> obstacles = new ArrayList<>();
-    membership.obstacle().ifPresent(obstacles::add);
-    replicas.map(ReplicaRoles::obstacles).ifPresent(obstacles::addAll);
-    host.flatMap(HostRole::obstacle).ifPresent(obstacles::add);
-    return obstacles;
+    Reachability reach = reachability();
+    return membership
+        .obstacle()
+        .map(List::of)
+        .orElse(reach.servesMost() ? List.of() : reach.outages());
+  }
+
+  private Reachability reachability() {
+    return cluster.map(ClusterControls::reachability).orElse(Reachability.ALL);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tenure.edge.http.OriginPolicy;
 import io.tenure.net.Sockets;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Option;
 /** What an operator can set on any node, and on each of its roles. */
 final class NodeOptions {
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+  private static final Set<String> WILDCARDS = Set.of("0.0.0.0", "::", "[::]");
   private static final Set<Role> ROLES =
       EnumSet.of(Role.EDGE, Role.HOST, Role.STORE, Role.COORDINATOR);
 
@@ -104,6 +106,14 @@ final class NodeOptions {
     return browsers.policy(http, address());
   }
 
+  /** Where an operator can reach the HTTP port. */
+  String httpUrl() {
+    InetSocketAddress bound = Sockets.parse(http);
+    return WILDCARDS.contains(bound.getHostString())
+        ? "http://%s:%d".formatted(Sockets.parse(address()).getHostString(), bound.getPort())
+        : "http://" + http;
+  }
+
   private String address() {
     return advertise == null ? listen : advertise;
   }
@@ -124,7 +134,7 @@ final class NodeOptions {
     seeds.forEach(Sockets::parse);
     List.of(listen, http).forEach(Sockets::parse);
     require(
-        !Set.of("0.0.0.0", "::", "[::]").contains(Sockets.parse(address()).getHostString()),
+        !WILDCARDS.contains(Sockets.parse(address()).getHostString()),
         "other nodes cannot dial " + address() + "; give --advertise");
     require(Set.copyOf(seeds).size() == seeds.size(), "--seeds names an address twice");
     require(

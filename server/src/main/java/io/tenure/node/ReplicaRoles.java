@@ -13,10 +13,10 @@ import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,11 +32,13 @@ final class ReplicaRoles {
   private final Path folder;
   private final Transport transport;
   private final Replicas replicas;
+  private final ReplicaHealth health;
   private volatile long leaseBytesPerShard;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
     this.options = options;
     this.folder = folder;
+    this.health = new ReplicaHealth(options.httpUrl());
     this.transport = wiring.transport;
     var settings =
         new Replicas.Settings(folder, options.store.checkpointBytes, options.store.cacheBytes);
@@ -119,16 +121,21 @@ final class ReplicaRoles {
         .toList();
   }
 
+  List<ReplicaTrouble> troubles() {
+    return health.observe(replicas.status(), System.nanoTime());
+  }
+
   List<String> obstacles() {
-    List<String> obstacles = new ArrayList<>();
-    for (ReplicaStatus replica : replicas.status()) {
-      if (!replica.admitted() || !replica.waitingFor().isEmpty()) {
-        obstacles.add("group " + replica.group() + ": " + replica.waitingFor());
-      } else if (replica.leader().isEmpty()) {
-        obstacles.add("group " + replica.group() + " has no leader");
-      }
-    }
-    return obstacles;
+    return troubles().stream()
+        .map(
+            trouble ->
+                "group %d, %s for %d s: %s"
+                    .formatted(
+                        trouble.getGroup(),
+                        trouble.getStuck() ? "stuck" : "waiting",
+                        trouble.getMillis() / 1000,
+                        trouble.getDetail()))
+        .toList();
   }
 
   /** Begins to hand over what it leads. The result says whether every heir has taken over. */

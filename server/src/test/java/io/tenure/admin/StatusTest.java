@@ -4,77 +4,187 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
-import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
+import io.tenure.wire.Overview.Sighting;
+import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Role;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /**
- * A thousand nodes in five regions. Shard N is on the stores a-N, b-N and c-N, led by the first.
+ * A thousand nodes in five regions. Shard N is on the stores a-N, b-N and c-N, led by the first,
+ * and its host is d-N. The edges are in region e.
  */
 class StatusTest {
   private static final int PER_REGION = 200;
+  private static final String VOUCH = "Run ./tenure vouch --node http://b-7:7400.";
+
+  private final Overview.Builder overview = allAlive();
 
   @Test
   void allAreAlive_nothingIsWrong() {
-    assertThat(text(statusWith(_ -> true))).contains("1000 nodes", "Nothing is wrong.");
+    assertThat(status().ok()).isTrue();
+    assertThat(text()).contains("1000 nodes", "Nothing is wrong.");
   }
 
   @Test
   void aRegionIsSilent_theWorstComesFirstAndAllFitsOnAScreenOrTwo() {
-    Status status = statusWith(id -> !id.startsWith("a-") && !id.equals("b-7"));
+    silence(id -> id.startsWith("a-") || id.equals("b-7"));
+    for (int shard = 0; shard < PER_REGION; shard++) {
+      sighting("c-" + shard).addAllLeads(shard == 7 ? List.of() : List.of(shard));
+    }
 
-    assertThat(status.problems())
+    assertThat(status().ok()).isFalse();
+    assertThat(status().problems())
         .containsExactly(
-            "Group 7: out of service, with two replicas or all three silent.",
-            "Groups 0, 1, 2, 3, 4 and 194 more: without a leader.",
-            "Groups 0, 1, 2, 3, 4 and 194 more: down to two replicas, and unable to lose another.",
-            "All of region a has been silent for 40 s.",
-            "In region b, b-7 has been silent for 40 s.");
-    assertThat(text(status).lines()).hasSizeLessThan(60);
-    assertThat(new StatusText(status, /* all= */ true).text().lines()).hasSizeGreaterThan(1200);
+            "Out of service for 40 s or more: group 7, with two replicas or all three silent."
+                + " Bring their nodes back.",
+            "Down to two replicas, and unable to lose or restart another:"
+                + " groups 0, 1, 2, 3, 4 and 194 more.",
+            "All of region a has been silent for 40 s or more.",
+            "In region b, b-7 has been silent for 40 s or more.",
+            "Restart what is silent. If a node is gone for good, see ./tenure remove.");
+    assertThat(text().lines()).hasSizeLessThan(60);
+    assertThat(new StatusText(status(), /* all= */ true).text().lines()).hasSizeGreaterThan(1200);
   }
 
   @Test
-  void noCoordinatorAnswers_saysSoAndCallsNobodyDead() {
-    Status status = new Survey(Overview.newBuilder().setMap(map()).build()).status();
+  void oneFollowerIsSilent_itIsNamedButEverythingIsServed() {
+    silence("c-7"::equals);
 
-    assertThat(status.live()).isFalse();
-    assertThat(text(status)).contains("No coordinator answers").doesNotContain("silent");
+    assertThat(status().ok()).isTrue();
+    assertThat(text()).contains("c-7 has been silent for 40 s");
   }
 
-  private static String text(Status status) {
-    return new StatusText(status, /* all= */ false).text();
+  @Test
+  void aShardWaitsForVouch_itIsOutOfServiceAndTheCommandIsGiven() {
+    silence("c-7"::equals);
+    sighting("a-7").clearLeads();
+    trouble("a-7").setLeaderlessMillis(6000).setLacksOnlyLeader(true).setDetail("No leader.");
+    trouble("b-7").setLeaderlessMillis(5000).setDetail(VOUCH);
+
+    assertThat(status().ok()).isFalse();
+    assertThat(status().problems().get(0)).startsWith("Out of service for 5 s or more: group 7,");
+    assertThat(status().problems().get(1))
+        .isEqualTo("b-7 has been waiting for 9 s in group 7. " + VOUCH);
+    assertThat(text()).doesNotContain("No leader.");
   }
 
-  private static Status statusWith(Predicate<String> isAlive) {
-    Overview.Builder overview = Overview.newBuilder().setMap(map());
-    for (NodeInfo node : overview.getMap().getNodesList()) {
-      var sighting = overview.addSightingsBuilder().setNode(node.getId());
-      if (!isAlive.test(node.getId())) {
-        sighting.setSilentMillis(40_000);
-      } else if (sighting.setAlive(true).getNode().startsWith("a-")) {
-        sighting.addLeads(Integer.parseInt(node.getId().substring(2)));
-      }
-    }
+  @Test
+  void theNewLeadersReportIsLate_nothingIsOutOfService() {
+    sighting("a-7").clearLeads();
+    trouble("c-7").setLeaderlessMillis(6000).setLacksOnlyLeader(true);
+
+    assertThat(status().ok()).isTrue();
+    assertThat(status().problems()).contains("No leader has reported for group 7.");
+  }
+
+  @Test
+  void aReplicaRefills_itIsAFailureOnlyOnceItIsStuck() {
+    ReplicaTrouble.Builder refill = trouble("c-7").setDetail("Fetching.");
+    assertThat(status().ok()).isTrue();
+    assertThat(status().problems())
+        .containsExactly("c-7 has been waiting for 9 s in group 7. Fetching.");
+
+    refill.setStuck(true);
+
+    assertThat(status().ok()).isFalse();
+    assertThat(text()).contains("c-7 has been stuck for 9 s in group 7.");
+  }
+
+  @Test
+  void aShardsHostsAreSilent_itIsOutOfService() {
+    silence("d-7"::equals);
+
+    assertThat(status().ok()).isFalse();
+    assertThat(text()).contains("for 40 s or more: group 7, without a living host. Start a host.");
+  }
+
+  @Test
+  void everyEdgeIsSilent_nothingCanBeServed() {
+    silence(id -> id.startsWith("e-"));
+
+    assertThat(status().ok()).isFalse();
+    assertThat(text()).contains("No edge is running");
+  }
+
+  @Test
+  void aNewShardHasNoLeaderYet_noObjectIsAffected() {
+    overview.getMapBuilder().getGroupsBuilder(7).setFounded(false).clearHosts();
+    sighting("a-7").clearLeads();
+
+    assertThat(status().ok()).isTrue();
+  }
+
+  @Test
+  void theCoordinatorIsNew_whatItHasHeardIsNotHidden() {
+    sighting("e-1").setAlive(false).setSilentMillis(1000);
+    trouble("c-7").setStuck(true);
+
+    assertThat(status().complete()).isFalse();
+    assertThat(status().ok()).isFalse();
+    assertThat(text()).contains("c-7 has been stuck").doesNotContain("e-1 has been silent");
+  }
+
+  @Test
+  void noCoordinatorAnswers_itIsAFailureThoughEveryNodeDoes() {
+    overview.setIsPolled(true);
+
+    assertThat(status().live()).isFalse();
+    assertThat(status().ok()).isFalse();
+    assertThat(status().problems()).singleElement().asString().contains("No coordinator answers");
+  }
+
+  private Status status() {
     return new Survey(overview.build()).status();
   }
 
-  private static ClusterMap map() {
-    ClusterMap.Builder map = ClusterMap.newBuilder();
+  private String text() {
+    return new StatusText(status(), /* all= */ false).text();
+  }
+
+  private void silence(Predicate<String> which) {
+    overview.getSightingsBuilderList().stream()
+        .filter(sighting -> which.test(sighting.getNode()))
+        .forEach(sighting -> sighting.setAlive(false).clearLeads().setSilentMillis(40_000));
+  }
+
+  private ReplicaTrouble.Builder trouble(String node) {
+    return sighting(node)
+        .getVitalsBuilder()
+        .addTroubledReplicasBuilder()
+        .setGroup(7)
+        .setMillis(9000);
+  }
+
+  private Sighting.Builder sighting(String node) {
+    return overview.getSightingsBuilderList().stream()
+        .filter(sighting -> sighting.getNode().equals(node))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static Overview.Builder allAlive() {
+    Overview.Builder overview = Overview.newBuilder();
+    ClusterMap.Builder map = overview.getMapBuilder();
     for (int i = 0; i < PER_REGION; i++) {
       for (String region : List.of("a", "b", "c", "d", "e")) {
-        Role role = region.compareTo("d") < 0 ? Role.STORE : Role.HOST;
+        Role role = region.equals("e") ? Role.EDGE : region.equals("d") ? Role.HOST : Role.STORE;
         map.addNodesBuilder().setId(region + "-" + i).setRegion(region).addRoles(role);
+        overview
+            .addSightingsBuilder()
+            .setNode(region + "-" + i)
+            .setAlive(true)
+            .addAllLeads(region.equals("a") ? List.of(i) : List.of());
       }
       map.addGroupsBuilder()
           .setId(i)
           .setKind(Group.Kind.SHARD)
+          .setFounded(true)
           .addAllMembers(List.of("a-" + i, "b-" + i, "c-" + i))
           .addHosts("d-" + i);
     }
-    return map.build();
+    return overview;
   }
 }

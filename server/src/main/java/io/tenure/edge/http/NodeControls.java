@@ -6,8 +6,18 @@ import java.util.Optional;
 
 /** What any node tells, and lets be done, over HTTP. Any thread may call it. */
 public interface NodeControls {
-  /** Why the node cannot serve; empty if it can. */
+  /** Why some role of the node cannot serve, or could not stand in for a peer; empty if all can. */
   List<String> obstacles();
+
+  /** Those of the obstacles for which clients should be sent to another edge. */
+  default List<String> edgeObstacles() {
+    return obstacles();
+  }
+
+  /** What is down, although this node can serve. */
+  default List<String> warnings() {
+    return List.of();
+  }
 
   /** Which web pages may use this node. */
   OriginPolicy originPolicy();

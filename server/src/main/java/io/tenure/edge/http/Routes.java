@@ -18,6 +18,7 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -76,10 +77,10 @@ final class Routes {
     }
     switch (path) {
       case "/healthz" -> client.respond(Responses.text(200, "ok\n"));
-      case "/readyz" -> {
-        List<String> obstacles = node.obstacles();
-        String text = obstacles.isEmpty() ? "ready" : String.join("\n", obstacles);
-        client.respond(Responses.text(obstacles.isEmpty() ? 200 : 503, text + "\n"));
+      case "/readyz" -> client.respond(readiness(node.obstacles()));
+      case "/readyz/edge" -> {
+        edge();
+        client.respond(readiness(node.edgeObstacles()));
       }
       case "/metrics" -> client.respond(Responses.text(200, node.metrics()));
       case "/v1/admin/shards" -> {
@@ -98,6 +99,12 @@ final class Routes {
         answer(client, edge().inspector().object(Inputs.object(segments[0], segments[1])));
       }
     }
+  }
+
+  private EncodedResponse readiness(List<String> obstacles) {
+    List<String> lines = new ArrayList<>(obstacles.isEmpty() ? List.of("ready") : obstacles);
+    lines.addAll(node.warnings());
+    return Responses.text(obstacles.isEmpty() ? 200 : 503, String.join("\n", lines) + "\n");
   }
 
   private void serveObject(

@@ -15,8 +15,12 @@ import io.tenure.testkit.Client;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Node;
+import io.tenure.testkit.Patience;
+import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import io.tenure.testkit.Socket;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +94,40 @@ class RegionLossTest extends FaultTest {
     cluster.restartTheDead();
     assertJson(edge.insist(write).value(), "2");
     assertThat(totalOf(counter, edge)).isEqualTo(2);
+  }
+
+  /** The coordinators wait for the same reason as the shards, so nobody has the whole picture. */
+  @Test
+  void aSurvivorRestartsWhileARegionIsGone_statusAndReadyzSayWhatWaitsAndWhatToDo() {
+    Client edge = cluster.edge("a");
+    Node restarted = cluster.region("b").getFirst();
+    String command = "./tenure vouch --node " + restarted.client().url();
+
+    cluster.kill(cluster.region("c"));
+    restarted.kill();
+    restarted.restart();
+
+    Patience.await("the edge's verdict")
+        .until(
+            () -> edge.get("/readyz/edge"),
+            reply -> reply.status() == 503 && reply.body().contains("reached no leader"));
+    Patience.await("the way out")
+        .ignoreException(UncheckedIOException.class)
+        .until(() -> restarted.client().get("/readyz").body(), body -> body.contains(command));
+    assertThat(status(edge, 1)).contains("No coordinator", "Out of service for", command);
+
+    cluster.restartTheDead();
+    Patience.await("no problems")
+        .until(() -> edge.get("/v1/admin/status").value().get("problems").isEmpty());
+    assertThat(status(edge, 0)).doesNotContain("Out of service");
+  }
+
+  private static String status(Client node, int exitCode) {
+    Path log = Clusters.emptyFolder("region-loss-status").resolve("status.log");
+    try (Program program = Program.tenure(log, List.of("status", "--url=" + node.url()))) {
+      assertThat(program.awaitExit()).as(program.output()).isEqualTo(exitCode);
+      return program.output();
+    }
   }
 
   @Test
