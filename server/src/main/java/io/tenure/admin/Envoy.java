@@ -18,9 +18,11 @@ import io.tenure.wire.Role;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -38,8 +40,8 @@ public final class Envoy implements ClusterControls, Receiver {
   private final GroupClient groupClient;
   private final ReachabilityProbe probe;
 
-  /** For each status that is polling the nodes, their answers so far. */
-  private final Map<CompletableFuture<?>, Map<String, Report>> polls = new HashMap<>();
+  /** For each status that is polling the nodes, their answers so far. The oldest is first. */
+  private final Queue<Map<String, Report>> polls = new ArrayDeque<>();
 
   public Envoy(Context context) {
     this.context = context;
@@ -67,8 +69,8 @@ public final class Envoy implements ClusterControls, Receiver {
 
   private void pollNodes(CompletableFuture<?> asked, Map<String, Report> reports) {
     if (!asked.isDone()) {
-      polls.put(asked, reports);
-      context.loop().after(POLL_NANOS, () -> polls.remove(asked));
+      polls.add(reports);
+      context.loop().after(POLL_NANOS, polls::remove);
       for (NodeInfo node : context.layout().map().getNodesList()) {
         context.outbox().send(Address.member(node.getId()), ReportWanted.getDefaultInstance());
       }
@@ -144,7 +146,7 @@ public final class Envoy implements ClusterControls, Receiver {
     switch (message) {
       case Reports reports -> {
         for (Report report : reports.getReportsList()) {
-          polls.values().forEach(poll -> poll.put(report.getNode().getId(), report));
+          polls.forEach(poll -> poll.put(report.getNode().getId(), report));
         }
       }
       case Answer answer -> groupClient.answered(answer);
