@@ -1,11 +1,16 @@
 package io.tenure.node;
 
+import static io.tenure.raft.CatchUp.Stage.FETCHING_CHECKPOINT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.raft.CatchUp;
+import io.tenure.raft.CatchUp.Stage;
 import io.tenure.raft.ReplicaStatus;
 import io.tenure.wire.ReplicaTrouble;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +51,42 @@ class ReplicaHealthTest {
   }
 
   @Test
+  void aLongDownloadMakesProgress_itIsReportedButIsNotStuck() {
+    assertThat(watchFor(601, second -> behind(FETCHING_CHECKPOINT, second * 1_000_000L, second, 0)))
+        .singleElement()
+        .matches(it -> !it.getStuck() && it.getDetail().contains("600 of 900 MB"));
+  }
+
+  @Test
+  void aDownloadStandsStill_itIsStuck() {
+    assertThat(watchFor(20, second -> behind(FETCHING_CHECKPOINT, 7, second, second)))
+        .singleElement()
+        .matches(it -> it.getStuck() && it.getDetail().contains("Check this node's log"));
+  }
+
+  @Test
+  void downloadsKeepBeginningAfresh_itIsStuckThoughBytesArrive() {
+    assertThat(watchFor(40, second -> behind(FETCHING_CHECKPOINT, second % 10, second, 0)))
+        .singleElement()
+        .matches(ReplicaTrouble::getStuck);
+  }
+
+  @Test
+  void eachCheckpointIsTooOldByTheTimeItIsInstalled_itIsStuck() {
+    List<Stage> cycle = List.of(Stage.values());
+
+    assertThat(watchFor(12, second -> behind(cycle.get(second % 3), second, second, 0)))
+        .singleElement()
+        .matches(ReplicaTrouble::getStuck);
+  }
+
+  @Test
+  void aFollowerLagsUnderLoad_itIsReportedOnlyIfThatLasts() {
+    assertThat(watchFor(4, second -> behind(Stage.APPLYING_LOG, second, second, 0))).isEmpty();
+    assertThat(watchFor(1, _ -> behind(Stage.APPLYING_LOG, 9, 5, 0))).hasSize(1);
+  }
+
+  @Test
   void aTroubleEndsAndAnotherBegins_theTimeStartsAfresh() {
     watchFor(60, _ -> replica("", "", 5));
     watchFor(1, _ -> replica("", "a", 5));
@@ -65,6 +106,28 @@ class ReplicaHealthTest {
 
   private static ReplicaStatus replica(String waitingFor, String leader, long appliedIndex) {
     return new ReplicaStatus(
-        1, waitingFor.isEmpty(), waitingFor, leader, 1, List.of(), 0, appliedIndex, 0, 0);
+        1,
+        waitingFor.isEmpty(),
+        waitingFor,
+        leader,
+        1,
+        List.of(),
+        0,
+        appliedIndex,
+        0,
+        0,
+        Optional.empty());
+  }
+
+  /** It is through the restart gate and has a leader, so that only its lag tells of trouble. */
+  private static ReplicaStatus behind(Stage stage, long done, int behindSeconds, int idleSeconds) {
+    var catchUp =
+        new CatchUp(
+            stage,
+            done,
+            900_000_000,
+            Duration.ofSeconds(behindSeconds),
+            Duration.ofSeconds(idleSeconds));
+    return new ReplicaStatus(1, true, "", "a", 1, List.of(), 0, 5, 0, 0, Optional.of(catchUp));
   }
 }
