@@ -4,9 +4,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
-import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,11 +27,7 @@ import org.slf4j.LoggerFactory;
 final class HostRole {
   private static final Logger log = LoggerFactory.getLogger(HostRole.class);
 
-  private record Running(Host host, Loop loop) {
-    Mailbox newMailbox() {
-      return new Mailbox(loop, host);
-    }
-  }
+  private record Running(Host host, Loop loop) {}
 
   private final Application types;
   private final List<Running> running = new ArrayList<>();
@@ -41,11 +38,12 @@ final class HostRole {
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
+    var buffers = HostBudgets.ofHeap();
     var rollCall = new RollCall(threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
       var loop = new HostLoop("host-" + number);
-      var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait);
+      var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
       Host host =
           wiring.build(
               address,
@@ -57,7 +55,9 @@ final class HostRole {
     }
     heap.asLastResort(this::reloadCode);
     wiring.transport.register(
-        address, new HostDispatcher(running.stream().map(Running::newMailbox).toList()));
+        address,
+        new HostDispatcher(
+            running.stream().map(it -> wiring.newMailbox(it.loop(), it.host())).toList()));
   }
 
   Optional<String> obstacle() {
@@ -76,6 +76,28 @@ final class HostRole {
       it.host().traffic().forEach((shard, calls) -> total.merge(shard, calls, Integer::sum));
     }
     return total;
+  }
+
+  /**
+   * Changes to another version of the application. Every object is released, and starts again from
+   * storage at its next call, as it does when it moves to another host. The loops stand still for
+   * the moment of the change, so that no call meant for the new version meets an old instance.
+   */
+  void deploy(Application next) {
+    var change = new Phaser(running.size() + 1);
+    for (Running it : running) {
+      it.loop()
+          .execute(
+              () -> {
+                change.arriveAndAwaitAdvance();
+                change.arriveAndAwaitAdvance();
+                it.host().releaseObjects();
+              });
+    }
+    change.arriveAndAwaitAdvance();
+    types.replaceWith(next);
+    change.arriveAndAwaitAdvance();
+    Application.forgetOldClasses();
   }
 
   private void reloadCode() {

@@ -38,7 +38,9 @@ final class Node implements NodeControls {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final HeapMonitor heap = HeapMonitor.watch();
+  private final AppReloader reloader;
   private final Optional<Application> application;
+  private final NodeSecurity security;
   private final DataFolder folder;
   private final SocketLoops sockets;
   private final Wiring wiring;
@@ -55,14 +57,14 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
-    application =
-        options.has(Role.HOST)
-            ? Optional.of(Application.load(options.host.apps))
-            : Optional.empty();
+    security = new NodeSecurity(options.security, self, meters);
+    reloader = new AppReloader(options.host.app);
+    application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
     sockets = new SocketLoops(options);
     EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
+    security.protect(transport);
     sockets.allowPauses(links, transport::patienceNanos);
     wiring = new Wiring(self, transport, meters);
     membership =
@@ -83,6 +85,7 @@ final class Node implements NodeControls {
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
     host = application.map(types -> new HostRole(options, wiring, types, heap));
+    host.ifPresent(role -> reloader.watch(role::deploy));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
