@@ -69,10 +69,11 @@ public final class Envoy implements ClusterControls, Receiver {
 
   private void pollNodes(CompletableFuture<?> asked, Map<String, Report> reports) {
     if (!asked.isDone()) {
+      ReportWanted wanted = ReportWanted.newBuilder().setIsForOperator(true).build();
       polls.add(reports);
       context.loop().after(POLL_NANOS, polls::remove);
       for (NodeInfo node : context.layout().map().getNodesList()) {
-        context.outbox().send(Address.member(node.getId()), ReportWanted.getDefaultInstance());
+        context.outbox().send(Address.member(node.getId()), wanted);
       }
     }
   }

@@ -88,7 +88,7 @@ public final class Member implements Receiver {
       case Reports reports -> relay(from, reports);
       case MapOffered offer -> consider(from, offer);
       case MapWanted wanted -> offerMap(from, wanted.getVersion());
-      case ReportWanted _ -> reportDirectly(from);
+      case ReportWanted wanted -> reportDirectly(from, wanted);
       case Echo echo -> surveyor.receive(from, echo);
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> groupClient.heardOf(leader);
@@ -148,10 +148,10 @@ public final class Member implements Receiver {
     return Reports.newBuilder().setMapVersion(copy.soundVersion());
   }
 
-  private void reportDirectly(Address asker) {
+  private void reportDirectly(Address asker, ReportWanted wanted) {
     context.outbox().send(asker, bundle().addReports(report(news())).build());
     // A node that asks on an operator's behalf says nothing about the way our reports take.
-    if (!asker.equals(Address.admin(asker.node()))) {
+    if (!wanted.getIsForOperator()) {
       uplink.doubt();
     }
   }

@@ -72,7 +72,10 @@ public final class MessageRules {
     allow(MapWanted.class, ANY_NODE);
     allowIf(MapOffered.class, MessageRules::mayOffer);
     allowIf(Reports.class, MessageRules::mayReport);
-    allow(ReportWanted.class, COORDINATOR);
+    // An operator's poll shows no more than the overview does, which any node may ask for.
+    allowIf(
+        ReportWanted.class,
+        (sender, wanted) -> (wanted.getIsForOperator() ? ANY_NODE : COORDINATOR).test(sender));
 
     // To and from the groups.
     allow(RaftMessage.class, REPLICA);

@@ -19,6 +19,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Report;
 import io.tenure.wire.ReportAnswer;
+import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
 import io.tenure.wire.Role;
 import java.util.List;
@@ -62,6 +63,14 @@ class MessageRulesTest {
                 BatchResult.getDefaultInstance(),
                 Answer.getDefaultInstance()))
         .noneMatch(message -> MessageRules.permits(EDGE, message));
+  }
+
+  @Test
+  void anEdge_canAskForReportsOnlyOnAnOperatorsBehalf() {
+    ReportWanted forOperator = ReportWanted.newBuilder().setIsForOperator(true).build();
+
+    assertThat(MessageRules.permits(EDGE, forOperator)).isTrue();
+    assertThat(MessageRules.permits(EDGE, ReportWanted.getDefaultInstance())).isFalse();
   }
 
   @Test
