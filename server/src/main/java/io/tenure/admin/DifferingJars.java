@@ -13,8 +13,6 @@ import java.util.TreeMap;
 
 /** Notices hosts that serve different versions of the application. */
 final class DifferingJars {
-  private static final int MOST_VERSIONS = 5;
-
   private DifferingJars() {}
 
   static Optional<String> among(List<Node> nodes) {
@@ -27,8 +25,8 @@ final class DifferingJars {
     }
     String versions =
         hostsByDigest.entrySet().stream()
-            .limit(MOST_VERSIONS)
-            .map(version -> version.getKey() + " on " + Problems.some(version.getValue()))
+            .limit(Words.MOST_NAMED)
+            .map(version -> version.getKey() + " on " + Words.some(version.getValue()))
             .collect(joining("; "));
     return Optional.of(
         "The hosts' jars differ: %s. One version may refuse what another has stored, so give all hosts the same jars."
