@@ -3,6 +3,7 @@ package io.tenure.api;
 import io.tenure.api.spi.ObjectContext;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * A named object with durable state, of which exactly one copy is live.
@@ -71,6 +72,31 @@ public abstract class DurableObject {
    * that throws is rolled back, and is not told again.
    */
   protected void onPresence(Presence change) {}
+
+  /**
+   * Override this to use alarms. It runs as an ordinary turn once an alarm is due, and wakes the
+   * object if need be. The turn removes the alarm, so it takes effect exactly once; set it again
+   * here to repeat it. If this throws, it is tried again later, with a growing pause.
+   */
+  protected void onAlarm(Alarm alarm) {}
+
+  /**
+   * Has {@link #onAlarm} called at this time, or as soon after it as possible. It replaces any
+   * alarm of the same name. Like a write, it counts only if the turn returns.
+   */
+  protected final void setAlarm(String name, Instant time) {
+    context.setAlarm(name, time);
+  }
+
+  /** Removes the alarm, if there is one of this name. */
+  protected final void clearAlarm(String name) {
+    context.clearAlarm(name);
+  }
+
+  /** The time for which the alarm is set, unless it has run or been cleared. */
+  protected final Optional<Instant> alarmTime(String name) {
+    return context.alarmTime(name);
+  }
 
   /** Declares a cell of the initial value's class, which must not be generic. */
   protected final <T> Cell<T> cell(String name, T initial) {

@@ -6,6 +6,7 @@ import io.tenure.api.Presence;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.alarms.AlarmTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,30 @@ final class SimulatedOwner {
       throw new IllegalArgumentException("no socket with the id " + id + " is open");
     }
     tell(new Presence(false, List.of(), List.of(id), sockets.size()));
+  }
+
+  /** The time of the next attempt at any of the object's alarms. */
+  synchronized long nextAlarmMillis() {
+    List<AlarmTable.Entry> all = AlarmTable.readFrom(state).dueAt(Long.MAX_VALUE);
+    return all.isEmpty() ? Long.MAX_VALUE : all.getFirst().nextMillis();
+  }
+
+  /** Runs the first alarm that is due. If it fails it is postponed, and the test hears of that. */
+  synchronized void ringAlarm(long nowMillis) {
+    activate();
+    AlarmTable alarms = AlarmTable.readFrom(state);
+    for (AlarmTable.Entry alarm : alarms.dueAt(nowMillis).stream().limit(1).toList()) {
+      alarms.without(alarm.name()).writeTo(state);
+      state.commit();
+      Outcome outcome = runTurn(ObjectType.ALARM_HOOK, alarm.arguments());
+      if (!(outcome instanceof Outcome.Returned)) {
+        alarms.with(alarm.retried(nowMillis, /* jitter= */ 0)).writeTo(state);
+        state.commit();
+      }
+      if (outcome instanceof Outcome.Failed failed) {
+        throw new ObjectFailedException(failed.detail());
+      }
+    }
   }
 
   synchronized void crash() {

@@ -1,12 +1,17 @@
 package io.tenure.junit;
 
+import static java.util.Comparator.comparingLong;
+
 import io.tenure.api.DurableObject;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.ObjectType;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -36,13 +41,15 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  * in its {@code BeforeEach} methods, end with it.
  */
 public final class TenureExtension implements BeforeEachCallback, AfterEachCallback {
+  private static final int MAX_ALARMS_PER_ADVANCE = 1_000_000;
+
   private record Settings(Map<String, String> config, Instant now, int runsPerTurn) {}
 
   private record Id(Class<?> type, String name) {}
 
   private final Map<String, String> config = new ConcurrentHashMap<>();
   private final Map<Class<?>, ObjectType> types = new HashMap<>();
-  private final Map<Id, TestObject<?>> objects = new HashMap<>();
+  private final Map<Id, TestObject<?>> objects = new LinkedHashMap<>();
   private volatile Instant now = Instant.parse("2030-01-01T00:00:00Z");
   private volatile int runsPerTurn = 2;
   private Settings beforeTest;
@@ -86,15 +93,37 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
     return now;
   }
 
-  /** Sets the clock. It may go back, as it can when an object moves to another machine. */
+  /**
+   * Sets the clock, and runs no alarms. It may go back, as it can when an object moves to another
+   * machine.
+   */
   public synchronized TenureExtension setTime(Instant time) {
     now = time;
     return this;
   }
 
-  /** Moves the clock forward. */
+  /**
+   * Moves the clock forward, and on the way runs each alarm at its time. An alarm whose code fails
+   * stops the clock there with an {@link ObjectFailedException}, and is retried by a later advance.
+   */
   public synchronized void advance(Duration time) {
-    setTime(now.plus(time));
+    Instant end = now.plus(time);
+    for (int rung = 0; ; rung++) {
+      SimulatedOwner next =
+          objects.values().stream()
+              .map(TestObject::owner)
+              .filter(owner -> owner.nextAlarmMillis() <= end.toEpochMilli())
+              .min(comparingLong(SimulatedOwner::nextAlarmMillis))
+              .orElse(null);
+      if (next == null) {
+        break;
+      } else if (rung == MAX_ALARMS_PER_ADVANCE) {
+        throw new IllegalStateException("alarms keep ringing; is one always set for the past?");
+      }
+      now = Collections.max(List.of(now, Instant.ofEpochMilli(next.nextAlarmMillis())));
+      next.ringAlarm(now.toEpochMilli());
+    }
+    now = end;
   }
 
   @Override

@@ -121,6 +121,10 @@ public final class TestObject<T extends DurableObject> {
         });
   }
 
+  SimulatedOwner owner() {
+    return owner;
+  }
+
   void forgetEverything() {
     owner.forgetEverything();
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.host.alarms.WakeUps;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
@@ -29,6 +30,7 @@ import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
+import io.tenure.wire.WakeUp;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +56,7 @@ public final class Host implements Receiver {
   private final HostAdmission admission;
   private final Trials trials;
   private final GuessCheck guesses;
+  private final WakeUps wakeUps;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
   private long mapVersion;
 
@@ -77,6 +80,7 @@ public final class Host implements Receiver {
     this.admission = new HostAdmission(shared);
     this.trials = new Trials(turns, context.outbox());
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
+    this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
     context.loop().after(LONGEST_START.toNanos(), () -> isStarting = false);
@@ -130,6 +134,7 @@ public final class Host implements Receiver {
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested ->
           residenceOf(contested.getShard()).contested(contested.getObject());
+      case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
       case Answer answer -> shared.asker().answered(answer);
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->

@@ -8,6 +8,7 @@ import io.tenure.wire.Contested;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
+import io.tenure.wire.WakeUp;
 import java.util.List;
 
 /**
@@ -22,6 +23,7 @@ public record HostDispatcher(List<? extends Receiver> hosts) implements Receiver
       case Call call -> hostOf(call.getObject()).receive(from, message);
       case ClaimAhead claim -> hostOf(claim.getObject()).receive(from, message);
       case Contested contested -> hostOf(contested.getObject()).receive(from, message);
+      case WakeUp wakeUp -> hostOf(wakeUp.getObject()).receive(from, message);
       case Ping _ -> hosts.getFirst().receive(from, message);
       default -> hosts.forEach(host -> host.receive(from, message));
     }

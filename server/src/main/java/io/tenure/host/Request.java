@@ -1,6 +1,7 @@
 package io.tenure.host;
 
 import io.tenure.flow.Limiter;
+import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -38,6 +39,9 @@ public final class Request {
 
   public long queuedNanos;
 
+  /** Null unless this is a turn for an alarm. */
+  public AlarmAttempt alarm;
+
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
 
@@ -73,7 +77,9 @@ public final class Request {
   }
 
   public Arguments arguments() {
-    return new Arguments(call.getArguments(), call.getFromQuery());
+    return alarm != null
+        ? alarm.arguments()
+        : new Arguments(call.getArguments(), call.getFromQuery());
   }
 
   public void reply(Reply.Builder reply) {

@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
 import io.tenure.net.Transport;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** The store and coordinator roles: this node's replicas, kept in step with the cluster map. */
@@ -30,6 +32,7 @@ final class ReplicaRoles {
 
   private final NodeOptions options;
   private final Transport transport;
+  private final Supplier<Layout> layout;
   private final Replicas replicas;
   private final ReplicaHealth health;
   private volatile long leaseBytesPerShard;
@@ -38,6 +41,7 @@ final class ReplicaRoles {
     this.options = options;
     this.health = new ReplicaHealth(options.httpUrl());
     this.transport = wiring.transport;
+    this.layout = wiring::layout;
     var settings =
         new Replicas.Settings(folder, options.store.checkpointBytes, options.store.cacheBytes);
     this.replicas = new Replicas(options.id, settings, transport::outbox);
@@ -91,7 +95,13 @@ final class ReplicaRoles {
     return switch (group.getKind()) {
       case MAP -> parts -> new Coordinator(parts, options.coordinator.policy(), map);
       case PARTITION -> Partition::new;
-      case SHARD -> parts -> new Shard(parts, options.store.keyWindow, () -> leaseBytesPerShard);
+      case SHARD ->
+          parts ->
+              new Shard(
+                  parts,
+                  options.store.keyWindow,
+                  () -> leaseBytesPerShard,
+                  (object, isUsable) -> layout.get().crew(parts.group()).choose(object, isUsable));
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }

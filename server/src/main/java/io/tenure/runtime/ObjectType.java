@@ -8,11 +8,18 @@ public interface ObjectType {
   /** Runs like a method, with a {@code Presence} named "change", but is not among the methods. */
   String PRESENCE_HOOK = "onPresence(Presence)";
 
+  /** The same, with an {@code Alarm} named "alarm". */
+  String ALARM_HOOK = "onAlarm(Alarm)";
+
   Set<String> methods();
 
   Set<String> readOnlyMethods();
 
   boolean hasPresenceHook();
+
+  default boolean hasAlarmHook() {
+    return false;
+  }
 
   /** Says what is wrong with the arguments, if anything. This may run the user's code. */
   Optional<Outcome.BadArguments> check(String method, Arguments arguments);

@@ -41,6 +41,11 @@ final class ReloadableType implements ObjectType {
   }
 
   @Override
+  public boolean hasAlarmHook() {
+    return present.hasAlarmHook();
+  }
+
+  @Override
   public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
     return present.check(method, arguments);
   }

@@ -4,6 +4,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.spi.ObjectContext;
+import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.Fields;
@@ -13,6 +14,7 @@ import java.lang.reflect.Type;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /** One of the user's objects in memory. There are millions, so it has few fields. */
@@ -133,6 +135,29 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   @Override
   public long lastEvent() {
     return state().lastEvent();
+  }
+
+  @Override
+  public void setAlarm(String name, Instant time) {
+    if (!type.hasAlarmHook()) {
+      throw new Violation("an object that sets an alarm must override onAlarm");
+    }
+    AlarmTable.readFrom(state()).with(name, time).writeTo(state());
+  }
+
+  @Override
+  public void clearAlarm(String name) {
+    AlarmTable alarms = AlarmTable.readFrom(state());
+    if (alarms.find(name).isPresent()) {
+      alarms.without(name).writeTo(state());
+    }
+  }
+
+  @Override
+  public Optional<Instant> alarmTime(String name) {
+    return AlarmTable.readFrom(state())
+        .find(name)
+        .map(alarm -> Instant.ofEpochMilli(alarm.setForMillis()));
   }
 
   /** The maker of this object's fields, which may be used only while it is constructed. */

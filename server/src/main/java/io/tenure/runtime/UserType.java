@@ -38,8 +38,11 @@ final class UserType implements ObjectType {
     methodNames = Set.copyOf(methods.keySet());
     readOnlyNames =
         methodNames.stream().filter(m -> methods.get(m).readOnly()).collect(toUnmodifiableSet());
-    if (Signatures.overridesPresenceHook(type)) {
+    if (Signatures.overrides(type, Signatures.PRESENCE_HOOK)) {
       methods.put(PRESENCE_HOOK, new UserMethod(name, type, Signatures.PRESENCE_HOOK));
+    }
+    if (Signatures.overrides(type, Signatures.ALARM_HOOK)) {
+      methods.put(ALARM_HOOK, new UserMethod(name, type, Signatures.ALARM_HOOK));
     }
   }
 
@@ -56,6 +59,11 @@ final class UserType implements ObjectType {
   @Override
   public boolean hasPresenceHook() {
     return methods.containsKey(PRESENCE_HOOK);
+  }
+
+  @Override
+  public boolean hasAlarmHook() {
+    return methods.containsKey(ALARM_HOOK);
   }
 
   @Override

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Three regions: a store in each, four hosts and two edges; one partition and two shards. */
@@ -55,6 +56,9 @@ final class SimCluster {
 
   /** By node, for those that have heard of one. */
   final Map<String, Layout> laterLayouts = new HashMap<>();
+
+  /** The types that hosts serve besides the tape and the lobby. */
+  Function<String, Optional<ObjectType>> otherTypes = _ -> Optional.empty();
 
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
@@ -139,7 +143,12 @@ final class SimCluster {
             network,
             id,
             members,
-            parts -> new Shard(parts, weather.keyWindow(), () -> ROOM_FOR_A_FEW_LEASES),
+            parts ->
+                new Shard(
+                    parts,
+                    weather.keyWindow(),
+                    () -> ROOM_FOR_A_FEW_LEASES,
+                    (object, isUsable) -> layoutOf(parts.node()).crew(id).choose(object, isUsable)),
             oracle::committed));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }
@@ -181,7 +190,15 @@ final class SimCluster {
                     });
     return new Host(
         context,
-        type -> Optional.of(type.equals("lobby") ? LOBBY : watched),
+        type ->
+            switch (type) {
+              case "lobby" -> Optional.of(LOBBY);
+              case "tape" -> Optional.of(watched);
+              default ->
+                  otherTypes
+                      .apply(type)
+                      .map(it -> new WatchedType(it, object -> turnStarts(node, object)));
+            },
         turns,
         IdleRelease.after(weather.idleRelease()),
         MemoryBudget.of(() -> objectBytes));
@@ -208,6 +225,10 @@ final class SimCluster {
     }
   }
 
+  private Layout layoutOf(String node) {
+    return laterLayouts.getOrDefault(node, layout);
+  }
+
   private Context context(SimNode node, Address address) {
     return new Context(
         node.info,
@@ -215,7 +236,7 @@ final class SimCluster {
         node.loop(),
         network.outbox(address),
         world.random.split(),
-        () -> laterLayouts.getOrDefault(node.id(), layout),
+        () -> layoutOf(node.id()),
         meters);
   }
 }

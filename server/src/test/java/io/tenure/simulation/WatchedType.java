@@ -25,6 +25,11 @@ record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectTy
   }
 
   @Override
+  public boolean hasAlarmHook() {
+    return type.hasAlarmHook();
+  }
+
+  @Override
   public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
     return type.check(method, arguments);
   }

@@ -82,6 +82,7 @@ record Run(
         var load =
             new Workload(recorder, Cluster.edgesAmong(cluster.nodes()), "s" + seed, random.split());
         load.start(objectsPerType);
+        load.startTimers();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(List.of());
       }

@@ -5,6 +5,7 @@ import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import java.lang.reflect.Type;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The host's side of one {@link io.tenure.api.DurableObject}, which documents these methods. */
@@ -37,4 +38,10 @@ public interface ObjectContext {
   long emit(Object data);
 
   long lastEvent();
+
+  void setAlarm(String name, Instant time);
+
+  void clearAlarm(String name);
+
+  Optional<Instant> alarmTime(String name);
 }

@@ -1,2 +1,2 @@
-/** An object type with a capacity that is small and known, so that it is easy to overload. */
+/** Object types for tests from outside: one that is easy to overload, and one that sets alarms. */
 package io.tenure.mill;

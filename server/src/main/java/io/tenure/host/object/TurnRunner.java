@@ -9,6 +9,7 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
@@ -30,6 +31,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private static final Outcome READS_TOO_MUCH =
       new Outcome.Failed("the call reads more state than one turn may hold in memory");
+
+  private static final Outcome NO_ALARM_HOOK = new Outcome.Failed("this jar has no onAlarm for it");
 
   final CallQueue waiting = new CallQueue();
   public final Activation activation;
@@ -82,7 +85,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         respond(repeat(request, seen), null, 0);
       } else if (request.isJoin()) {
         join(request);
-      } else {
+      } else if (request.alarm == null || chooseAlarm(request)) {
         live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
@@ -177,9 +180,30 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     respond(reply, null, 0);
   }
 
+  /** Returns whether there is an alarm to run the object's code for. */
+  private boolean chooseAlarm(Request request) {
+    Turn look = live.newTurn();
+    try {
+      if (!request.alarm.choose(look)) {
+        respond(Reply.newBuilder().setStatus(Status.OK), null, 0);
+      } else if (request.type.hasAlarmHook()) {
+        return true;
+      } else {
+        commit(look, NO_ALARM_HOOK);
+      }
+    } catch (TurnState.NotLoaded _) {
+      busy = true;
+      load(look);
+    }
+    return false;
+  }
+
   private void run(Request request) {
     busy = true;
     Turn turn = live.newTurn();
+    if (request.alarm != null) {
+      request.alarm.removeIn(turn);
+    }
     Supplier<Outcome> code = live.code(request, turn);
     int expectedBytes = expectedBytes();
     tenancy
@@ -247,6 +271,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       commit.addAllWrites(turn.writes()).addAllEvents(turn.events());
     } else {
       live.discardInstance();
+      if (request.alarm != null) {
+        Turn retry = live.newTurn();
+        request.alarm.postponeIn(retry, tenancy.shared.context().random().nextDouble());
+        commit.addAllWrites(retry.writes());
+      }
     }
     if (outcome instanceof Outcome.Harmed harm) {
       tenancy.shared.strikes().increment();

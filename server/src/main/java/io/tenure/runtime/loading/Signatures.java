@@ -23,27 +23,33 @@ import java.util.stream.Stream;
 
 /** Which methods of a class can be called, and what their parameters are named. */
 public final class Signatures {
-  public static final Method PRESENCE_HOOK =
-      Arrays.stream(DurableObject.class.getDeclaredMethods())
-          .filter(method -> method.getName().equals("onPresence"))
-          .findAny()
-          .orElseThrow();
+  public static final Method PRESENCE_HOOK = hookNamed("onPresence");
+  public static final Method ALARM_HOOK = hookNamed("onAlarm");
 
   private Signatures() {}
 
-  public static boolean overridesPresenceHook(Class<?> type) {
-    return Stream.<Class<?>>iterate(type, each -> each != DurableObject.class, Class::getSuperclass)
-        .anyMatch(each -> declaredLike(PRESENCE_HOOK, each).isPresent());
+  private static Method hookNamed(String name) {
+    return Arrays.stream(DurableObject.class.getDeclaredMethods())
+        .filter(method -> method.getName().equals(name))
+        .findAny()
+        .orElseThrow();
   }
 
-  /** The public instance methods, inherited ones too, except the hook and those of Object. */
+  public static boolean overrides(Class<?> type, Method hook) {
+    return Stream.<Class<?>>iterate(type, each -> each != DurableObject.class, Class::getSuperclass)
+        .anyMatch(each -> declaredLike(hook, each).isPresent());
+  }
+
+  /** The public instance methods, inherited ones too, except the hooks and those of Object. */
   public static Collection<Method> callableMethods(Class<?> type) {
     var byName = new TreeMap<String, Method>();
     Method[] all = type.getMethods();
     for (Method method : all) {
       if (Modifier.isStatic(method.getModifiers())
           || declaredLike(method, Object.class).isPresent()
-          || declaredLike(method, DurableObject.class).equals(Optional.of(PRESENCE_HOOK))
+          || declaredLike(method, DurableObject.class)
+              .filter(List.of(PRESENCE_HOOK, ALARM_HOOK)::contains)
+              .isPresent()
           || (method.isBridge() && bridgesToSibling(method, all))) {
         continue;
       }

@@ -31,6 +31,8 @@ import io.tenure.wire.Role;
 import io.tenure.wire.Roster;
 import io.tenure.wire.Suspended;
 import io.tenure.wire.Unsubscribe;
+import io.tenure.wire.WakeUp;
+import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -87,6 +89,8 @@ public final class MessageRules {
     allow(BatchResult.class, REPLICA);
     allow(Contested.class, REPLICA);
     allow(Roster.class, REPLICA);
+    allow(WakeUp.class, REPLICA);
+    allow(WakeUpResult.class, HOST);
 
     // Between edges and hosts.
     allow(Call.class, EDGE);

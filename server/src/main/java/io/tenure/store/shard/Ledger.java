@@ -22,6 +22,7 @@ final class Ledger {
   final Tenancies tenancies;
   final Contents contents;
   final KeyRecords keys;
+  final AlarmIndex alarms;
 
   private final Table table;
   private final Leases leases;
@@ -31,6 +32,7 @@ final class Ledger {
     this.tenancies = new Tenancies(table);
     this.contents = new Contents(table);
     this.keys = new KeyRecords(table);
+    this.alarms = new AlarmIndex(table);
     this.leases = new Leases(table, leaseCacheBytes);
   }
 
@@ -113,6 +115,7 @@ final class Ledger {
   private void write(String object, Commit commit, Lease lease) {
     Lease.Builder next = lease.toBuilder().setSequence(commit.getSequence());
     contents.write(object, commit, next);
+    alarms.update(object, commit.getWritesList(), next);
     if (commit.hasKey()) {
       keys.add(object, commit.getKey(), next);
     }

@@ -22,6 +22,11 @@ final class Rows {
     return new byte[] {'c'};
   }
 
+  /** A series, by time and then by object. */
+  static byte[] alarms() {
+    return "alarm".getBytes(UTF_8);
+  }
+
   static byte[] lease(String object) {
     return start('l', object, 0).array();
   }

@@ -21,6 +21,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TenancyRecord;
+import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,10 +43,16 @@ public final class Shard implements Machine {
   private final KeyClockKeeper keyClock;
   private final ProposalBatcher batcher;
   private final Watchers rosterWatchers;
+  private final AlarmScheduler alarms;
   private long lastTickNanos;
 
-  /** The key window is how long the result of a call is kept under its idempotency key. */
+  /** A shard that wakes no objects for their alarms. */
   public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes) {
+    this(parts, keyWindow, leaseCacheBytes, (_, _) -> Optional.empty());
+  }
+
+  /** The key window is how long the result of a call is kept under its idempotency key. */
+  public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes, HostChooser hosts) {
     this.parts = parts;
     this.loop = parts.loop();
     this.ledger = new Ledger(parts.table(), leaseCacheBytes);
@@ -54,6 +61,7 @@ public final class Shard implements Machine {
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
     this.batcher = new ProposalBatcher(parts.log(), loop, leadership);
     this.rosterWatchers = new Watchers(loop);
+    this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -64,6 +72,7 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question -> consider(from, question);
+      case WakeUpResult result when leadership.leads() -> alarms.answered(from.node(), result);
       case WhoLeads _ -> leadership.keepInformed(from);
       default -> {}
     }
@@ -249,6 +258,7 @@ public final class Shard implements Machine {
       keyClock
           .due(ledger.keys.clock())
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
+      alarms.tick();
     }
   }
 

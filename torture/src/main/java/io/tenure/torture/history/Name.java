@@ -10,6 +10,9 @@ public record Name(String type, String name) {
   /** A counter whose additions take real work. */
   public static final String MILL = "mill";
 
+  /** A counter that sets an alarm for each addition. */
+  public static final String TIMER = "timer";
+
   public boolean is(String otherType) {
     return type.equals(otherType);
   }

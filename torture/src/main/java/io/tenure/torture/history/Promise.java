@@ -11,6 +11,7 @@ public enum Promise {
   NO_AMNESIA("P6 No amnesia"),
   EVENTS("Events in order"),
   SOCKETS("Sockets"),
+  ALARMS("Alarms"),
   REPAIR("Repair"),
   OVERLOAD("Overload"),
   CONTRACT("Contract");

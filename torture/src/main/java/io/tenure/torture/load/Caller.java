@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Makes one attempt at a request over HTTP, or opens a socket, and records it. */
 public final class Caller {
@@ -48,6 +49,12 @@ public final class Caller {
       pingSocketsOf(edge);
     }
     return call;
+  }
+
+  /** A read that stays out of the history, for a check of its own. Null if it did not succeed. */
+  JsonNode peek(Edge edge, Request request, Duration timeout) {
+    Answer answer = send(request, http -> new Client(edge.url()).send(http, timeout));
+    return answer.succeeded() ? answer.value() : null;
   }
 
   Session open(Edge edge, Name object, long after) {

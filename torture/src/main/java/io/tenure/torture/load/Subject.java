@@ -4,6 +4,7 @@ import io.tenure.torture.history.Entry.Call;
 import io.tenure.torture.history.Json;
 import io.tenure.torture.history.Name;
 import io.tenure.torture.history.Request;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class Subject {
   private static final int SHAPES = 6;
+  private static final int LATEST_ALARM_MILLIS = 6_000;
 
   private final Name name;
   private final List<String> shapeIds = new ArrayList<>();
@@ -43,6 +45,7 @@ public final class Subject {
     String unique = "w" + ++writes;
     return switch (name.type()) {
       case Name.COUNTER -> request("add", Json.object().put("by", 1));
+      case Name.TIMER -> addWithAlarm(1, random.nextInt(LATEST_ALARM_MILLIS));
       case Name.REGISTER ->
           random.nextBoolean()
               ? request("set", Json.object().put("value", unique))
@@ -60,10 +63,16 @@ public final class Subject {
   Request impostor() {
     return switch (name.type()) {
       case Name.COUNTER -> request("add", Json.object().put("by", 1_000_000));
+      case Name.TIMER -> addWithAlarm(1_000_000, 0);
       case Name.REGISTER -> request("set", Json.object().put("value", "impostor"));
       case Name.CHAT -> request("post", Json.object().put("text", "impostor"));
       default -> request("put", Json.object().put("id", "impostor").put("shape", "impostor"));
     };
+  }
+
+  private Request addWithAlarm(int by, int inMillis) {
+    String at = Instant.now().plusMillis(inMillis).toString();
+    return request("add", Json.object().put("by", by).put("at", at));
   }
 
   private Request draw(String unique, RandomGenerator random) {

@@ -61,6 +61,13 @@ public final class Workload {
     crew.close();
     List<Edge> survivors = edges.stream().filter(edge -> !lostEdgeIds.contains(edge.id())).toList();
     new Audit(caller, survivors).run(subjects, subscribers);
+    try (var auditors = new Crew()) {
+      for (Subject subject : subjects) {
+        if (subject.name().is(Name.TIMER)) {
+          auditors.start(() -> new Timers(caller, survivors).audit(subject));
+        }
+      }
+    }
   }
 
   /** Readers and writers keep to their edge, so that one which is cut off goes on being asked. */
@@ -83,6 +90,20 @@ public final class Workload {
           user.read(user.anyEdge());
           user.write(user.anyEdge());
         });
+  }
+
+  /**
+   * Adds objects that set alarms, for a cluster that serves the mill's jar. In each region one is
+   * busy, and one is mostly dormant when its alarms fall due.
+   */
+  public void startTimers() {
+    for (Edge home : edges) {
+      repeat(subject(Name.TIMER, "busy-" + home.id()), 500, user -> user.write(home));
+      repeat(
+          subject(Name.TIMER, "sleepy-" + home.id()),
+          LONGEST_SLEEP_MILLIS,
+          user -> user.write(home));
+    }
   }
 
   /** Two for each home, since a cut may catch one of them with a write on its way. */

@@ -1,0 +1,60 @@
+package io.tenure.host.alarms;
+
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.alarms.AlarmTable;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * One turn for whichever of an object's alarms is due first when that turn starts.
+ *
+ * <p>The turn removes the alarm, so the alarm and its effect commit together or not at all. That is
+ * all there is to taking effect exactly once: a wake-up that is repeated, or that a later owner
+ * gets, finds nothing due.
+ */
+public final class AlarmAttempt {
+  private final LongSupplier nowMillis;
+  private final IntConsumer chosen;
+  private AlarmTable table;
+  private AlarmTable.Entry alarm;
+
+  /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
+  AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
+    this.nowMillis = nowMillis;
+    this.chosen = chosen;
+  }
+
+  /**
+   * Chooses the alarm, and returns false if none is due.
+   *
+   * @throws TurnState.NotLoaded if the object's alarms have to be fetched first
+   */
+  public boolean choose(TurnState state) {
+    table = AlarmTable.readFrom(state);
+    List<AlarmTable.Entry> due = table.dueAt(nowMillis.getAsLong());
+    if (due.isEmpty()) {
+      return false;
+    }
+    if (alarm == null) {
+      chosen.accept(due.size() - 1);
+    }
+    alarm = due.getFirst();
+    return true;
+  }
+
+  public Arguments arguments() {
+    return alarm.arguments();
+  }
+
+  /** Comes before the object's code, which may set the same alarm again. */
+  public void removeIn(TurnState turn) {
+    table.without(alarm.name()).writeTo(turn);
+  }
+
+  /** Takes the place of the writes of a turn that failed. */
+  public void postponeIn(TurnState turn, double jitter) {
+    table.with(alarm.retried(nowMillis.getAsLong(), jitter)).writeTo(turn);
+  }
+}

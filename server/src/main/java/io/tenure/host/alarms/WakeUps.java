@@ -1,0 +1,120 @@
+package io.tenure.host.alarms;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.tenure.flow.Pressure;
+import io.tenure.host.HostContext;
+import io.tenure.host.Request;
+import io.tenure.runtime.ObjectType;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.WakeUp;
+import io.tenure.wire.WakeUpResult;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Turns a shard's wake-ups into calls of the alarm hook, and tells the shard when they are done.
+ *
+ * <p>Alarms are the work that can best wait. Each shard has only so many wake-ups open, and a host
+ * that is falling behind with its calls declines them all.
+ */
+public final class WakeUps {
+  private static final int DECLINE_AT_PRESSURE = Pressure.FULL / 2;
+
+  private final HostContext shared;
+  private final Function<String, Optional<ObjectType>> types;
+  private final Consumer<Request> offer;
+  private final Counter turns;
+  private final Set<String> beingWoken = new HashSet<>();
+
+  /** {@code offer} passes a request to its object, as for a call from an edge. */
+  public WakeUps(
+      HostContext shared, Function<String, Optional<ObjectType>> types, Consumer<Request> offer) {
+    this.shared = shared;
+    this.types = types;
+    this.offer = offer;
+    this.turns = shared.context().meters().counter("tenure.host.alarms");
+  }
+
+  public void receive(Address leader, WakeUp wakeUp) {
+    var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
+    if (shared.pressure().percent() >= DECLINE_AT_PRESSURE || !beingWoken.add(wakeUp.getObject())) {
+      shared.context().outbox().send(leader, result.build());
+    } else {
+      new Waking(leader, wakeUp, result).offerTurn();
+    }
+  }
+
+  /** One wake-up. It takes a turn for each alarm that was due at its start. */
+  private final class Waking {
+    private final Address leader;
+    private final WakeUp wakeUp;
+    private final WakeUpResult.Builder result;
+    private final long receivedNanos = shared.context().nanoTime();
+    private int turnsOpen = 1;
+    private int turnsLeft = Integer.MAX_VALUE;
+
+    Waking(Address leader, WakeUp wakeUp, WakeUpResult.Builder result) {
+      this.leader = leader;
+      this.wakeUp = wakeUp;
+      this.result = result;
+    }
+
+    void offerTurn() {
+      String object = wakeUp.getObject();
+      String typeName = object.substring(0, object.indexOf('/'));
+      Call call =
+          Call.newBuilder()
+              .setShard(wakeUp.getShard())
+              .setObject(object)
+              .setMethod(ObjectType.ALARM_HOOK)
+              .setChosen(true)
+              .build();
+      ObjectType type = types.apply(typeName).orElseGet(UnknownType::new);
+      var request = new Request(null, call, typeName, type, (_, _, reply) -> ended(reply));
+      request.alarm = new AlarmAttempt(this::nowMillis, this::chosen);
+      offer.accept(request);
+    }
+
+    /**
+     * The next turn is queued behind any waiting calls, and need not wait for this one's commit.
+     */
+    private void chosen(int othersDue) {
+      turns.increment();
+      result.setRang(true);
+      turnsLeft = Math.min(turnsLeft - 1, othersDue);
+      if (turnsLeft > 0) {
+        turnsOpen++;
+        shared.context().loop().execute(this::offerTurn);
+      }
+    }
+
+    /**
+     * The earlier of the leader's clock and this host's. So one clock that jumps ahead neither
+     * rings an alarm early nor puts off a retry.
+     */
+    private long nowMillis() {
+      long elapsedMillis = NANOSECONDS.toMillis(shared.context().nanoTime() - receivedNanos);
+      return Math.min(wakeUp.getNowMillis() + elapsedMillis, shared.context().loop().wallMillis());
+    }
+
+    private void ended(Reply.Builder reply) {
+      if (reply.getStatus() == Status.REDIRECT) {
+        result.setHolder(reply.getHolder());
+      }
+      // Without an epoch the turn was turned away, or its commit was abandoned.
+      result.setRang(result.getRang() && reply.getEpoch() != 0);
+      if (--turnsOpen == 0) {
+        beingWoken.remove(wakeUp.getObject());
+        shared.context().outbox().send(leader, result.build());
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.tenure.runtime.alarms;
+
+import static java.util.Comparator.comparingLong;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Violation;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All of one object's alarms, kept under one key of its state. So they commit and roll back with a
+ * turn like any other write, and a few of them arrive with the activation.
+ *
+ * <p>This is a stored format. The alarms are in the order of their next attempts, and each starts
+ * with that time. The shard reads the first eight bytes, and so knows when to wake the object.
+ */
+public final class AlarmTable {
+  public static final ByteString KEY = ByteString.copyFrom(new byte[] {0x04});
+
+  /** Every change rewrites the whole table. */
+  private static final int MAX_ALARMS = 1_000;
+
+  private static final int MAX_NAME_CHARS = 255;
+  private static final Instant EARLIEST = Instant.ofEpochMilli(1);
+  private static final Instant LATEST = Instant.ofEpochMilli(Long.MAX_VALUE / 2);
+  private static final Duration FIRST_BACKOFF = Duration.ofSeconds(1);
+  private static final Duration LONGEST_BACKOFF = Duration.ofMinutes(10);
+
+  /**
+   * One alarm. Times are in milliseconds since 1970.
+   *
+   * @param nextMillis when to try next: the time that was set, or a later one after a failure
+   */
+  public record Entry(long nextMillis, long setForMillis, int failures, String name) {
+    /**
+     * The same alarm after a failed attempt. Each wait is twice as long as the one before.
+     *
+     * @param jitter from 0 to 1; it keeps alarms that failed together from retrying in step
+     */
+    public Entry retried(long nowMillis, double jitter) {
+      double backoffMillis =
+          Math.min(
+              Math.scalb((double) FIRST_BACKOFF.toMillis(), failures),
+              (double) LONGEST_BACKOFF.toMillis());
+      long waitMillis = (long) (backoffMillis * (1 + jitter / 4));
+      return new Entry(nowMillis + waitMillis, setForMillis, failures + 1, name);
+    }
+
+    /** The arguments of the object's hook. */
+    public Arguments arguments() {
+      var json = new StringBuilder("{\"alarm\":{\"name\":\"");
+      name.chars()
+          .forEach(unit -> json.append("\\u").append(HexFormat.of().toHexDigits((char) unit)));
+      json.append("\",\"time\":\"").append(Instant.ofEpochMilli(setForMillis));
+      json.append("\",\"attempt\":").append(failures + 1).append("}}");
+      return new Arguments(ByteString.copyFromUtf8(json.toString()), /* fromQuery= */ false);
+    }
+  }
+
+  private final List<Entry> entries;
+
+  private AlarmTable(List<Entry> entries) {
+    this.entries = entries;
+  }
+
+  public static AlarmTable readFrom(TurnState state) {
+    ByteString stored = state.get(KEY);
+    var entries = new ArrayList<Entry>();
+    try (var in = new DataInputStream((stored == null ? ByteString.EMPTY : stored).newInput())) {
+      while (in.available() > 0) {
+        entries.add(new Entry(in.readLong(), in.readLong(), in.readInt(), in.readUTF()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new AlarmTable(entries);
+  }
+
+  public void writeTo(TurnState state) {
+    if (entries.isEmpty()) {
+      state.delete(KEY);
+      return;
+    }
+    ByteString.Output bytes = ByteString.newOutput();
+    try (var out = new DataOutputStream(bytes)) {
+      for (Entry entry : entries) {
+        out.writeLong(entry.nextMillis);
+        out.writeLong(entry.setForMillis);
+        out.writeInt(entry.failures);
+        out.writeUTF(entry.name);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    state.put(KEY, bytes.toByteString());
+  }
+
+  public Optional<Entry> find(String name) {
+    return entries.stream().filter(entry -> entry.name.equals(name)).findFirst();
+  }
+
+  /** Those whose next attempt is due, in order. */
+  public List<Entry> dueAt(long nowMillis) {
+    return entries.stream().takeWhile(entry -> entry.nextMillis <= nowMillis).toList();
+  }
+
+  public AlarmTable with(String name, Instant time) {
+    if (name.length() > MAX_NAME_CHARS) {
+      throw new Violation("the alarm '" + Limits.shorten(name) + "' has too long a name");
+    }
+    Instant bounded = time.isBefore(EARLIEST) ? EARLIEST : time.isAfter(LATEST) ? LATEST : time;
+    // Rounded up, so that it never rings early.
+    long millis = bounded.plusMillis(1).minusNanos(1).toEpochMilli();
+    return with(new Entry(millis, millis, 0, name));
+  }
+
+  /** Replaces any alarm of the same name. Those set for the same time stay in the order set. */
+  public AlarmTable with(Entry entry) {
+    var more = new ArrayList<>(without(entry.name).entries);
+    if (more.size() == MAX_ALARMS) {
+      throw new Violation("an object may have at most " + MAX_ALARMS + " alarms");
+    }
+    more.add(entry);
+    more.sort(comparingLong(Entry::nextMillis));
+    return new AlarmTable(more);
+  }
+
+  public AlarmTable without(String name) {
+    return new AlarmTable(entries.stream().filter(entry -> !entry.name.equals(name)).toList());
+  }
+}

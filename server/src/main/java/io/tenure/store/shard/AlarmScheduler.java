@@ -1,0 +1,161 @@
+package io.tenure.store.shard;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.tenure.loop.Loop;
+import io.tenure.raft.api.Machine;
+import io.tenure.wire.Address;
+import io.tenure.wire.TenancyRecord;
+import io.tenure.wire.WakeUp;
+import io.tenure.wire.WakeUpResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * While its replica leads, asks hosts to wake the objects whose alarms are due, oldest first.
+ *
+ * <p>Nothing here is durable, and nothing needs to be. An object stays in the {@link AlarmIndex}
+ * until a turn has dealt with its alarm, so a wake-up that is lost is simply made again, by this
+ * leader or the next. One that is repeated finds nothing due.
+ *
+ * <p>Only a window of wake-ups is open at a time. However many alarms fall due together, they take
+ * no more of the hosts' queues and of the log than that.
+ */
+final class AlarmScheduler {
+  private static final int WINDOW = 256;
+
+  /** Enough for a claim, a load and a commit between distant regions. */
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The pause after a host has declined, perhaps because its clock is a little behind. */
+  private static final long PAUSE_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** How long a host without a tenancy is passed over once it has failed to wake an object. */
+  private static final long SUSPICION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A wake-up that holds a place in the window. The host is empty while it only pauses. */
+  private record Open(String host, long untilNanos) {}
+
+  private final Machine.Parts parts;
+  private final Loop loop;
+  private final AlarmIndex index;
+  private final Tenancies tenancies;
+  private final HostChooser hosts;
+  private final Map<String, Open> open = new LinkedHashMap<>();
+  private final Map<String, Long> suspectedNanos = new HashMap<>();
+
+  /** Null unless a search of the index is under way. */
+  private Search search;
+
+  AlarmScheduler(Machine.Parts parts, AlarmIndex index, Tenancies tenancies, HostChooser hosts) {
+    this.parts = parts;
+    this.loop = parts.loop();
+    this.index = index;
+    this.tenancies = tenancies;
+    this.hosts = hosts;
+  }
+
+  /** Only the leader calls this. */
+  void tick() {
+    long nowNanos = loop.nanoTime();
+    suspectedNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos > SUSPICION_NANOS);
+    for (var wakeUps = open.values().iterator(); wakeUps.hasNext(); ) {
+      Open wakeUp = wakeUps.next();
+      if (nowNanos - wakeUp.untilNanos >= 0) {
+        suspectedNanos.put(wakeUp.host, nowNanos);
+        wakeUps.remove();
+      }
+    }
+    if (search != null && nowNanos - search.startedNanos > TIMEOUT_NANOS) {
+      index.lowerBoundTo(search.from);
+      search = null;
+    }
+    searchIfNeeded();
+  }
+
+  /** Only the leader calls this. */
+  void answered(String host, WakeUpResult result) {
+    String object = result.getObject();
+    Open wakeUp = open.get(object);
+    if (wakeUp == null || !wakeUp.host.equals(host)) {
+      return;
+    }
+    if (result.getRang()) {
+      open.remove(object);
+      // Each search passes over the open ones, so it should find at least as many new ones.
+      if (open.size() == WINDOW / 2) {
+        searchIfNeeded();
+      }
+    } else if (!result.getHolder().isEmpty()) {
+      send(object, result.getHolder());
+    } else {
+      suspectedNanos.put(host, loop.nanoTime());
+      open.put(object, new Open("", loop.nanoTime() + PAUSE_NANOS));
+    }
+  }
+
+  private void searchIfNeeded() {
+    if (search == null && open.size() < WINDOW && index.mayHaveDue(loop.wallMillis())) {
+      search = new Search();
+      parts.table().readAside(search);
+    }
+  }
+
+  /** A host with a tenancy is known to be alive. Without any, the standbys are tried in turn. */
+  private void wake(List<String> objects) {
+    Set<String> tenants = tenancies.alive().stream().map(TenancyRecord::getHost).collect(toSet());
+    for (String object : objects) {
+      hosts
+          .choose(object, tenants::contains)
+          .or(() -> hosts.choose(object, host -> !suspectedNanos.containsKey(host)))
+          .ifPresentOrElse(host -> send(object, host), suspectedNanos::clear);
+    }
+  }
+
+  private void send(String object, String host) {
+    open.put(object, new Open(host, loop.nanoTime() + TIMEOUT_NANOS));
+    WakeUp wakeUp =
+        WakeUp.newBuilder()
+            .setShard(parts.group())
+            .setObject(object)
+            .setNowMillis(loop.wallMillis())
+            .build();
+    parts.outbox().send(Address.host(host), wakeUp);
+  }
+
+  /** Runs on a reader's thread, since it may wait for the disk. */
+  private final class Search implements Runnable {
+    final byte[] from = index.takeLowerBound();
+    final long startedNanos = loop.nanoTime();
+    private final long nowMillis = loop.wallMillis();
+    private final Set<String> skipped = Set.copyOf(open.keySet());
+
+    @Override
+    public void run() {
+      List<String> due = new ArrayList<>();
+      byte[] first =
+          index.search(
+              from,
+              (object, millis) -> {
+                if (millis <= nowMillis && !skipped.contains(object)) {
+                  due.add(object);
+                }
+                return millis <= nowMillis && due.size() + skipped.size() < WINDOW;
+              });
+      loop.execute(() -> finish(first, due));
+    }
+
+    private void finish(byte[] first, List<String> due) {
+      if (equals(search)) {
+        search = null;
+        index.lowerBoundTo(first);
+        wake(due);
+      }
+    }
+  }
+}

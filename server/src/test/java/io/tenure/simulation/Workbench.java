@@ -1,0 +1,69 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.edge.Client;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Result;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.Environment;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A simulated cluster that serves a test's own types, and calls them. Their clock is the true one.
+ */
+final class Workbench {
+  final World world;
+  final SimCluster cluster;
+  final Application types;
+
+  Workbench(long seed, Class<?>... classes) {
+    world = new World(seed);
+    Duration idleRelease = Duration.ofMillis(world.pick(List.of(100, 1000, 60_000)));
+    var weather = new Weather(true, idleRelease, Duration.ofHours(1), 1, 1, 1, false);
+    cluster = new SimCluster(world, weather, 1 + world.random.nextInt(2));
+    types =
+        Application.of(new Environment(Map.of(), () -> Instant.ofEpochMilli(nowMillis())), classes);
+    cluster.otherTypes = types::type;
+  }
+
+  long nowMillis() {
+    return SimNode.trueWallMillis(world);
+  }
+
+  /** Sends a call through any edge that is running. With none, there is never a result. */
+  void send(
+      String object, String method, Map<String, ?> arguments, String key, Consumer<Result> then) {
+    List<SimNode> edges = cluster.edges.stream().filter(SimNode::isRunning).toList();
+    if (!edges.isEmpty()) {
+      ByteString json = ByteString.copyFrom(JsonMapping.VALUES.writeValueAsBytes(arguments));
+      var invocation = new Invocation(object, method, json, false, key, "a", false);
+      cluster.laneOf(world.pick(edges)).call(new Client(), invocation, then);
+    }
+  }
+
+  Result await(String object, String method, Map<String, ?> arguments, String key) {
+    List<Result> results = new ArrayList<>();
+    send(object, method, arguments, key, results::add);
+    while (results.isEmpty()) {
+      world.runFor(10);
+    }
+    return results.getFirst();
+  }
+
+  /** The result of a call that must succeed. */
+  JsonNode call(String object, String method, Map<String, ?> arguments) {
+    Result result = await(object, method, arguments, "");
+    assertThat(result.code()).as("%s", result.value().toStringUtf8()).isEqualTo(Code.OK);
+    return JsonMapping.VALUES.readTree(result.value().toByteArray());
+  }
+}
