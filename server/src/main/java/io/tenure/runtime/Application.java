@@ -2,10 +2,13 @@ package io.tenure.runtime;
 
 import io.tenure.api.DurableObject;
 import io.tenure.api.spi.JsonMapping;
-import io.tenure.runtime.binding.Codec;
+import io.tenure.runtime.binding.JsonEncoder;
+import io.tenure.runtime.loading.JarDigest;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.JarScan;
 import io.tenure.runtime.sandbox.OwnThreads;
+import io.tenure.runtime.values.DeclaredTypes;
+import io.tenure.runtime.values.ValueCodec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +33,8 @@ public final class Application {
 
   /** Null if the classes did not come from jars. */
   private JarLoader loader;
+
+  private volatile String digest = "";
 
   private Application(List<Class<?>> classes, JarLoader loader, Environment environment) {
     this.loader = loader;
@@ -60,8 +65,11 @@ public final class Application {
     if (classes.isEmpty() && !jars.isEmpty()) {
       throw new ApplicationException("no public class in " + jars + " extends DurableObject");
     }
-    Codec.warmUp();
-    return new Application(classes, loader, environment);
+    JsonEncoder.warmUp();
+    ValueCodec.warmUp();
+    var application = new Application(classes, loader, environment);
+    application.digest = JarDigest.of(jars);
+    return application;
   }
 
   public static Application load(List<Path> jars) {
@@ -75,6 +83,11 @@ public final class Application {
 
   public static Application of(Class<?>... classes) {
     return of(Environment.EMPTY, classes);
+  }
+
+  /** Differs between hosts whose jars differ. Empty if the classes did not come from jars. */
+  public String digest() {
+    return digest;
   }
 
   public Optional<ObjectType> type(String name) {
@@ -112,6 +125,7 @@ public final class Application {
         });
     types = merged;
     environment = next.environment;
+    digest = next.digest;
     OwnThreads.stopAllOf(loader);
     loader = next.loader;
   }
@@ -120,6 +134,7 @@ public final class Application {
   public static void forgetOldClasses() {
     JsonMapping.VALUES.clearCaches();
     JsonMapping.ARGUMENTS.clearCaches();
+    DeclaredTypes.forgetClasses();
   }
 
   private static Class<?> classNamed(String name, JarLoader loader) {
