@@ -23,6 +23,7 @@
     <module>testkit</module>
     <module>bench</module>
     <module>torture</module>
+    <module>schedules</module>
     <module>system-tests</module>
   </modules>
 

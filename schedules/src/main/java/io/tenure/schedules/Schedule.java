@@ -1,0 +1,56 @@
+package io.tenure.schedules;
+
+import io.tenure.schedules.check.CatchUpCheck;
+import io.tenure.schedules.check.ConvergenceCheck;
+import io.tenure.schedules.check.Observer;
+import io.tenure.schedules.check.ProgressCheck;
+import io.tenure.schedules.check.Workload;
+import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Topology;
+import io.tenure.schedules.fault.Nemesis;
+import io.tenure.schedules.jvm.Scheduler;
+import io.tenure.schedules.trace.Trace;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+
+/** One seed's run: a cluster forms, suffers two minutes of faults, and must then come to rest. */
+record Schedule(long seed, boolean keepsToTheModel, Path dataFolder, Trace trace) {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+  /** Time for a breach of safety to show what it costs the clients. */
+  private static final Duration AFTERMATH = Duration.ofSeconds(3);
+
+  void play() {
+    var random = new SplittableRandom(seed);
+    Topology topology = Topology.draw(random.split());
+    trace.event("seed %d: %s", seed, topology);
+    var cluster = new Cluster(topology, dataFolder, trace, random.split());
+    var workload = new Workload(random.split());
+    Observer observer = Observer.install(cluster, workload, trace);
+    var convergence = new ConvergenceCheck(cluster, observer);
+    keepChecking(new ProgressCheck(cluster, observer)::check);
+    keepChecking(new CatchUpCheck(cluster, observer)::check);
+
+    cluster.startFounders();
+    if (convergence.await()) {
+      new Nemesis(cluster, observer, workload, trace, random.split(), keepsToTheModel).run();
+      trace.event("the faults are over");
+      convergence.await();
+    }
+    if (trace.isSafetyBroken()) {
+      Scheduler.sleep(AFTERMATH);
+    }
+  }
+
+  private void keepChecking(Runnable check) {
+    Scheduler.after(
+        CHECK_INTERVAL.toNanos(),
+        () -> {
+          if (!trace.isSafetyBroken()) {
+            check.run();
+            keepChecking(check);
+          }
+        });
+  }
+}

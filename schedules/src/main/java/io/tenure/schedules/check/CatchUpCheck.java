@@ -1,0 +1,70 @@
+package io.tenure.schedules.check;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.trace.Trace;
+import io.tenure.schedules.trace.Violation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * No replica refills for ever. Once a group that takes writes has had all its voters up and
+ * connected for a minute, each of them has applied something that was sent in that minute. Slow
+ * links and brief pauses are no excuse.
+ */
+public final class CatchUpCheck {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  private final Cluster cluster;
+  private final Observer observer;
+  private final Map<GroupHistory, Long> lastStalledNanos = new HashMap<>();
+
+  public CatchUpCheck(Cluster cluster, Observer observer) {
+    this.cluster = cluster;
+    this.observer = observer;
+  }
+
+  /** Call this several times a second. */
+  public void check() {
+    observer.groups().forEach(this::check);
+  }
+
+  private void check(GroupHistory group) {
+    long nowNanos = Clock.nowNanos();
+    if (!group.hasCommittedSince(nowNanos - Duration.ofSeconds(10).toNanos())) {
+      lastStalledNanos.put(group, nowNanos);
+    }
+    long sinceNanos = Math.max(wholeSinceNanos(group), lastStalledNanos.getOrDefault(group, 0L));
+    if (nowNanos - sinceNanos < LIMIT.toNanos()) {
+      return;
+    }
+    for (Replica replica : group.running) {
+      if (group.voters.newest().contains(replica.peer)
+          && nowNanos - replica.appliedSentNanos > LIMIT.toNanos()) {
+        group.violated(
+            Violation.NO_CATCH_UP,
+            "%s is still behind, though all voters have been up and connected since %s s; %s"
+                .formatted(replica, Trace.seconds(sinceNanos), group.describe()));
+      }
+    }
+  }
+
+  private long wholeSinceNanos(GroupHistory group) {
+    List<Node> nodes = group.voters.all().stream().map(PeerId::getIp).map(cluster::node).toList();
+    long sinceNanos = group.voters.changedNanos();
+    for (Node node : nodes) {
+      sinceNanos = Math.max(sinceNanos, node.mostlySteadySinceNanos());
+      for (Node other : nodes) {
+        sinceNanos = Math.max(sinceNanos, cluster.route(node, other).openSinceNanos());
+      }
+    }
+    for (Replica replica : group.running) {
+      sinceNanos = Math.max(sinceNanos, replica.openedNanos);
+    }
+    return sinceNanos;
+  }
+}

@@ -1,0 +1,227 @@
+package io.tenure.schedules.check;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.trace.RarePath;
+import io.tenure.schedules.trace.Trace;
+import io.tenure.schedules.trace.Violation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** All that a group's replicas have done, which each further step is held against. */
+public final class GroupHistory {
+  private record Entry(long term, int contentHash) {}
+
+  final int id;
+  final Voters voters = new Voters();
+  final Register register;
+  final List<Replica> running = new ArrayList<>();
+
+  /** Since when each replica has been let in. See {@link #caughtUp}. */
+  final Map<PeerId, Long> letInNanos = new LinkedHashMap<>();
+
+  /** The nodes whose disks hold a replica, whether or not they run. */
+  final Set<String> holders = new LinkedHashSet<>();
+
+  private final Trace trace;
+  private final Map<Long, Entry> log = new HashMap<>();
+  private final NavigableMap<Long, Long> digests = new TreeMap<>(Map.of(0L, 0L));
+  private final Map<Long, String> leaders = new HashMap<>();
+  private final Set<String> everVoters = new LinkedHashSet<>();
+  private final Map<String, Replica> latestReplicas = new HashMap<>();
+  private long committedIndex;
+  private Replica leader;
+
+  GroupHistory(int id, Trace trace) {
+    this.id = id;
+    this.trace = trace;
+    this.register = new Register(toString(), trace);
+  }
+
+  public Optional<Node> latestLeader() {
+    return Optional.ofNullable(leader).map(replica -> replica.node);
+  }
+
+  /** Every node that has a vote, or had one, or holds a replica. */
+  public List<String> nodesInvolved() {
+    Set<String> nodes = new LinkedHashSet<>(everVoters);
+    nodes.addAll(holders);
+    return List.copyOf(nodes);
+  }
+
+  public List<String> votingNodes() {
+    return voters.all().stream().map(PeerId::getIp).distinct().sorted().toList();
+  }
+
+  /** Whether the node's disk has anything of this group's to forget. */
+  public boolean isHeldBy(Node node) {
+    return holders.contains(node.id()) || voters.includeNode(node.id());
+  }
+
+  public boolean isLetIn(String node) {
+    return letInNanos.keySet().stream().anyMatch(peer -> peer.getIp().equals(node));
+  }
+
+  /** If so, a quorum's disks have held every earlier write at some time since. */
+  public boolean hasCommittedSince(long nanos) {
+    return register.hasServedSince(nanos);
+  }
+
+  boolean hasRetired(PeerId peer) {
+    return everVoters.contains(peer.getIp()) && !voters.all().contains(peer);
+  }
+
+  Replica latestReplicaOn(String node) {
+    return latestReplicas.get(node);
+  }
+
+  void opened(Replica replica) {
+    latestReplicas.put(replica.node.id(), replica);
+    running.add(replica);
+    holders.add(replica.node.id());
+  }
+
+  /** A voter that closes while its process lives is still counted on: that is not our doing. */
+  void closed(Replica replica) {
+    running.remove(replica);
+    if (!voters.all().contains(replica.peer)) {
+      letInNanos.remove(replica.peer);
+      if (running.stream().noneMatch(other -> other.node.equals(replica.node))) {
+        holders.remove(replica.node.id());
+      }
+    }
+  }
+
+  void processEnded(Node node) {
+    running.removeIf(replica -> replica.node.equals(node));
+    letInNanos.keySet().removeIf(peer -> peer.getIp().equals(node.id()));
+  }
+
+  /**
+   * The replica has applied an entry that was proposed after it first heard from a leader. It then
+   * has all that it could have forgotten, so P6 has no reason left to hold it back.
+   */
+  void caughtUp(Replica replica) {
+    letInNanos.putIfAbsent(replica.peer, Clock.nowNanos());
+  }
+
+  void becomesLeader(Replica replica) {
+    trace.event("%s: %s leads term %d", this, replica, replica.term());
+    trace.count(RarePath.LEADER_ELECTED);
+    if (voters.areChanging()) {
+      trace.count(RarePath.LEADER_CHANGED_DURING_MOVE);
+    }
+    leader = replica;
+    String other = leaders.putIfAbsent(replica.term(), replica.toString());
+    if (other != null) {
+      violated(
+          Violation.TWO_LEADERS,
+          "%s leads term %d, as %s did".formatted(replica, replica.term(), other));
+    }
+  }
+
+  void committed(Replica replica, LogEntry committed) {
+    long index = committed.getId().getIndex();
+    replica.appliedIndex = index;
+    var entry =
+        new Entry(
+            committed.getId().getTerm(),
+            Objects.hash(committed.getData(), committed.getPeers(), committed.getOldPeers()));
+    Entry first = log.putIfAbsent(index, entry);
+    if (first != null && !first.equals(entry)) {
+      violated(
+          Violation.DIFFERENT_ENTRIES,
+          "%s applies entry %d of term %d, where another applied a different one of term %d"
+              .formatted(replica, index, entry.term, first.term));
+    } else if (index > committedIndex) {
+      committedIndex = index;
+      noteVoters(committed);
+    }
+  }
+
+  /** A machine's state has this digest after the entry with this index. */
+  void reached(String node, long index, long digest) {
+    if (digests.computeIfAbsent(index, _ -> digest) != digest) {
+      violated(
+          Violation.WRONG_STATE, "%s has a different state after entry %d".formatted(node, index));
+    }
+  }
+
+  /** A machine starts from a table that is said to have been applied up to this index. */
+  void loaded(String node, long index, long digest) {
+    if (digests.floorEntry(index).getValue() != digest) {
+      violated(
+          Violation.WRONG_STATE,
+          "%s starts from a table that is not the state after entry %d".formatted(node, index));
+    }
+  }
+
+  void violated(Violation kind, String what) {
+    trace.violation(kind, toString(), what);
+  }
+
+  String describe() {
+    return "voters %s, committed up to %d, running %s"
+        .formatted(voters, committedIndex, running.stream().map(this::describe).toList());
+  }
+
+  private String describe(Replica replica) {
+    return "%s (term %d, applied %d%s)"
+        .formatted(
+            replica,
+            replica.term(),
+            replica.appliedIndex,
+            letInNanos.containsKey(replica.peer) ? "" : ", not caught up");
+  }
+
+  private void noteVoters(LogEntry committed) {
+    List<PeerId> before = voters.newest();
+    voters.committed(committed);
+    if (committed.getPeers() == null || committed.getPeers().isEmpty()) {
+      return;
+    }
+    trace.event("%s: entry %d commits the voters %s", this, committedIndex, voters);
+    if (!before.isEmpty() && !Set.copyOf(before).equals(Set.copyOf(voters.newest()))) {
+      countMove(before);
+    }
+    everVoters.addAll(votingNodes());
+    letInNanos
+        .keySet()
+        .removeIf(
+            peer ->
+                !voters.all().contains(peer)
+                    && running.stream().noneMatch(replica -> replica.peer.equals(peer)));
+  }
+
+  private void countMove(List<PeerId> before) {
+    trace.count(RarePath.VOTERS_CHANGED);
+    for (PeerId peer : voters.newest()) {
+      if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
+        trace.count(RarePath.FORMER_VOTER_SEATED_AGAIN);
+      }
+      if (before.contains(peer) && running.stream().noneMatch(it -> isKeepingUp(it, peer))) {
+        trace.count(RarePath.VOTER_MISSED_A_MOVE);
+      }
+    }
+  }
+
+  private boolean isKeepingUp(Replica replica, PeerId peer) {
+    return replica.peer.equals(peer) && replica.appliedIndex + 20 > committedIndex;
+  }
+
+  @Override
+  public String toString() {
+    return "group " + id;
+  }
+}

@@ -1,0 +1,110 @@
+package io.tenure.schedules.check;
+
+import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.trace.RarePath;
+import io.tenure.schedules.trace.Trace;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import java.util.List;
+import java.util.Optional;
+
+/** The newest cluster map that any coordinator has applied, and the trace of how it changed. */
+public final class MapHistory {
+  private final Cluster cluster;
+  private final Trace trace;
+  private ClusterMap map = ClusterMap.getDefaultInstance();
+
+  MapHistory(Cluster cluster, Trace trace) {
+    this.cluster = cluster;
+    this.trace = trace;
+  }
+
+  public boolean isDraining(Node node) {
+    return stateOf(node.id()).equals(Optional.of(NodeInfo.State.DRAINING));
+  }
+
+  /** Whether the node is leaving or arriving in some group. */
+  public boolean isMoving(Node node) {
+    return groups().stream()
+        .anyMatch(it -> it.getLeaving().equals(node.id()) || it.getArriving().equals(node.id()));
+  }
+
+  List<Group> groups() {
+    return map.getGroupsList();
+  }
+
+  /** Whether the map gives the node a replica of the group, of any kind. */
+  boolean names(int id, Node node) {
+    Group group = id < map.getGroupsCount() ? map.getGroups(id) : Group.getDefaultInstance();
+    return group.getMembersList().contains(node.id())
+        || group.getLeaving().equals(node.id())
+        || group.getLearnersList().contains(node.id());
+  }
+
+  void committed(ClusterMap next) {
+    if (next.getVersion() <= map.getVersion()) {
+      return;
+    }
+    for (NodeInfo node : next.getNodesList()) {
+      Optional<NodeInfo.State> before = stateOf(node.getId());
+      if (!before.equals(Optional.of(node.getState()))) {
+        trace.event("map %d: %s is %s", next.getVersion(), node.getId(), node.getState());
+        before.ifPresent(_ -> noteNewState(node));
+      }
+    }
+    for (Group group : next.getGroupsList()) {
+      Group before =
+          group.getId() < map.getGroupsCount()
+              ? map.getGroups(group.getId())
+              : Group.getDefaultInstance();
+      if (!describe(before).equals(describe(group))) {
+        trace.event("map %d: group %d: %s", next.getVersion(), group.getId(), describe(group));
+        countMoves(before, group);
+      }
+    }
+    map = next;
+  }
+
+  static String describe(Group group) {
+    return "members "
+        + group.getMembersList()
+        + (group.getLeaving().isEmpty() ? "" : ", leaving " + group.getLeaving())
+        + (group.getArriving().isEmpty() ? "" : ", arriving " + group.getArriving())
+        + (group.getLearnersCount() == 0 ? "" : ", learners " + group.getLearnersList())
+        + (group.getFounded() ? "" : ", not founded")
+        + (group.getHindrance().isEmpty() ? "" : " (" + group.getHindrance() + ")");
+  }
+
+  private void noteNewState(NodeInfo node) {
+    switch (node.getState()) {
+      case DRAINING -> trace.count(RarePath.DRAIN_BEGUN);
+      case SERVING -> trace.count(RarePath.DRAIN_CANCELLED);
+      default -> {
+        cluster.noteRemoved(node.getId());
+        trace.count(RarePath.NODE_REMOVED);
+      }
+    }
+  }
+
+  private void countMoves(Group before, Group group) {
+    if (group.getArriving().isEmpty() || group.getArriving().equals(before.getArriving())) {
+      return;
+    }
+    trace.count(before.getArriving().isEmpty() ? RarePath.MOVE_BEGUN : RarePath.MOVE_CALLED_OFF);
+    if (!group.getLeaving().isEmpty() && !cluster.node(group.getLeaving()).isRunning()) {
+      trace.count(RarePath.MOVE_OFF_A_DEAD_NODE);
+    }
+    if (group.getKind() == Group.Kind.MAP) {
+      trace.count(RarePath.MAP_GROUP_MOVED);
+    }
+  }
+
+  private Optional<NodeInfo.State> stateOf(String node) {
+    return map.getNodesList().stream()
+        .filter(each -> each.getId().equals(node))
+        .map(NodeInfo::getState)
+        .findFirst();
+  }
+}

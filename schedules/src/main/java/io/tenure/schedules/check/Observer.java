@@ -1,0 +1,122 @@
+package io.tenure.schedules.check;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.storage.LogManager;
+import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Scheduler;
+import io.tenure.schedules.trace.RarePath;
+import io.tenure.schedules.trace.Trace;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Knows every replica that runs, and keeps a history for each group. */
+public final class Observer {
+  final Trace trace;
+  final Workload workload;
+  final MapHistory map;
+  private final Cluster cluster;
+  private final Map<Integer, GroupHistory> groups = new TreeMap<>();
+  private final IdentityHashMap<NodeImpl, Replica> replicas = new IdentityHashMap<>();
+  private final IdentityHashMap<LogManager, Replica> byLog = new IdentityHashMap<>();
+
+  private Observer(Cluster cluster, Workload workload, Trace trace) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.trace = trace;
+    this.map = new MapHistory(cluster, trace);
+  }
+
+  /** Makes the one observer of this JVM. */
+  public static Observer install(Cluster cluster, Workload workload, Trace trace) {
+    var observer = new Observer(cluster, workload, trace);
+    cluster.onProcessEnd(observer::processEnded);
+    ReplicaHooks.observer = observer;
+    return observer;
+  }
+
+  public List<GroupHistory> groups() {
+    return List.copyOf(groups.values());
+  }
+
+  public MapHistory map() {
+    return map;
+  }
+
+  /** The node's disk has been emptied or rolled back. What it now holds shows when it starts. */
+  public void diskReplaced(Node node) {
+    groups.values().forEach(group -> group.holders.remove(node.id()));
+  }
+
+  GroupHistory group(int id) {
+    return groups.computeIfAbsent(id, _ -> new GroupHistory(id, trace));
+  }
+
+  Optional<Replica> replicaOf(NodeImpl raft) {
+    return Optional.ofNullable(replicas.get(raft));
+  }
+
+  Optional<Replica> replicaOf(LogManager log) {
+    return Optional.ofNullable(
+        byLog.computeIfAbsent(
+            log,
+            _ ->
+                replicas.values().stream()
+                    .filter(it -> log.equals(it.log()))
+                    .findAny()
+                    .orElse(null)));
+  }
+
+  void opens(NodeImpl raft) {
+    GroupHistory group = group(Integer.parseInt(raft.getGroupId().replace("group-", "")));
+    var replica = new Replica(group, cluster.node(Scheduler.currentProcess().name()), raft);
+    trace.event("%s: %s opens", group, replica);
+    if (group.hasRetired(replica.peer) && !map.names(group.id, replica.node)) {
+      trace.count(RarePath.OLD_DISK_REVIVED_A_REPLICA);
+    }
+    replicas.put(raft, replica);
+    group.opened(replica);
+  }
+
+  void closes(NodeImpl raft) {
+    Replica replica = replicas.get(raft);
+    if (replica != null && replica.group.running.contains(replica)) {
+      trace.event("%s: %s closes", replica.group, replica);
+      replica.group.closed(replica);
+    }
+  }
+
+  void isOfferedCheckpoint(Replica replica) {
+    trace.event("%s: %s is offered a checkpoint", replica.group, replica);
+    replica.isFetchingCheckpoint = true;
+    trace.count(RarePath.CHECKPOINT_OFFERED);
+  }
+
+  /** Returns the machine's replica. A second machine means that a checkpoint was installed. */
+  Replica machineStarts(GroupHistory group, String node) {
+    Replica replica = group.latestReplicaOn(node);
+    if (replica.hasMachine) {
+      trace.event("%s: %s installs a checkpoint", group, replica);
+      trace.count(RarePath.CHECKPOINT_INSTALLED);
+    }
+    replica.hasMachine = true;
+    replica.isFetchingCheckpoint = false;
+    return replica;
+  }
+
+  private void processEnded(Node node) {
+    if (map.isMoving(node)) {
+      trace.count(RarePath.CRASH_DURING_MOVE);
+    }
+    if (replicas.values().stream()
+        .anyMatch(it -> it.node.equals(node) && it.isFetchingCheckpoint)) {
+      trace.count(RarePath.CRASH_DURING_CHECKPOINT_TRANSFER);
+    }
+    groups.values().forEach(group -> group.processEnded(node));
+    replicas.values().removeIf(replica -> replica.node.equals(node));
+    byLog.values().removeIf(replica -> replica.node.equals(node));
+  }
+}

@@ -1,0 +1,125 @@
+package io.tenure.schedules.check;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.net.Route;
+import io.tenure.schedules.trace.RarePath;
+import io.tenure.schedules.trace.Trace;
+import io.tenure.schedules.trace.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/**
+ * P5, while faults go on: if the same quorum of a group's voters has been up, let in and connected
+ * for ten seconds, the group has acknowledged something in those ten seconds. It does not matter
+ * what befalls the other nodes meanwhile. Over slow links the limit is longer.
+ */
+public final class ProgressCheck {
+  private static final Duration LIMIT = Duration.ofSeconds(10);
+  private static final Duration LIMIT_ON_SLOW_LINKS = Duration.ofSeconds(30);
+
+  private record Quorum(List<PeerId> peers, long sinceNanos) {}
+
+  private final Cluster cluster;
+  private final Observer observer;
+  private final Set<String> counted = new HashSet<>();
+
+  public ProgressCheck(Cluster cluster, Observer observer) {
+    this.cluster = cluster;
+    this.observer = observer;
+  }
+
+  /** Call this several times a second. */
+  public void check() {
+    for (GroupHistory group : observer.groups()) {
+      Quorum clear = steadiestQuorum(group, Route::clearSinceNanos);
+      Quorum open = steadiestQuorum(group, Route::openSinceNanos);
+      if (demand(group, clear, LIMIT) && lacksAVoter(group)) {
+        countOnce(RarePath.PROGRESS_DEMANDED_WITHOUT_A_VOTER, group, clear);
+      }
+      if (demand(group, open, LIMIT_ON_SLOW_LINKS) && !hasLasted(clear.sinceNanos, LIMIT)) {
+        countOnce(RarePath.PROGRESS_DEMANDED_ON_SLOW_LINKS, group, open);
+      }
+    }
+  }
+
+  /** Returns whether the quorum has lasted long enough for anything to be demanded. */
+  private boolean demand(GroupHistory group, Quorum quorum, Duration limit) {
+    boolean applies = hasLasted(quorum.sinceNanos, limit);
+    if (applies && hasLasted(group.register.acknowledgedNanos(), limit)) {
+      group.violated(
+          Violation.NO_PROGRESS,
+          "%s have been up, let in and connected since %s s, and nothing was acknowledged after %s s; %s"
+              .formatted(
+                  quorum.peers.stream().map(Replica::nameOf).toList(),
+                  Trace.seconds(quorum.sinceNanos),
+                  Trace.seconds(group.register.acknowledgedNanos()),
+                  group.describe()));
+    }
+    return applies;
+  }
+
+  private Quorum steadiestQuorum(GroupHistory group, ToLongFunction<Route> connectedSinceNanos) {
+    List<PeerId> candidates =
+        group.letInNanos.keySet().stream().filter(group.voters.all()::contains).toList();
+    var best = new Quorum(List.of(), Clock.nowNanos());
+    for (List<PeerId> peers : subsetsOf(candidates)) {
+      if (group.voters.isQuorum(peers)) {
+        long sinceNanos = group.voters.changedNanos();
+        for (PeerId peer : peers) {
+          sinceNanos = Math.max(sinceNanos, group.letInNanos.get(peer));
+          sinceNanos = Math.max(sinceNanos, nodeOf(peer).steadySinceNanos());
+          for (PeerId other : peers) {
+            Route route = cluster.route(nodeOf(peer), nodeOf(other));
+            sinceNanos = Math.max(sinceNanos, connectedSinceNanos.applyAsLong(route));
+          }
+        }
+        best = sinceNanos < best.sinceNanos ? new Quorum(peers, sinceNanos) : best;
+      }
+    }
+    return best;
+  }
+
+  private boolean lacksAVoter(GroupHistory group) {
+    List<Node> nodes = group.voters.all().stream().map(this::nodeOf).toList();
+    long nowNanos = Clock.nowNanos();
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                node.steadySinceNanos() == nowNanos
+                    || nodes.stream()
+                        .anyMatch(to -> cluster.route(node, to).openSinceNanos() == nowNanos));
+  }
+
+  private void countOnce(RarePath path, GroupHistory group, Quorum quorum) {
+    if (counted.add(path + " " + group + " " + quorum.sinceNanos)) {
+      observer.trace.count(path);
+    }
+  }
+
+  private Node nodeOf(PeerId peer) {
+    return cluster.node(peer.getIp());
+  }
+
+  private static boolean hasLasted(long sinceNanos, Duration time) {
+    return Clock.nowNanos() - sinceNanos > time.toNanos();
+  }
+
+  private static <T> List<List<T>> subsetsOf(List<T> items) {
+    List<List<T>> subsets = new ArrayList<>(List.of(List.of()));
+    for (T item : items) {
+      for (List<T> without : List.copyOf(subsets)) {
+        List<T> with = new ArrayList<>(without);
+        with.add(item);
+        subsets.add(with);
+      }
+    }
+    return subsets;
+  }
+}

@@ -1,0 +1,56 @@
+package io.tenure.schedules.check;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.storage.LogManager;
+import io.tenure.raft.api.Machine;
+import io.tenure.schedules.trace.RarePath;
+import java.util.List;
+
+/** What patched code calls to be watched. No hook blocks, or takes any of JRaft's locks. */
+public final class ReplicaHooks {
+  static Observer observer;
+
+  private ReplicaHooks() {}
+
+  public static Machine createMachine(Machine.Factory factory, Machine.Parts parts) {
+    return new AuditedMachine(observer, factory, parts);
+  }
+
+  public static void opens(NodeImpl raft) {
+    observer.opens(raft);
+  }
+
+  public static void closes(NodeImpl raft) {
+    observer.closes(raft);
+  }
+
+  public static void becomesLeader(NodeImpl raft) {
+    observer.replicaOf(raft).ifPresent(replica -> replica.group.becomesLeader(replica));
+  }
+
+  public static void isHandedLeadership(NodeImpl raft) {
+    observer.trace.count(RarePath.LEADERSHIP_HANDED_OVER);
+  }
+
+  public static void isOfferedCheckpoint(NodeImpl raft) {
+    observer.replicaOf(raft).ifPresent(observer::isOfferedCheckpoint);
+  }
+
+  public static void appends(LogManager log, List<LogEntry> entries) {
+    observer.replicaOf(log).ifPresent(replica -> entries.forEach(replica.group.voters::appended));
+  }
+
+  public static void dropsTail() {
+    observer.trace.count(RarePath.LOG_TAIL_DROPPED);
+  }
+
+  /** JRaft reads an entry here once it takes it to be committed, and is about to apply it. */
+  public static LogEntry readCommitted(LogManager log, long index) {
+    LogEntry entry = log.getEntry(index);
+    if (entry != null) {
+      observer.replicaOf(log).ifPresent(replica -> replica.group.committed(replica, entry));
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,43 @@
+package io.tenure.schedules.check;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** How much every leader proposes: a trickle, and for a time a burst in one group or another. */
+public final class Workload {
+  /** Writes overwrite so many rows in turn, so a table grows to this many times their size. */
+  static final int ROWS = 256;
+
+  private static final Duration TRICKLE_INTERVAL = Duration.ofMillis(250);
+  private static final int TRICKLE_BYTES = 100;
+
+  /** A stream of operations of one size. */
+  public record Rate(Duration interval, int bytes) {
+    public long bytesPerSecond() {
+      return bytes * 1_000_000_000L / interval.toNanos();
+    }
+  }
+
+  final RandomGenerator random;
+  private final Map<GroupHistory, Rate> bursts = new HashMap<>();
+
+  public Workload(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Returns what ends the burst. */
+  public Runnable burst(GroupHistory group, Rate rate) {
+    bursts.put(group, rate);
+    return () -> bursts.remove(group, rate);
+  }
+
+  Rate rateOf(GroupHistory group) {
+    return bursts.getOrDefault(group, new Rate(TRICKLE_INTERVAL, TRICKLE_BYTES));
+  }
+
+  boolean isQuiet() {
+    return bursts.isEmpty();
+  }
+}

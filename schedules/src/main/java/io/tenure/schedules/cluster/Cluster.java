@@ -1,0 +1,133 @@
+package io.tenure.schedules.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tenure.schedules.net.Network;
+import io.tenure.schedules.net.Route;
+import io.tenure.schedules.trace.Trace;
+import io.tenure.schedules.trace.Violation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The nodes of one schedule, and the network between them. */
+public final class Cluster {
+  private static final int FIRST_PORT = 7000;
+  private static final int HALTED_AFTER_A_BUG = 70;
+  private static final Duration SLOW_SYNC = Duration.ofMillis(400);
+
+  private final Topology topology;
+  private final Trace trace;
+  private final Network network;
+  private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private final Set<String> removed = new HashSet<>();
+  private final List<Consumer<Node>> endListeners = new ArrayList<>();
+
+  public Cluster(Topology topology, Path folder, Trace trace, RandomGenerator random) {
+    this.topology = topology;
+    this.trace = trace;
+    for (Node.Identity each :
+        Stream.concat(topology.founders().stream(), topology.spares().stream()).toList()) {
+      nodes.put(
+          each.id(), new Node(each, FIRST_PORT + 2 * nodes.size(), folder.resolve(each.id())));
+    }
+    network =
+        Network.install((from, to) -> topology.delayNanos(node(from).region(), node(to).region()));
+    DiskHooks.syncTimes =
+        id -> {
+          long usualNanos = (node(id).hasSlowDisk() ? SLOW_SYNC : topology.syncTime()).toNanos();
+          return Duration.ofNanos(random.nextLong(usualNanos / 2, usualNanos * 2));
+        };
+  }
+
+  public Node node(String id) {
+    return nodes.get(id);
+  }
+
+  public List<Node> nodes(Predicate<Node> wanted) {
+    return nodes.values().stream().filter(wanted).toList();
+  }
+
+  public Route route(Node from, Node to) {
+    return network.route(from.id(), to.id());
+  }
+
+  public AdminClient adminOf(Node node) {
+    return new AdminClient(network, node);
+  }
+
+  /** The listener hears of every process that ends, for whatever reason. */
+  public void onProcessEnd(Consumer<Node> listener) {
+    endListeners.add(listener);
+  }
+
+  /** The cluster map has marked the node as removed, so it is expected to exit. */
+  public void noteRemoved(String id) {
+    removed.add(id);
+  }
+
+  public boolean isRemoved(Node node) {
+    return removed.contains(node.id());
+  }
+
+  public void startFounders() {
+    List<Node> founders = topology.founders().stream().map(each -> node(each.id())).toList();
+    founders.forEach(founder -> start(founder, founders));
+  }
+
+  /** Its seeds are the coordinators that the operator has started and not removed. */
+  public void start(Node node) {
+    start(node, nodes(each -> each.wasEverStarted() && !isRemoved(each)));
+  }
+
+  /** Like kill -9. */
+  public void kill(Node node) {
+    node.kill();
+    ended(node);
+  }
+
+  /** Its peers hear nothing. All that it wrote stays on its disk. */
+  public void killSilently(Node node) {
+    network.dropAll(node.id());
+    kill(node);
+  }
+
+  public void resetConnections(Node node) {
+    network.resetConnections(node.id());
+  }
+
+  private void start(Node node, List<Node> known) {
+    Stream<Node> spareSeeds = nodes(Node::isCoordinator).stream().filter(Node::wasEverStarted);
+    List<Node> seeds = known.stream().filter(Node::isCoordinator).toList();
+    List<String> flags = new ArrayList<>(topology.flags());
+    flags.add(
+        (seeds.size() >= 3 ? seeds.stream() : spareSeeds)
+            .map(Node::address)
+            .collect(joining(",", "--seeds=", "")));
+    node.start(flags, code -> exited(node, code));
+  }
+
+  private void exited(Node node, int code) {
+    trace.event("%s exits with code %d", node, code);
+    boolean isExpected =
+        (code == 0 && node.wasToldToStop()) || (code != HALTED_AFTER_A_BUG && isRemoved(node));
+    if (!isExpected) {
+      trace.violation(Violation.NODE_EXITED, node.id(), "it exited with code " + code);
+    }
+    ended(node);
+  }
+
+  private void ended(Node node) {
+    network.closeAll(node.id());
+    endListeners.forEach(listener -> listener.accept(node));
+  }
+}

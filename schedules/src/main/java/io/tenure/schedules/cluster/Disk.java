@@ -1,0 +1,99 @@
+package io.tenure.schedules.cluster;
+
+import io.tenure.schedules.jvm.Clock;
+import io.tenure.store.kv.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A node's data folder, and earlier copies of all of it. A killed process never closes its files or
+ * gives up their locks, so every start gets a fresh copy of the folder under a new name.
+ */
+public final class Disk {
+  /** The folder as it was at one instant. */
+  public record Backup(Path folder, long takenNanos) {}
+
+  private final Path home;
+  private final List<Backup> backups = new ArrayList<>();
+  private Path folder;
+  private int foldersMade;
+
+  Disk(Path home) {
+    this.home = home;
+    this.folder = nextFolder();
+  }
+
+  public List<Backup> backups() {
+    return List.copyOf(backups);
+  }
+
+  /** The node may be running, since none of its threads moves meanwhile. */
+  public void backUp() {
+    backups.add(new Backup(copyOf(folder), Clock.nowNanos()));
+  }
+
+  public void discard(Backup backup) {
+    backups.remove(backup);
+    delete(backup.folder());
+  }
+
+  public void restore(Backup backup) {
+    replaceWith(copyOf(backup.folder()));
+  }
+
+  public void wipe() {
+    replaceWith(nextFolder());
+  }
+
+  Path mount() {
+    replaceWith(copyOf(folder));
+    return folder;
+  }
+
+  private void replaceWith(Path next) {
+    delete(folder);
+    folder = next;
+  }
+
+  private Path nextFolder() {
+    return home.resolve(Integer.toString(foldersMade++));
+  }
+
+  private Path copyOf(Path original) {
+    Path copy = nextFolder();
+    try {
+      copy(original, copy);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return copy;
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    if (Files.isDirectory(from)) {
+      Files.createDirectories(to);
+      for (Path child : Folders.list(from)) {
+        copy(child, to.resolve(child.getFileName()));
+      }
+    } else {
+      try {
+        Files.copy(from, to);
+      } catch (NoSuchFileException _) {
+        // The folder is yet to be made, or RocksDB has just deleted a file that it had given up.
+      }
+    }
+  }
+
+  private static void delete(Path path) {
+    try {
+      Folders.delete(path);
+    } catch (IOException _) {
+      // RocksDB was deleting there too. Whatever is left goes when the schedule ends.
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tenure.schedules.fault;
+
+import io.tenure.schedules.cluster.AdminClient.Response;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.trace.RarePath;
+import java.time.Duration;
+import java.util.List;
+
+/** Joins, drains, cancelled drains and removals, through the admin interface of any node. */
+record OperatorActions(Stage stage) {
+  private static final int MOST_TRIES = 3;
+
+  void join() {
+    List<Node> spares = stage.cluster.nodes(node -> !node.wasEverStarted());
+    if (!spares.isEmpty()) {
+      join(stage.dice.anyOf(spares));
+    }
+  }
+
+  void join(Node spare) {
+    stage.trace.fault("%s joins", spare);
+    stage.cluster.start(spare);
+  }
+
+  /** Most drains are cancelled, before or after the replicas have moved. */
+  void drain() {
+    stage
+        .victim(node -> !stage.cluster.isRemoved(node) && !stage.observer.map().isDraining(node))
+        .ifPresent(this::drain);
+  }
+
+  /** The cluster is free to refuse, and must if the node is still needed. */
+  void remove() {
+    stage.victim(node -> isRemovable(node) && stage.model.mayRemove(node)).ifPresent(this::remove);
+  }
+
+  private void drain(Node node) {
+    String path = "/v1/admin/nodes/" + node + "/drain";
+    keepAsking("drain " + node, "POST", path);
+    if (stage.dice.percent(85)) {
+      stage.sleep(stage.drawLength());
+      keepAsking("cancel the drain of " + node, "DELETE", path);
+    }
+  }
+
+  private boolean isRemovable(Node node) {
+    return !stage.cluster.isRemoved(node)
+        && (!node.isRunning() || stage.observer.map().isDraining(node));
+  }
+
+  private void remove(Node node) {
+    stage.model.removalAsked(node);
+    Response response = ask("remove " + node, "DELETE", "/v1/admin/nodes/" + node);
+    if (!response.isOk() && !response.isUndecided()) {
+      stage.model.removalRefused(node);
+      stage.trace.count(RarePath.REMOVAL_REFUSED);
+    }
+  }
+
+  private void keepAsking(String what, String method, String path) {
+    for (int tries = 1; ask(what, method, path).isUndecided() && tries < MOST_TRIES; tries++) {
+      stage.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  private Response ask(String what, String method, String path) {
+    List<Node> running = stage.cluster.nodes(Node::isRunning);
+    if (running.isEmpty()) {
+      return Response.NONE;
+    }
+    Node contact = stage.dice.anyOf(running);
+    stage.trace.fault("%s is asked to %s", contact, what);
+    Response response = stage.cluster.adminOf(contact).request(method, path);
+    if (!response.isOk()) {
+      stage.trace.event("%s did not %s: %s", contact, what, response);
+    }
+    return response;
+  }
+}

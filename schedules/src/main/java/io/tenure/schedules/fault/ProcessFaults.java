@@ -1,0 +1,163 @@
+package io.tenure.schedules.fault;
+
+import io.tenure.schedules.cluster.Disk;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.jvm.Scheduler;
+import io.tenure.schedules.trace.RarePath;
+import io.tenure.schedules.trace.Trace;
+import java.time.Duration;
+import java.util.List;
+
+/** Crashes, pauses, and disks that forget. Each method returns once its fault is over. */
+record ProcessFaults(Stage stage) {
+  private static final int MOST_BACKUPS = 4;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  void crash() {
+    stage.victim(this::mayCrash).ifPresent(node -> restartLater(List.of(kill(node))));
+  }
+
+  void crashSeveral() {
+    List<Node> running = stage.cluster.nodes(this::mayCrash);
+    restartLater(stage.dice.someOf(running).stream().map(this::kill).toList());
+  }
+
+  void stop() {
+    stage.victim(this::mayCrash).ifPresent(this::stop);
+  }
+
+  void emptyDisk() {
+    stage.victim(this::mayLoseDisk).ifPresent(node -> replaceDisk(node, () -> empty(node)));
+  }
+
+  void oldDisk() {
+    stage
+        .victim(node -> mayLoseDisk(node) && !node.disk().backups().isEmpty())
+        .ifPresent(node -> replaceDisk(node, () -> rollBack(node)));
+  }
+
+  /** Copies every node's folder now and then, and keeps a few copies of various ages. */
+  void keepTakingBackups() {
+    while (!stage.isOver()) {
+      for (Node node : stage.cluster.nodes(Node::wasEverStarted)) {
+        Disk disk = node.disk();
+        if (disk.backups().size() == MOST_BACKUPS) {
+          disk.discard(stage.dice.anyOf(disk.backups()));
+        }
+        disk.backUp();
+      }
+      stage.sleep(stage.dice.upTo(Duration.ofSeconds(30)));
+    }
+  }
+
+  void pause() {
+    stage
+        .victim(Node::isRunning)
+        .ifPresent(node -> stage.lastAndUndo(node + " is paused", node.pause()));
+  }
+
+  /** Pauses of about an election time-out, again and again. */
+  void stutter() {
+    stage.victim(Node::isRunning).ifPresent(this::stutter);
+  }
+
+  void slowDisk() {
+    stage
+        .victim(Node::isRunning)
+        .ifPresent(node -> stage.lastAndUndo(node + " has a slow disk", node.slowDisk()));
+  }
+
+  private void stutter(Node node) {
+    long endNanos = Clock.nowNanos() + stage.drawLength().toNanos();
+    Duration pause = Duration.ofMillis(stage.dice.between(300, 1400));
+    Duration gap = pause.multipliedBy(stage.dice.between(2, 10));
+    trace()
+        .fault("%s pauses for %d ms, with %d ms between", node, pause.toMillis(), gap.toMillis());
+    while (Clock.nowNanos() < endNanos && !stage.isOver() && node.isRunning()) {
+      Runnable resume = node.pause();
+      stage.sleep(pause);
+      resume.run();
+      stage.sleep(gap);
+    }
+    trace().fault("no longer: %s pauses", node);
+  }
+
+  private void stop(Node node) {
+    trace().fault("%s gets SIGTERM", node);
+    node.terminate();
+    while (node.isRunning()) {
+      Scheduler.sleep(POLL_INTERVAL);
+    }
+    restartLater(List.of(node));
+  }
+
+  private void replaceDisk(Node node, Runnable change) {
+    if (!stage.model.mayForget(node)) {
+      trace().count(RarePath.DISK_FAULT_BEYOND_THE_MODEL_SKIPPED);
+      return;
+    }
+    if (stage.observer.map().isMoving(node)) {
+      trace().count(RarePath.DISK_FORGOT_DURING_MOVE);
+    }
+    boolean wasRunning = node.isRunning();
+    if (wasRunning) {
+      kill(node);
+    }
+    change.run();
+    stage.model.forgot(node);
+    if (wasRunning) {
+      restartLater(List.of(node));
+    }
+  }
+
+  private void empty(Node node) {
+    trace().fault("%s's disk is emptied", node);
+    trace().count(RarePath.DISK_EMPTIED);
+    node.disk().wipe();
+  }
+
+  private void rollBack(Node node) {
+    Disk.Backup backup = stage.dice.anyOf(node.disk().backups());
+    trace().fault("%s's disk is rolled back to %s s", node, Trace.seconds(backup.takenNanos()));
+    trace().count(RarePath.DISK_ROLLED_BACK);
+    node.disk().restore(backup);
+  }
+
+  private Node kill(Node node) {
+    if (stage.dice.percent(50)) {
+      trace().fault("%s crashes", node);
+      stage.cluster.kill(node);
+    } else {
+      trace().fault("%s crashes silently", node);
+      stage.cluster.killSilently(node);
+    }
+    return node;
+  }
+
+  /** Some come back at once, as under a supervisor. A removed node may never come back. */
+  private void restartLater(List<Node> nodes) {
+    for (Node node : nodes) {
+      Duration downtime =
+          stage.dice.percent(25) ? stage.dice.upTo(Duration.ofSeconds(1)) : stage.drawLength();
+      stage.sleep(downtime.dividedBy(nodes.size()));
+      if (!stage.cluster.isRemoved(node) || stage.dice.percent(50)) {
+        trace().fault("%s starts", node);
+        stage.cluster.start(node);
+      }
+    }
+  }
+
+  private boolean mayCrash(Node node) {
+    return node.isRunning() && !node.wasToldToStop() && stage.model.mayRestart(node);
+  }
+
+  /** The disk of a node that is down already can be replaced too. */
+  private boolean mayLoseDisk(Node node) {
+    return mayCrash(node) || (!node.isRunning() && stage.model.mayRestart(node));
+  }
+
+  private Trace trace() {
+    return stage.trace;
+  }
+}

@@ -1,0 +1,87 @@
+package io.tenure.schedules.fault;
+
+import io.tenure.schedules.check.GroupHistory;
+import io.tenure.schedules.check.Observer;
+import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.jvm.Scheduler;
+import io.tenure.schedules.trace.Trace;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** What every fault needs: a choice of victims, and a way to last for a while. */
+final class Stage {
+  final Cluster cluster;
+  final Observer observer;
+  final Trace trace;
+  final Dice dice;
+  final FaultMix mix;
+  final FaultModel model;
+  private final long endNanos;
+  private final int focus;
+
+  Stage(
+      Cluster cluster,
+      Observer observer,
+      Trace trace,
+      Dice dice,
+      FaultModel model,
+      Duration length) {
+    this.cluster = cluster;
+    this.observer = observer;
+    this.trace = trace;
+    this.dice = dice;
+    this.mix = FaultMix.draw(dice);
+    this.model = model;
+    this.endNanos = Clock.nowNanos() + length.toNanos();
+    this.focus = dice.random().nextInt(observer.groups().size());
+  }
+
+  boolean isOver() {
+    return Clock.nowNanos() >= endNanos || trace.isSafetyBroken();
+  }
+
+  /** Sleeps for this time, but not beyond the end of the faults. */
+  void sleep(Duration time) {
+    Scheduler.sleep(
+        Duration.ofNanos(Math.max(0, Math.min(time.toNanos(), endNanos - Clock.nowNanos()))));
+  }
+
+  Duration drawLength() {
+    long usualNanos = mix.usualLength().toNanos();
+    return Duration.ofNanos(dice.between(usualNanos / 8, usualNanos * 2));
+  }
+
+  /** Lets a fault last for a while, and then ends it. */
+  void lastAndUndo(String fault, Runnable undo) {
+    trace.fault("%s", fault);
+    sleep(drawLength());
+    trace.fault("no longer: %s", fault);
+    undo.run();
+  }
+
+  GroupHistory anyGroup() {
+    List<GroupHistory> groups = observer.groups();
+    return dice.percent(mix.focusPercent()) ? groups.get(focus) : dice.anyOf(groups);
+  }
+
+  /** A group's leader, one of its voters, any node that it has had to do with, or any at all. */
+  Optional<Node> victim(Predicate<Node> isEligible) {
+    GroupHistory group = anyGroup();
+    List<Node> preferred =
+        switch (dice.random().nextInt(6)) {
+          case 0 -> group.latestLeader().stream().toList();
+          case 1, 2 -> group.votingNodes().stream().map(cluster::node).toList();
+          case 3, 4 -> group.nodesInvolved().stream().map(cluster::node).toList();
+          default -> List.of();
+        };
+    List<Node> eligible = cluster.nodes(node -> node.wasEverStarted() && isEligible.test(node));
+    List<Node> both = eligible.stream().filter(preferred::contains).toList();
+    return eligible.isEmpty()
+        ? Optional.empty()
+        : Optional.of(dice.anyOf(both.isEmpty() ? eligible : both));
+  }
+}

@@ -1,0 +1,130 @@
+package io.tenure.schedules.patch;
+
+import static io.tenure.schedules.patch.Patch.interceptMethod;
+import static io.tenure.schedules.patch.Patch.redirectCalls;
+import static io.tenure.schedules.patch.Patch.replaceMethod;
+import static io.tenure.schedules.patch.Patch.substituteClass;
+import static io.tenure.schedules.patch.Patch.unlockStaticMethods;
+import static io.tenure.schedules.patch.Patch.watchMethod;
+
+import io.netty.channel.local.LocalIoHandler;
+import io.tenure.schedules.check.ReplicaHooks;
+import io.tenure.schedules.cluster.DiskHooks;
+import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.jvm.JdkHooks;
+import io.tenure.schedules.net.SimulatedChannel;
+import io.tenure.schedules.net.SimulatedServerChannel;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Every way in which a simulated node differs from a real one. None changes a decision of the
+ * server or of JRaft: they replace what lies below those, or only watch.
+ */
+final class Patches {
+  private static final String ANY = ".*";
+  private static final String SERVER = "io/tenure/.*";
+  private static final String JRAFT = "com/alipay/sofa/jraft/";
+  private static final String RAFT_NODE = JRAFT + "core/NodeImpl";
+  private static final String VIRTUAL_THREAD = "java/lang/VirtualThread";
+
+  private Patches() {}
+
+  static List<Patch> all() {
+    return Stream.of(time(), threads(), processes(), network(), disks(), observation())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Clocks and entropy. The first change fixes the order in which {@code Set.of} iterates. */
+  private static List<Patch> time() {
+    String nanoTime = "java/lang/System.nanoTime";
+    return List.of(
+        redirectCalls("java/util/ImmutableCollections", nanoTime, jdk("returnConstant")),
+        redirectCalls(ANY, nanoTime, Hook.of(Clock.class, "nanoTime")),
+        redirectCalls(
+            ANY, "java/lang/System.currentTimeMillis", Hook.of(Clock.class, "currentTimeMillis")),
+        replaceMethod(VIRTUAL_THREAD, "schedule(", jdk("wakeAfter")),
+        replaceMethod("java/security/SecureRandom", "nextBytes([B)", jdk("fillWithEntropy")),
+        redirectCalls(SERVER, ".*MXBean.getProcessCpuTime", jdk("processCpuNanos")));
+  }
+
+  private static List<Patch> threads() {
+    String newThread = "newThread(Ljava/lang/Runnable;)";
+    Hook simulated = jdk("newThread");
+    return List.of(
+        replaceMethod("java/lang/ThreadBuilders$PlatformThreadBuilder", "unstarted(", simulated),
+        replaceMethod("java/lang/ThreadBuilders$PlatformThreadFactory", newThread, simulated),
+        replaceMethod("java/util/concurrent/Executors$DefaultThreadFactory", newThread, simulated),
+        replaceMethod("io/netty/util/concurrent/DefaultThreadFactory", newThread, simulated),
+        replaceMethod(JRAFT + "util/NamedThreadFactory", newThread, simulated),
+        watchMethod("java/lang/Thread", "start(", jdk("refuseRealThread")),
+        replaceMethod(VIRTUAL_THREAD, "unblockVirtualThreads(", jdk("doNothing")),
+        replaceMethod(VIRTUAL_THREAD, "parkOnCarrierThread(", jdk("refuseToBlockScheduler")));
+  }
+
+  /** What a real process has to itself, and simulated ones would otherwise share. */
+  private static List<Patch> processes() {
+    return List.of(
+        redirectCalls(SERVER, "java/lang/System.exit", jdk("exit")),
+        redirectCalls(SERVER, "java/lang/Runtime.halt", jdk("halt")),
+        redirectCalls(SERVER, "java/lang/Runtime.addShutdownHook", jdk("addShutdownHook")),
+        unlockStaticMethods(SERVER),
+        interceptMethod(
+            "java/util/concurrent/ThreadPoolExecutor", "execute(", jdk("runOnNewThread")),
+        redirectCalls(
+            JRAFT + ANY,
+            ".*/ScheduledExecutorService.schedule\\(Ljava/lang/Runnable",
+            jdk("scheduleOnNewThread")),
+        replaceMethod(JRAFT + "NodeManager", "add(", jdk("returnTrue")));
+  }
+
+  /** With Netty's native transport turned off, these are what the server asks for. */
+  private static List<Patch> network() {
+    String nio = "io/netty/channel/socket/nio/";
+    return List.of(
+        substituteClass(SERVER, nio + "NioSocketChannel", SimulatedChannel.class),
+        substituteClass(SERVER, nio + "NioServerSocketChannel", SimulatedServerChannel.class),
+        redirectCalls(
+            SERVER,
+            ".*/NioIoHandler.newFactory\\(\\)",
+            Hook.of(LocalIoHandler.class, "newFactory")));
+  }
+
+  private static List<Patch> disks() {
+    return List.of(
+        redirectCalls(
+            SERVER + "|" + JRAFT + ANY, ".*/FileChannel.force", Hook.of(DiskHooks.class, "sync")),
+        redirectCalls(
+            SERVER,
+            "org/rocksdb/Checkpoint.create\\(",
+            Hook.of(DiskHooks.class, "checkpointOnceIdle")),
+        redirectCalls(
+            SERVER,
+            "org/rocksdb/Env.lowerThreadPoolCPUPriority",
+            Hook.of(DiskHooks.class, "keepPriority")));
+  }
+
+  private static List<Patch> observation() {
+    String log = JRAFT + "storage/impl/LogManagerImpl";
+    return List.of(
+        redirectCalls(SERVER, ".*/Machine\\$Factory.create", replica("createMachine")),
+        watchMethod(RAFT_NODE, "init(Lcom/", replica("opens")),
+        watchMethod(RAFT_NODE, "shutdown(Lcom/", replica("closes")),
+        watchMethod(RAFT_NODE, "becomeLeader(", replica("becomesLeader")),
+        watchMethod(RAFT_NODE, "handleTimeoutNowRequest(", replica("isHandedLeadership")),
+        watchMethod(RAFT_NODE, "handleInstallSnapshot(", replica("isOfferedCheckpoint")),
+        watchMethod(log, "appendEntries(", replica("appends")),
+        watchMethod(log, "unsafeTruncateSuffix(", replica("dropsTail")),
+        redirectCalls(
+            JRAFT + "core/IteratorImpl", ".*/LogManager.getEntry", replica("readCommitted")));
+  }
+
+  private static Hook jdk(String name) {
+    return Hook.of(JdkHooks.class, name);
+  }
+
+  private static Hook replica(String name) {
+    return Hook.of(ReplicaHooks.class, name);
+  }
+}

@@ -1,0 +1,38 @@
+package io.tenure.schedules.trace;
+
+import java.util.Locale;
+
+/** What schedules are meant to bring about. Counting these shows that they do. */
+public enum RarePath {
+  LEADER_ELECTED,
+  LEADERSHIP_HANDED_OVER,
+  LEADER_CHANGED_DURING_MOVE,
+  LOG_TAIL_DROPPED,
+  CHECKPOINT_OFFERED,
+  CHECKPOINT_INSTALLED,
+  MOVE_BEGUN,
+  MOVE_CALLED_OFF,
+  MOVE_OFF_A_DEAD_NODE,
+  MAP_GROUP_MOVED,
+  VOTERS_CHANGED,
+  VOTER_MISSED_A_MOVE,
+  FORMER_VOTER_SEATED_AGAIN,
+  DRAIN_BEGUN,
+  DRAIN_CANCELLED,
+  NODE_REMOVED,
+  REMOVAL_REFUSED,
+  CRASH_DURING_MOVE,
+  CRASH_DURING_CHECKPOINT_TRANSFER,
+  DISK_EMPTIED,
+  DISK_ROLLED_BACK,
+  DISK_FORGOT_DURING_MOVE,
+  DISK_FAULT_BEYOND_THE_MODEL_SKIPPED,
+  OLD_DISK_REVIVED_A_REPLICA,
+  PROGRESS_DEMANDED_WITHOUT_A_VOTER,
+  PROGRESS_DEMANDED_ON_SLOW_LINKS;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
