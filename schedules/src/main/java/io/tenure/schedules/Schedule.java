@@ -14,9 +14,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 
-/** One seed's run: a cluster forms, suffers two minutes of faults, and must then come to rest. */
+/** One seed's run: a cluster forms, and then twice suffers faults and must come to rest. */
 record Schedule(long seed, boolean keepsToTheModel, Path dataFolder, Trace trace) {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final int ROUNDS = 2;
+ private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** Time for a breach of safety to show what it costs the clients. */
   private static final Duration AFTERMATH = Duration.ofSeconds(3);
@@ -33,10 +34,11 @@ record Schedule(long seed, boolean keepsToTheModel, Path dataFolder, Trace trace
     keepChecking(new CatchUpCheck(cluster, observer)::check);
 
     cluster.startFounders();
-    if (convergence.await()) {
+    boolean isAtRest = convergence.await();
+    for (int round = 1; round <= ROUNDS && isAtRest; round++) {
       new Nemesis(cluster, observer, workload, trace, random.split(), keepsToTheModel).run();
-      trace.event("the faults are over");
-      convergence.await();
+      trace.event("the faults of round %d are over", round);
+      isAtRest = convergence.await();
     }
     if (trace.isSafetyBroken()) {
       Scheduler.sleep(AFTERMATH);

@@ -7,6 +7,7 @@ import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import io.tenure.schedules.trace.Violation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +22,9 @@ import java.util.TreeMap;
 
 /** All that a group's replicas have done, which each further step is held against. */
 public final class GroupHistory {
-  private record Entry(long term, int contentHash) {}
+  private static final long KEEPING_UP_NANOS = Duration.ofMillis(1500).toNanos();
+
+ private record Entry(long term, int contentHash) {}
 
   final int id;
   final Voters voters = new Voters();
@@ -67,6 +70,18 @@ public final class GroupHistory {
   /** Whether the node's disk has anything of this group's to forget. */
   public boolean isHeldBy(Node node) {
     return holders.contains(node.id()) || voters.includeNode(node.id());
+  }
+
+  public boolean isChangingVoters() {
+    return voters.areChanging();
+  }
+
+  /** The voters that have the newest entries, and so are the ones that the group relies on. */
+  public List<Node> upToDateVoters() {
+    return running.stream()
+        .filter(it -> voters.all().contains(it.peer) && isKeepingUp(it, it.peer))
+        .map(it -> it.node)
+        .toList();
   }
 
   public boolean isLetIn(String node) {
@@ -120,7 +135,7 @@ public final class GroupHistory {
     trace.event("%s: %s leads term %d", this, replica, replica.term());
     trace.count(RarePath.LEADER_ELECTED);
     if (voters.areChanging()) {
-      trace.count(RarePath.LEADER_CHANGED_DURING_MOVE);
+      trace.count(RarePath.ELECTED_IN_JOINT_CONFIGURATION);
     }
     leader = replica;
     String other = leaders.putIfAbsent(replica.term(), replica.toString());
@@ -128,6 +143,15 @@ public final class GroupHistory {
       violated(
           Violation.TWO_LEADERS,
           "%s leads term %d, as %s did".formatted(replica, replica.term(), other));
+    }
+  }
+
+  void appended(Replica replica, List<LogEntry> entries) {
+    boolean wereChanging = voters.areChanging();
+    entries.forEach(voters::appended);
+    if (voters.areChanging() && !wereChanging) {
+      trace.event("%s: %s appends the voters %s", this, replica, voters);
+      trace.count(RarePath.JOINT_CONFIGURATION_APPENDED);
     }
   }
 
@@ -217,7 +241,7 @@ public final class GroupHistory {
   }
 
   private boolean isKeepingUp(Replica replica, PeerId peer) {
-    return replica.peer.equals(peer) && replica.appliedIndex + 20 > committedIndex;
+    return replica.peer.equals(peer) && register.acknowledgedNanos() - replica.appliedSentNanos < KEEPING_UP_NANOS;
   }
 
   @Override

@@ -115,7 +115,10 @@ public final class Observer {
         .anyMatch(it -> it.node.equals(node) && it.isFetchingCheckpoint)) {
       trace.count(RarePath.CRASH_DURING_CHECKPOINT_TRANSFER);
     }
-    groups.values().forEach(group -> group.processEnded(node));
+    if (groups.values().stream().anyMatch(it -> it.isChangingVoters() && it.isHeldBy(node))) {
+ trace.count(RarePath.CRASH_IN_JOINT_CONFIGURATION);
+}
+groups.values().forEach(group -> group.processEnded(node));
     replicas.values().removeIf(replica -> replica.node.equals(node));
     byLog.values().removeIf(replica -> replica.node.equals(node));
   }

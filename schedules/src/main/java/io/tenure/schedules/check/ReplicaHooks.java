@@ -38,7 +38,7 @@ public final class ReplicaHooks {
   }
 
   public static void appends(LogManager log, List<LogEntry> entries) {
-    observer.replicaOf(log).ifPresent(replica -> entries.forEach(replica.group.voters::appended));
+    observer.replicaOf(log).ifPresent(replica -> replica.group.appended(replica, entries));
   }
 
   public static void dropsTail() {

@@ -109,7 +109,7 @@ public final class Node {
     return slowdowns > 0;
   }
 
-  boolean isCoordinator() {
+  public boolean isCoordinator() {
     return identity.roles().contains("coordinator");
   }
 

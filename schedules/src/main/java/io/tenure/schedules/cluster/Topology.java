@@ -36,7 +36,7 @@ public record Topology(
         List.of(
             "--cores=2",
             "--partitions=1",
-            "--repair-after=" + anyOf(random, "5s", "10s", "20s", "5m"),
+            "--repair-after=" + anyOf(random, "5s", "5s", "10s", "20s", "5m"),
             "--checkpoint-bytes=" + anyOf(random, 16 << 10, 128 << 10, 2 << 20, 128 << 20));
     Duration syncTime = Duration.ofNanos(anyOf(random, 200_000, 1_000_000, 5_000_000));
     return new Topology(founders, drawSpares(random), drawDistances(random), syncTime, flags);
@@ -51,7 +51,7 @@ public record Topology(
     int regions = random.nextInt(4) == 0 ? 4 : 3;
     int firstRegion = random.nextInt(regions);
     List<Node.Identity> spares = new ArrayList<>();
-    for (int count = random.nextInt(1, 5); spares.size() < count; ) {
+    for (int count = anyOf(random, 1, 2, 3, 3, 3, 4); spares.size() < count; ) {
       int turn = random.nextInt(4) == 0 ? random.nextInt(regions) : firstRegion + spares.size();
       String region = REGIONS.get(turn % regions);
       String roles = random.nextInt(3) == 0 ? "store,coordinator" : "store";

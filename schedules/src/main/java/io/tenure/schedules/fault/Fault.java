@@ -19,5 +19,13 @@ enum Fault {
   BURST,
   DRAIN,
   REMOVE,
-  JOIN
+  JOIN;
+
+  /** Whether it takes one node away from its groups. */
+  boolean disablesANode() {
+    return switch (this) {
+      case CRASH, STOP, EMPTY_DISK, OLD_DISK, PAUSE, ISOLATE -> true;
+      default -> false;
+    };
+  }
 }

@@ -15,6 +15,7 @@ import java.util.List;
  * @param mostAtOnce how many faults may overlap
  * @param focusPercent how often a victim is taken from one chosen group, and not from all nodes
  * @param ambushPercent how often a fault strikes just after an election, a move or a transfer began
+  * @param reversalPercent how often the faults change sides: see {@link Nemesis}
  */
 record FaultMix(
     List<Fault> faults,
@@ -22,12 +23,12 @@ record FaultMix(
     Duration usualLength,
     int mostAtOnce,
     int focusPercent,
-    int ambushPercent) {
+    int ambushPercent, int reversalPercent) {
   private static final int FEWEST_KINDS = 3;
 
   static FaultMix draw(Dice dice) {
     List<Fault> faults = new ArrayList<>();
-    while (faults.stream().distinct().count() < FEWEST_KINDS) {
+    while (faults.stream().distinct().count() < FEWEST_KINDS || faults.stream().noneMatch(Fault::disablesANode)) {
       faults.clear();
       for (Fault fault : Fault.values()) {
         // Moves are the subject, so most schedules have drains.
@@ -40,9 +41,9 @@ record FaultMix(
     return new FaultMix(
         faults,
         Duration.ofSeconds(dice.anyOf(List.of(1, 2, 3, 6))),
-        Duration.ofSeconds(dice.anyOf(List.of(4, 12, 24, 48))),
-        dice.anyOf(List.of(2, 4, 6, 10)),
+        Duration.ofSeconds(dice.anyOf(List.of(4, 16, 48, 120))),
+        dice.anyOf(List.of(2, 3, 4, 6, 10)),
         dice.anyOf(List.of(0, 60, 90)),
-        dice.anyOf(List.of(0, 30, 70)));
+        dice.anyOf(List.of(0, 30, 70)), dice.anyOf(List.of(0, 10, 25)));
   }
 }

@@ -4,20 +4,32 @@ import io.tenure.schedules.check.Observer;
 import io.tenure.schedules.check.Workload;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
-import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** Starts one fault after another, each on a thread of its own that also ends it. */
+/**
+ * Starts one fault after another, each on a thread of its own that also ends it.
+ *
+ * <p>Faults that come and go independently find little, because a group recovers between them. So
+ * there are three ways of crowding them. A <em>volley</em> starts several at once. An
+ * <em>ambush</em> waits for the cluster to begin something delicate. A <em>reversal</em> ends the
+ * present faults and at the same instant strikes the voters that are up to date, which leaves the
+ * group to those that have missed something.
+ */
 public final class Nemesis {
   private static final Duration LENGTH = Duration.ofSeconds(120);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(6);
+  private static final Duration LONGEST_CALM_AFTER_REVERSAL = Duration.ofSeconds(25);
+  private static final int VOLLEY_PERCENT = 30;
   private static final Set<RarePath> DELICATE_MOMENTS =
       EnumSet.of(
           RarePath.LEADER_ELECTED,
@@ -25,14 +37,14 @@ public final class Nemesis {
           RarePath.CHECKPOINT_OFFERED,
           RarePath.MOVE_BEGUN,
           RarePath.MOVE_CALLED_OFF,
+          RarePath.JOINT_CONFIGURATION_APPENDED,
           RarePath.VOTERS_CHANGED);
 
   private final Stage stage;
-  private final ProcessFaults processes;
-  private final NetworkFaults network;
-  private final OperatorActions operator;
+  private final Workload workload;
   private int faultsUnderWay;
-  private long delicateMomentNanos;
+  private Set<RarePath> awaitedMoments = Set.of();
+  private CompletableFuture<Void> ambush = new CompletableFuture<>();
 
   /**
    * @param keepsToTheModel if not, any number of disks may forget at once
@@ -45,14 +57,12 @@ public final class Nemesis {
       RandomGenerator random,
       boolean keepsToTheModel) {
     var model = new FaultModel(cluster, observer, keepsToTheModel);
-    stage = new Stage(cluster, observer, trace, new Dice(random), model, LENGTH);
-    processes = new ProcessFaults(stage);
-    network = new NetworkFaults(stage, workload);
-    operator = new OperatorActions(stage);
+    this.stage = new Stage(cluster, observer, trace, new Dice(random), model, LENGTH);
+    this.workload = workload;
     trace.onRarePath(
         path -> {
-          if (DELICATE_MOMENTS.contains(path)) {
-            delicateMomentNanos = Clock.nowNanos();
+          if (awaitedMoments.contains(path)) {
+            ambush.complete(null);
           }
         });
   }
@@ -63,15 +73,18 @@ public final class Nemesis {
     boolean mayJoinLater = stage.mix.faults().contains(Fault.JOIN);
     for (Node spare : stage.cluster.nodes(node -> !node.wasEverStarted())) {
       if (!mayJoinLater || stage.dice.percent(50)) {
-        operator.join(spare);
+        new OperatorActions(stage).join(spare);
       }
     }
     if (stage.mix.faults().contains(Fault.OLD_DISK)) {
-      Scheduler.currentProcess().start("backups", processes::keepTakingBackups);
+      Scheduler.currentProcess()
+          .start("backups", new ProcessFaults(stage, _ -> true)::keepTakingBackups);
     }
     for (awaitTurn(); !stage.isOver(); awaitTurn()) {
-      if (faultsUnderWay < stage.mix.mostAtOnce()) {
-        start(stage.dice.anyOf(stage.mix.faults()));
+      if (stage.dice.percent(stage.mix.reversalPercent())) {
+        reverse();
+      } else {
+        addFault();
       }
     }
     while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
@@ -80,30 +93,59 @@ public final class Nemesis {
   }
 
   private void awaitTurn() {
-    if (!stage.dice.percent(stage.mix.ambushPercent())) {
+    if (stage.dice.percent(VOLLEY_PERCENT)) {
+      stage.sleep(briefDelay());
+    } else if (stage.dice.percent(stage.mix.ambushPercent())) {
+      var sprung = new CompletableFuture<Void>();
+      ambush = sprung;
+      awaitedMoments =
+          stage.dice.percent(40) ? Set.of(RarePath.JOINT_CONFIGURATION_APPENDED) : DELICATE_MOMENTS;
+      Scheduler.after(LONGEST_AMBUSH.toNanos(), () -> sprung.complete(null));
+      sprung.join();
+      stage.sleep(briefDelay());
+    } else {
       stage.sleep(stage.dice.upTo(stage.mix.meanGap().multipliedBy(2)));
-      return;
     }
-    long sinceNanos = Clock.nowNanos();
-    while (delicateMomentNanos <= sinceNanos
-        && Clock.nowNanos() - sinceNanos < LONGEST_AMBUSH.toNanos()) {
-      Scheduler.sleep(POLL_INTERVAL);
-    }
-    stage.sleep(Duration.ofMillis(stage.dice.between(1, 1000)));
   }
 
-  private void start(Fault fault) {
+  /** From less than a sync to several round trips. */
+  private Duration briefDelay() {
+    return Duration.ofNanos(stage.dice.between(100_000, 500_000_000));
+  }
+
+  private void addFault() {
+    if (faultsUnderWay >= stage.mix.mostAtOnce()) {
+      stage.endAnyFault();
+    }
+    start(stage.dice.anyOf(stage.mix.faults()), _ -> true);
+  }
+
+  private void reverse() {
+    List<Node> upToDate = stage.anyGroup().upToDateVoters();
+    List<Fault> faults = stage.mix.faults().stream().filter(Fault::disablesANode).toList();
+    stage.trace.fault("the faults change sides");
+    stage.endMostFaults();
+    for (Node victim : stage.dice.someOf(upToDate)) {
+      start(stage.dice.anyOf(faults), victim::equals);
+    }
+    stage.sleep(stage.dice.upTo(LONGEST_CALM_AFTER_REVERSAL));
+  }
+
+  private void start(Fault fault, Predicate<Node> targets) {
     faultsUnderWay++;
     Scheduler.currentProcess()
         .start(
             fault.name(),
             () -> {
-              play(fault);
+              play(fault, targets);
               faultsUnderWay--;
             });
   }
 
-  private void play(Fault fault) {
+  private void play(Fault fault, Predicate<Node> targets) {
+    var processes = new ProcessFaults(stage, targets);
+    var network = new NetworkFaults(stage, workload, targets);
+    var operator = new OperatorActions(stage);
     switch (fault) {
       case CRASH -> processes.crash();
       case CRASH_SEVERAL -> processes.crashSeveral();

@@ -6,10 +6,11 @@ import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.net.Route;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Partitions, slow links, and the bursts that fill them. Each returns once its fault is over. */
-record NetworkFaults(Stage stage, Workload workload) {
+record NetworkFaults(Stage stage, Workload workload, Predicate<Node> targets) {
   private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
   private static final long LARGEST_BURST_BYTES_PER_SECOND = 1 << 20;
 
@@ -29,12 +30,12 @@ record NetworkFaults(Stage stage, Workload workload) {
 
   void cutPartly() {
     List<Node> victim = anyNode();
-    cutBothWays(victim, stage.dice.someOf(allBut(victim)));
+    cutBothWays(victim, somePeersOf(victim));
   }
 
   void cutOneWay() {
     List<Node> victim = anyNode();
-    List<Node> others = stage.dice.someOf(allBut(victim));
+    List<Node> others = somePeersOf(victim);
     if (stage.dice.percent(50)) {
       cut("nothing goes from %s to %s".formatted(victim, others), routes(victim, others));
     } else {
@@ -93,8 +94,16 @@ record NetworkFaults(Stage stage, Workload workload) {
                     .map(target -> stage.cluster.route(source, target)));
   }
 
+  /** Those of one role, so that a node may lose its peers and not the map, or the other way. */
+  private List<Node> somePeersOf(List<Node> victim) {
+    boolean coordinators = stage.dice.percent(35);
+    return stage.dice.percent(60)
+        ? allBut(victim).stream().filter(node -> node.isCoordinator() == coordinators).toList()
+        : stage.dice.someOf(allBut(victim));
+  }
+
   private List<Node> anyNode() {
-    return List.of(stage.victim(_ -> true).orElseThrow());
+    return List.of(stage.victim(targets).orElseThrow());
   }
 
   private List<Node> allBut(List<Node> these) {

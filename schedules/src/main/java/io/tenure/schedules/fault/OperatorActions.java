@@ -37,8 +37,14 @@ record OperatorActions(Stage stage) {
   private void drain(Node node) {
     String path = "/v1/admin/nodes/" + node + "/drain";
     keepAsking("drain " + node, "POST", path);
-    if (stage.dice.percent(85)) {
+    if (stage.mix.faults().contains(Fault.REMOVE) && stage.dice.percent(25)) {
       stage.sleep(stage.drawLength());
+      if (!stage.isOver() && stage.model.mayRemove(node)) {
+        remove(node);
+      }
+    }
+    if (!stage.cluster.isRemoved(node) && stage.dice.percent(90)) {
+      stage.last(stage.drawLength());
       keepAsking("cancel the drain of " + node, "DELETE", path);
     }
   }

@@ -8,14 +8,16 @@ import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Crashes, pauses, and disks that forget. Each method returns once its fault is over. */
-record ProcessFaults(Stage stage) {
+record ProcessFaults(Stage stage, Predicate<Node> targets) {
   private static final int MOST_BACKUPS = 4;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   void crash() {
-    stage.victim(this::mayCrash).ifPresent(node -> restartLater(List.of(kill(node))));
+    victim(this::mayCrash).ifPresent(node -> restartLater(List.of(kill(node))));
   }
 
   void crashSeveral() {
@@ -24,16 +26,15 @@ record ProcessFaults(Stage stage) {
   }
 
   void stop() {
-    stage.victim(this::mayCrash).ifPresent(this::stop);
+    victim(this::mayCrash).ifPresent(this::stop);
   }
 
   void emptyDisk() {
-    stage.victim(this::mayLoseDisk).ifPresent(node -> replaceDisk(node, () -> empty(node)));
+    victim(this::mayLoseDisk).ifPresent(node -> replaceDisk(node, () -> empty(node)));
   }
 
   void oldDisk() {
-    stage
-        .victim(node -> mayLoseDisk(node) && !node.disk().backups().isEmpty())
+    victim(node -> mayLoseDisk(node) && !node.disk().backups().isEmpty())
         .ifPresent(node -> replaceDisk(node, () -> rollBack(node)));
   }
 
@@ -52,19 +53,17 @@ record ProcessFaults(Stage stage) {
   }
 
   void pause() {
-    stage
-        .victim(Node::isRunning)
+    victim(Node::isRunning)
         .ifPresent(node -> stage.lastAndUndo(node + " is paused", node.pause()));
   }
 
   /** Pauses of about an election time-out, again and again. */
   void stutter() {
-    stage.victim(Node::isRunning).ifPresent(this::stutter);
+    victim(Node::isRunning).ifPresent(this::stutter);
   }
 
   void slowDisk() {
-    stage
-        .victim(Node::isRunning)
+    victim(Node::isRunning)
         .ifPresent(node -> stage.lastAndUndo(node + " has a slow disk", node.slowDisk()));
   }
 
@@ -140,7 +139,7 @@ record ProcessFaults(Stage stage) {
     for (Node node : nodes) {
       Duration downtime =
           stage.dice.percent(25) ? stage.dice.upTo(Duration.ofSeconds(1)) : stage.drawLength();
-      stage.sleep(downtime.dividedBy(nodes.size()));
+      stage.last(downtime.dividedBy(nodes.size()));
       if (!stage.cluster.isRemoved(node) || stage.dice.percent(50)) {
         trace().fault("%s starts", node);
         stage.cluster.start(node);
@@ -155,6 +154,10 @@ record ProcessFaults(Stage stage) {
   /** The disk of a node that is down already can be replaced too. */
   private boolean mayLoseDisk(Node node) {
     return mayCrash(node) || (!node.isRunning() && stage.model.mayRestart(node));
+  }
+
+  private Optional<Node> victim(Predicate<Node> isEligible) {
+    return stage.victim(targets.and(isEligible));
   }
 
   private Trace trace() {

@@ -8,7 +8,9 @@ import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.Trace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -22,6 +24,7 @@ final class Stage {
   final FaultModel model;
   private final long endNanos;
   private final int focus;
+ private final List<CompletableFuture<Void>> faultEnds = new ArrayList<>();
 
   Stage(
       Cluster cluster,
@@ -46,8 +49,11 @@ final class Stage {
 
   /** Sleeps for this time, but not beyond the end of the faults. */
   void sleep(Duration time) {
-    Scheduler.sleep(
-        Duration.ofNanos(Math.max(0, Math.min(time.toNanos(), endNanos - Clock.nowNanos()))));
+    Scheduler.sleep(untilTheEnd(time));
+  }
+
+  private Duration untilTheEnd(Duration time) {
+    return Duration.ofNanos(Math.max(0, Math.min(time.toNanos(), endNanos - Clock.nowNanos())));
   }
 
   Duration drawLength() {
@@ -55,16 +61,40 @@ final class Stage {
     return Duration.ofNanos(dice.between(usualNanos / 8, usualNanos * 2));
   }
 
+  /** Waits while a fault lasts: for this time, unless the fault is ended early. */
+  void last(Duration time) {
+    var end = new CompletableFuture<Void>();
+    faultEnds.add(end);
+    Scheduler.after(untilTheEnd(time).toNanos(), () -> end.complete(null));
+    end.join();
+    faultEnds.remove(end);
+  }
+
+  void endAnyFault() {
+    if (!faultEnds.isEmpty()) {
+      dice.anyOf(faultEnds).complete(null);
+    }
+  }
+
+  void endMostFaults() {
+    faultEnds.stream().filter(_ -> dice.percent(90)).forEach(end -> end.complete(null));
+  }
+
   /** Lets a fault last for a while, and then ends it. */
   void lastAndUndo(String fault, Runnable undo) {
     trace.fault("%s", fault);
-    sleep(drawLength());
+    last(drawLength());
     trace.fault("no longer: %s", fault);
     undo.run();
   }
 
+  /** One whose voters are changing, if there is such a rare chance. */
   GroupHistory anyGroup() {
     List<GroupHistory> groups = observer.groups();
+    List<GroupHistory> changing = groups.stream().filter(GroupHistory::isChangingVoters).toList();
+    if (!changing.isEmpty() && dice.percent(80)) {
+      return dice.anyOf(changing);
+    }
     return dice.percent(mix.focusPercent()) ? groups.get(focus) : dice.anyOf(groups);
   }
 

@@ -34,6 +34,11 @@ public final class JdkHooks {
     return hasNoQueue;
   }
 
+  /** The same for the JDK's common pool. */
+  public static void startThread(Object pool, Runnable task) {
+    Scheduler.currentProcess().start("common-pool", task);
+  }
+
   /** The same for a timer thread that the whole JVM shares. */
   public static ScheduledFuture<?> scheduleOnNewThread(
       Object executor, Runnable task, long delay, TimeUnit unit) {
