@@ -48,7 +48,7 @@ public final class SchedulesCommand implements Callable<Integer> {
 
   @Option(
       names = "--beyond-the-model",
-      description = "Let any number of disks forget at once. The checks should then fail.")
+      description = "Roll back any number of disks at once. The checks should then fail.")
   private boolean goesBeyondTheModel;
 
   @Option(

@@ -19,6 +19,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 
 /** All that a group's replicas have done, which each further step is held against. */
 public final class GroupHistory {
@@ -43,7 +45,9 @@ public final class GroupHistory {
   private final Map<Long, String> leaders = new HashMap<>();
   private final Set<String> everVoters = new LinkedHashSet<>();
   private final Map<String, Replica> latestReplicas = new HashMap<>();
-  private long committedIndex;
+  private final Map<PeerId, Long> lastAppendedIndexes = new HashMap<>();
+ private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
+ private long committedIndex;
   private Replica leader;
 
   GroupHistory(int id, Trace trace) {
@@ -84,6 +88,16 @@ public final class GroupHistory {
         .toList();
   }
 
+  /** How many changes of voters have been committed that some present voter has not been sent. */
+  public int mostChangesMissed() {
+    long leastIndex =
+        voters.newest().stream()
+            .mapToLong(voter -> lastAppendedIndexes.getOrDefault(voter, 0L))
+            .min()
+            .orElse(0);
+    return changesOfVoters.tailSet(leastIndex, false).size();
+  }
+
   public boolean isLetIn(String node) {
     return letInNanos.keySet().stream().anyMatch(peer -> peer.getIp().equals(node));
   }
@@ -91,6 +105,15 @@ public final class GroupHistory {
   /** If so, a quorum's disks have held every earlier write at some time since. */
   public boolean hasCommittedSince(long nanos) {
     return register.hasServedSince(nanos);
+  }
+
+  /** That is now, if it does not run. */
+  long runningSinceNanos(PeerId peer) {
+    return running.stream()
+        .filter(replica -> replica.peer.equals(peer))
+        .mapToLong(replica -> replica.openedNanos)
+        .findFirst()
+        .orElse(Clock.nowNanos());
   }
 
   boolean hasRetired(PeerId peer) {
@@ -149,6 +172,11 @@ public final class GroupHistory {
   void appended(Replica replica, List<LogEntry> entries) {
     boolean wereChanging = voters.areChanging();
     entries.forEach(voters::appended);
+    if (!entries.isEmpty()) {
+      // A leader's own entries have no index yet.
+      long index = entries.getLast().getId().getIndex();
+      lastAppendedIndexes.put(replica.peer, index == 0 ? committedIndex + 1 : index);
+    }
     if (voters.areChanging() && !wereChanging) {
       trace.event("%s: %s appends the voters %s", this, replica, voters);
       trace.count(RarePath.JOINT_CONFIGURATION_APPENDED);
@@ -229,7 +257,8 @@ public final class GroupHistory {
   }
 
   private void countMove(List<PeerId> before) {
-    trace.count(RarePath.VOTERS_CHANGED);
+    changesOfVoters.add(committedIndex);
+trace.count(RarePath.VOTERS_CHANGED);
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
         trace.count(RarePath.FORMER_VOTER_SEATED_AGAIN);

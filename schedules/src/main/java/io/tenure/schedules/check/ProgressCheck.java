@@ -19,12 +19,17 @@ import java.util.function.ToLongFunction;
  * P5, while faults go on: if the same quorum of a group's voters has been up, let in and connected
  * for ten seconds, the group has acknowledged something in those ten seconds. It does not matter
  * what befalls the other nodes meanwhile. Over slow links the limit is longer.
+ *
+ * <p>If all voters are up and connected, P6 has no reason to hold any back, so the same is then
+ * demanded whether or not they have been let in.
  */
 public final class ProgressCheck {
   private static final Duration LIMIT = Duration.ofSeconds(10);
   private static final Duration LIMIT_ON_SLOW_LINKS = Duration.ofSeconds(30);
 
-  private record Quorum(List<PeerId> peers, long sinceNanos) {}
+  private static final Duration LIMIT_FOR_THE_GATE = Duration.ofSeconds(20);
+
+ private record Quorum(List<PeerId> peers, long sinceNanos) {}
 
   private final Cluster cluster;
   private final Observer observer;
@@ -43,7 +48,8 @@ public final class ProgressCheck {
       if (demand(group, clear, LIMIT) && lacksAVoter(group)) {
         countOnce(RarePath.PROGRESS_DEMANDED_WITHOUT_A_VOTER, group, clear);
       }
-      if (demand(group, open, LIMIT_ON_SLOW_LINKS) && !hasLasted(clear.sinceNanos, LIMIT)) {
+      demand(group, allVoters(group), LIMIT_FOR_THE_GATE);
+ if (demand(group, open, LIMIT_ON_SLOW_LINKS) && !hasLasted(clear.sinceNanos, LIMIT)) {
         countOnce(RarePath.PROGRESS_DEMANDED_ON_SLOW_LINKS, group, open);
       }
     }
@@ -55,7 +61,7 @@ public final class ProgressCheck {
     if (applies && hasLasted(group.register.acknowledgedNanos(), limit)) {
       group.violated(
           Violation.NO_PROGRESS,
-          "%s have been up, let in and connected since %s s, and nothing was acknowledged after %s s; %s"
+          "%s have been fit to serve since %s s, and nothing was acknowledged after %s s; %s"
               .formatted(
                   quorum.peers.stream().map(Replica::nameOf).toList(),
                   Trace.seconds(quorum.sinceNanos),
@@ -71,19 +77,36 @@ public final class ProgressCheck {
     var best = new Quorum(List.of(), Clock.nowNanos());
     for (List<PeerId> peers : subsetsOf(candidates)) {
       if (group.voters.isQuorum(peers)) {
-        long sinceNanos = group.voters.changedNanos();
+        long sinceNanos = togetherSinceNanos(group, peers, connectedSinceNanos);
         for (PeerId peer : peers) {
           sinceNanos = Math.max(sinceNanos, group.letInNanos.get(peer));
-          sinceNanos = Math.max(sinceNanos, nodeOf(peer).steadySinceNanos());
-          for (PeerId other : peers) {
-            Route route = cluster.route(nodeOf(peer), nodeOf(other));
-            sinceNanos = Math.max(sinceNanos, connectedSinceNanos.applyAsLong(route));
-          }
         }
         best = sinceNanos < best.sinceNanos ? new Quorum(peers, sinceNanos) : best;
       }
     }
     return best;
+  }
+
+  private Quorum allVoters(GroupHistory group) {
+    List<PeerId> peers = List.copyOf(group.voters.all());
+    long sinceNanos = togetherSinceNanos(group, peers, Route::clearSinceNanos);
+    for (PeerId peer : peers) {
+      sinceNanos = Math.max(sinceNanos, group.runningSinceNanos(peer));
+    }
+    return new Quorum(peers, group.voters.isQuorum(peers) ? sinceNanos : Clock.nowNanos());
+  }
+
+  private long togetherSinceNanos(
+      GroupHistory group, List<PeerId> peers, ToLongFunction<Route> connectedSinceNanos) {
+    long sinceNanos = group.voters.changedNanos();
+    for (PeerId peer : peers) {
+      sinceNanos = Math.max(sinceNanos, nodeOf(peer).steadySinceNanos());
+      for (PeerId other : peers) {
+        Route route = cluster.route(nodeOf(peer), nodeOf(other));
+        sinceNanos = Math.max(sinceNanos, connectedSinceNanos.applyAsLong(route));
+      }
+    }
+    return sinceNanos;
   }
 
   private boolean lacksAVoter(GroupHistory group) {

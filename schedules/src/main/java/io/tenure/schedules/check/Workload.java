@@ -14,11 +14,7 @@ public final class Workload {
   private static final int TRICKLE_BYTES = 100;
 
   /** A stream of operations of one size. */
-  public record Rate(Duration interval, int bytes) {
-    public long bytesPerSecond() {
-      return bytes * 1_000_000_000L / interval.toNanos();
-    }
-  }
+  public record Rate(Duration interval, int bytes) {}
 
   final RandomGenerator random;
   private final Map<GroupHistory, Rate> bursts = new HashMap<>();
@@ -37,7 +33,5 @@ public final class Workload {
     return bursts.getOrDefault(group, new Rate(TRICKLE_INTERVAL, TRICKLE_BYTES));
   }
 
-  boolean isQuiet() {
-    return bursts.isEmpty();
-  }
+  
 }

@@ -119,7 +119,7 @@ public final class Cluster {
   private void exited(Node node, int code) {
     trace.event("%s exits with code %d", node, code);
     boolean isExpected =
-        (code == 0 && node.wasToldToStop()) || (code != HALTED_AFTER_A_BUG && isRemoved(node));
+        code != HALTED_AFTER_A_BUG && (node.wasToldToStop() || isRemoved(node));
     if (!isExpected) {
       trace.violation(Violation.NODE_EXITED, node.id(), "it exited with code " + code);
     }

@@ -2,6 +2,8 @@ package io.tenure.schedules.fault;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.random.RandomGenerator;
 
 /** The random choices that faults make. */
@@ -14,10 +16,11 @@ record Dice(RandomGenerator random) {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  /** Each is taken with the same chance, which is itself drawn. */
+  /** At least one, if there are any. Every number is as likely as another. */
   <T> List<T> someOf(List<T> choices) {
-    int chance = random.nextInt(30, 100);
-    return choices.stream().filter(_ -> percent(chance)).toList();
+    List<T> shuffled = new ArrayList<>(choices);
+    Collections.shuffle(shuffled, random);
+    return choices.isEmpty() ? choices : shuffled.subList(0, 1 + random.nextInt(choices.size()));
   }
 
   Duration upTo(Duration longest) {

@@ -26,6 +26,10 @@ record FaultMix(
     int ambushPercent, int reversalPercent) {
   private static final int FEWEST_KINDS = 3;
 
+  /** For going beyond the fault model: disks that forget, thick and fast. */
+  static final FaultMix AMNESIA =
+      new FaultMix(List.of(Fault.OLD_DISK), Duration.ofSeconds(1), Duration.ofSeconds(4), 10, 90, 0, 50);
+
   static FaultMix draw(Dice dice) {
     List<Fault> faults = new ArrayList<>();
     while (faults.stream().distinct().count() < FEWEST_KINDS || faults.stream().noneMatch(Fault::disablesANode)) {
@@ -44,6 +48,6 @@ record FaultMix(
         Duration.ofSeconds(dice.anyOf(List.of(4, 16, 48, 120))),
         dice.anyOf(List.of(2, 3, 4, 6, 10)),
         dice.anyOf(List.of(0, 60, 90)),
-        dice.anyOf(List.of(0, 30, 70)), dice.anyOf(List.of(0, 10, 25)));
+        dice.anyOf(List.of(0, 30, 70)), dice.anyOf(List.of(0, 4, 4, 8, 16)));
   }
 }

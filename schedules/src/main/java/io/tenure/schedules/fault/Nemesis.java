@@ -47,7 +47,7 @@ public final class Nemesis {
   private CompletableFuture<Void> ambush = new CompletableFuture<>();
 
   /**
-   * @param keepsToTheModel if not, any number of disks may forget at once
+   * @param keepsToTheModel if not, the only faults are old disks, and any number at once
    */
   public Nemesis(
       Cluster cluster,
@@ -57,7 +57,9 @@ public final class Nemesis {
       RandomGenerator random,
       boolean keepsToTheModel) {
     var model = new FaultModel(cluster, observer, keepsToTheModel);
-    this.stage = new Stage(cluster, observer, trace, new Dice(random), model, LENGTH);
+    var dice = new Dice(random);
+ FaultMix mix = keepsToTheModel ? FaultMix.draw(dice) : FaultMix.AMNESIA;
+ this.stage = new Stage(cluster, observer, trace, dice, mix, model, LENGTH);
     this.workload = workload;
     trace.onRarePath(
         path -> {
@@ -78,10 +80,10 @@ public final class Nemesis {
     }
     if (stage.mix.faults().contains(Fault.OLD_DISK)) {
       Scheduler.currentProcess()
-          .start("backups", new ProcessFaults(stage, _ -> true)::keepTakingBackups);
+          .start("backups", () -> ProcessFaults.keepTakingBackups(stage));
     }
     for (awaitTurn(); !stage.isOver(); awaitTurn()) {
-      if (stage.dice.percent(stage.mix.reversalPercent())) {
+      if (isReversalDue()) {
         reverse();
       } else {
         addFault();
@@ -90,6 +92,12 @@ public final class Nemesis {
     while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
       Scheduler.sleep(POLL_INTERVAL);
     }
+  }
+
+  /** It is worth most when a voter has missed a change of voters, and more if it missed several. */
+  private boolean isReversalDue() {
+    int missed = stage.mostUnevenGroup().mostChangesMissed();
+    return stage.dice.percent(stage.mix.reversalPercent() * (1 + 2 * missed * missed));
   }
 
   private void awaitTurn() {
@@ -117,34 +125,36 @@ public final class Nemesis {
     if (faultsUnderWay >= stage.mix.mostAtOnce()) {
       stage.endAnyFault();
     }
-    start(stage.dice.anyOf(stage.mix.faults()), _ -> true);
+    start(stage.dice.anyOf(stage.mix.faults()), new Aim(_ -> true, stage.drawLength()));
   }
 
   private void reverse() {
-    List<Node> upToDate = stage.anyGroup().upToDateVoters();
+    List<Node> upToDate = stage.mostUnevenGroup().upToDateVoters();
     List<Fault> faults = stage.mix.faults().stream().filter(Fault::disablesANode).toList();
     stage.trace.fault("the faults change sides");
     stage.endMostFaults();
+    Duration calm = stage.dice.upTo(LONGEST_CALM_AFTER_REVERSAL);
     for (Node victim : stage.dice.someOf(upToDate)) {
-      start(stage.dice.anyOf(faults), victim::equals);
+      Duration length = stage.dice.percent(75) ? calm : stage.drawLength();
+      start(stage.dice.anyOf(faults), new Aim(victim::equals, length));
     }
-    stage.sleep(stage.dice.upTo(LONGEST_CALM_AFTER_REVERSAL));
+    stage.sleep(calm);
   }
 
-  private void start(Fault fault, Predicate<Node> targets) {
+  private void start(Fault fault, Aim aim) {
     faultsUnderWay++;
     Scheduler.currentProcess()
         .start(
             fault.name(),
             () -> {
-              play(fault, targets);
+              play(fault, aim);
               faultsUnderWay--;
             });
   }
 
-  private void play(Fault fault, Predicate<Node> targets) {
-    var processes = new ProcessFaults(stage, targets);
-    var network = new NetworkFaults(stage, workload, targets);
+  private void play(Fault fault, Aim aim) {
+    var processes = new ProcessFaults(stage, aim);
+    var network = new NetworkFaults(stage, workload, aim);
     var operator = new OperatorActions(stage);
     switch (fault) {
       case CRASH -> processes.crash();

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Partitions, slow links, and the bursts that fill them. Each returns once its fault is over. */
-record NetworkFaults(Stage stage, Workload workload, Predicate<Node> targets) {
+record NetworkFaults(Stage stage, Workload workload, Aim aim) {
   private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
   private static final long LARGEST_BURST_BYTES_PER_SECOND = 1 << 20;
 
@@ -51,7 +51,7 @@ record NetworkFaults(Stage stage, Workload workload, Predicate<Node> targets) {
         stage.dice.between(SLOWEST_BYTES_PER_SECOND, 8 * SLOWEST_BYTES_PER_SECOND);
     List<Route> routes = Stream.concat(routes(victims, all), routes(all, victims)).toList();
     routes.forEach(route -> route.limit(bytesPerSecond));
-    stage.lastAndUndo(
+    stage.lastAndUndo(aim.length(), 
         "the links of %s carry %d KiB/s".formatted(victims, bytesPerSecond >> 10),
         () -> routes.forEach(route -> route.removeLimit(bytesPerSecond)));
   }
@@ -68,7 +68,7 @@ record NetworkFaults(Stage stage, Workload workload, Predicate<Node> targets) {
     long perSecond = stage.dice.between(20, 400);
     int bytes = (int) stage.dice.between(100, LARGEST_BURST_BYTES_PER_SECOND / perSecond);
     var rate = new Workload.Rate(Duration.ofSeconds(1).dividedBy(perSecond), bytes);
-    stage.lastAndUndo(
+    stage.lastAndUndo(aim.length(), 
         "%s is sent %d entries a second, of %d bytes".formatted(group, perSecond, bytes),
         workload.burst(group, rate));
   }
@@ -82,7 +82,7 @@ record NetworkFaults(Stage stage, Workload workload, Predicate<Node> targets) {
   private void cut(String description, Stream<Route> which) {
     List<Route> routes = which.toList();
     routes.forEach(Route::cut);
-    stage.lastAndUndo(description, () -> routes.forEach(Route::repair));
+    stage.lastAndUndo(aim.length(), description, () -> routes.forEach(Route::repair));
   }
 
   private Stream<Route> routes(List<Node> from, List<Node> to) {
@@ -103,7 +103,7 @@ record NetworkFaults(Stage stage, Workload workload, Predicate<Node> targets) {
   }
 
   private List<Node> anyNode() {
-    return List.of(stage.victim(targets).orElseThrow());
+    return List.of(stage.victim(aim.targets()).orElseThrow());
   }
 
   private List<Node> allBut(List<Node> these) {

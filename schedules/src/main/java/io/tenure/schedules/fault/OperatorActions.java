@@ -25,8 +25,7 @@ record OperatorActions(Stage stage) {
   /** Most drains are cancelled, before or after the replicas have moved. */
   void drain() {
     stage
-        .victim(node -> !stage.cluster.isRemoved(node) && !stage.observer.map().isDraining(node))
-        .ifPresent(this::drain);
+        .victim(node -> isWorthDraining(node)).ifPresent(this::drain);
   }
 
   /** The cluster is free to refuse, and must if the node is still needed. */
@@ -47,6 +46,13 @@ record OperatorActions(Stage stage) {
       stage.last(stage.drawLength());
       keepAsking("cancel the drain of " + node, "DELETE", path);
     }
+  }
+
+  private boolean isWorthDraining(Node node) {
+    return !stage.cluster.isRemoved(node)
+        && !stage.observer.map().isDraining(node)
+        && (stage.dice.percent(20)
+            || stage.observer.groups().stream().anyMatch(group -> group.isHeldBy(node)));
   }
 
   private boolean isRemovable(Node node) {

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Crashes, pauses, and disks that forget. Each method returns once its fault is over. */
-record ProcessFaults(Stage stage, Predicate<Node> targets) {
+record ProcessFaults(Stage stage, Aim aim) {
   private static final int MOST_BACKUPS = 4;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -39,7 +39,7 @@ record ProcessFaults(Stage stage, Predicate<Node> targets) {
   }
 
   /** Copies every node's folder now and then, and keeps a few copies of various ages. */
-  void keepTakingBackups() {
+ static void keepTakingBackups(Stage stage) {
     while (!stage.isOver()) {
       for (Node node : stage.cluster.nodes(Node::wasEverStarted)) {
         Disk disk = node.disk();
@@ -54,7 +54,7 @@ record ProcessFaults(Stage stage, Predicate<Node> targets) {
 
   void pause() {
     victim(Node::isRunning)
-        .ifPresent(node -> stage.lastAndUndo(node + " is paused", node.pause()));
+        .ifPresent(node -> stage.lastAndUndo(aim.length(), node + " is paused", node.pause()));
   }
 
   /** Pauses of about an election time-out, again and again. */
@@ -64,11 +64,11 @@ record ProcessFaults(Stage stage, Predicate<Node> targets) {
 
   void slowDisk() {
     victim(Node::isRunning)
-        .ifPresent(node -> stage.lastAndUndo(node + " has a slow disk", node.slowDisk()));
+        .ifPresent(node -> stage.lastAndUndo(aim.length(), node + " has a slow disk", node.slowDisk()));
   }
 
   private void stutter(Node node) {
-    long endNanos = Clock.nowNanos() + stage.drawLength().toNanos();
+    long endNanos = Clock.nowNanos() + aim.length().toNanos();
     Duration pause = Duration.ofMillis(stage.dice.between(300, 1400));
     Duration gap = pause.multipliedBy(stage.dice.between(2, 10));
     trace()
@@ -138,7 +138,7 @@ record ProcessFaults(Stage stage, Predicate<Node> targets) {
   private void restartLater(List<Node> nodes) {
     for (Node node : nodes) {
       Duration downtime =
-          stage.dice.percent(25) ? stage.dice.upTo(Duration.ofSeconds(1)) : stage.drawLength();
+          stage.dice.percent(25) ? stage.dice.upTo(Duration.ofSeconds(1)) : aim.length();
       stage.last(downtime.dividedBy(nodes.size()));
       if (!stage.cluster.isRemoved(node) || stage.dice.percent(50)) {
         trace().fault("%s starts", node);
@@ -157,7 +157,7 @@ record ProcessFaults(Stage stage, Predicate<Node> targets) {
   }
 
   private Optional<Node> victim(Predicate<Node> isEligible) {
-    return stage.victim(targets.and(isEligible));
+    return stage.victim(aim.targets().and(isEligible));
   }
 
   private Trace trace() {

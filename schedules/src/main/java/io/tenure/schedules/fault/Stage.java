@@ -10,6 +10,8 @@ import io.tenure.schedules.trace.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -30,14 +32,13 @@ final class Stage {
       Cluster cluster,
       Observer observer,
       Trace trace,
-      Dice dice,
-      FaultModel model,
+      Dice dice, FaultMix mix, FaultModel model,
       Duration length) {
     this.cluster = cluster;
     this.observer = observer;
     this.trace = trace;
     this.dice = dice;
-    this.mix = FaultMix.draw(dice);
+    this.mix = mix;
     this.model = model;
     this.endNanos = Clock.nowNanos() + length.toNanos();
     this.focus = dice.random().nextInt(observer.groups().size());
@@ -81,11 +82,18 @@ final class Stage {
   }
 
   /** Lets a fault last for a while, and then ends it. */
-  void lastAndUndo(String fault, Runnable undo) {
+  void lastAndUndo(Duration length, String fault, Runnable undo) {
     trace.fault("%s", fault);
-    last(drawLength());
+    last(length);
     trace.fault("no longer: %s", fault);
     undo.run();
+  }
+
+  /** The group with the voter that has missed most changes of voters, or else any group. */
+  GroupHistory mostUnevenGroup() {
+    return Stream.concat(Stream.of(anyGroup()), observer.groups().stream())
+        .max(Comparator.comparingInt(GroupHistory::mostChangesMissed))
+        .orElseThrow();
   }
 
   /** One whose voters are changing, if there is such a rare chance. */

@@ -1,0 +1,83 @@
+package io.tenure.schedules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.schedules.trace.RarePath;
+import io.tenure.schedules.trace.Violation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Every limit here is in simulated time, so a busy machine only makes these tests take longer. */
+class SchedulesTest {
+  private static final int SEEDS = 6;
+  private static final int MOST_SEEDS_BEYOND_THE_MODEL = 10;
+  private static final int MOST_AT_ONCE = 3;
+
+  private static WorkerLauncher launcher;
+
+  @BeforeAll
+  static void patchClasses() throws IOException {
+    launcher = new WorkerLauncher(Path.of("target", "schedules"), List.of());
+  }
+
+  @AfterAll
+  static void cleanUp() throws IOException {
+    launcher.close();
+  }
+
+  @Test
+  void withinTheFaultModelEveryCheckPasses() throws Exception {
+    List<Outcome> outcomes = playAll(LongStream.rangeClosed(1, SEEDS));
+
+    for (Outcome outcome : outcomes) {
+      assertThat(outcome.violations()).as("see %s", launcher.traceOf(outcome.seed())).isEmpty();
+    }
+    var summary = new Summary(outcomes);
+    assertThat(
+            List.of(
+                RarePath.VOTERS_CHANGED,
+                RarePath.FORMER_VOTER_SEATED_AGAIN,
+                RarePath.DRAIN_CANCELLED,
+                RarePath.LOG_TAIL_DROPPED,
+                RarePath.DISK_EMPTIED,
+                RarePath.DISK_ROLLED_BACK,
+                RarePath.PROGRESS_DEMANDED_WITHOUT_A_VOTER))
+        .allSatisfy(path -> assertThat(summary.timesTaken(path)).as("%s", path).isPositive());
+  }
+
+  @Test
+  void whenSeveralDisksForgetAtOnceALostWriteIsReported() throws Exception {
+    List<Violation> found = new ArrayList<>();
+    for (int tries = 0;
+        tries < MOST_SEEDS_BEYOND_THE_MODEL && !found.contains(Violation.LOST_WRITE);
+        tries++) {
+      found.addAll(launcher.play(SEEDS + 1 + tries, false).violations().keySet());
+    }
+
+    assertThat(found)
+        .contains(Violation.LOST_WRITE, Violation.DIFFERENT_ENTRIES)
+        .doesNotContain(Violation.HARNESS_FAILED);
+  }
+
+  private static List<Outcome> playAll(LongStream seeds) throws Exception {
+    List<Callable<Outcome>> plays =
+        seeds.<Callable<Outcome>>mapToObj(seed -> () -> launcher.play(seed, true)).toList();
+    try (ExecutorService pool = Executors.newFixedThreadPool(MOST_AT_ONCE)) {
+      List<Outcome> outcomes = new ArrayList<>();
+      for (Future<Outcome> play : pool.invokeAll(plays)) {
+        outcomes.add(play.get());
+      }
+      return outcomes;
+    }
+  }
+}
