@@ -14,6 +14,7 @@ import io.tenure.wire.Report;
 import io.tenure.wire.ReportAnswer;
 import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
+import io.tenure.wire.Role;
 import io.tenure.wire.Vitals;
 import java.time.Duration;
 import java.util.Collection;
@@ -156,7 +157,15 @@ public final class Member implements Receiver {
     if (copy.version() > 0) {
       dependents.receive(from, reports);
     }
-    fetchIfBehind(from.node(), reports.getMapVersion());
+    if (context.layout().node(from.node()).filter(Member::mayPassOnMap).isPresent()) {
+      fetchIfBehind(from.node(), reports.getMapVersion());
+    }
+  }
+
+  /** With certificates, a map from an edge or a host would be dropped. */
+  private static boolean mayPassOnMap(NodeInfo node) {
+    return node.getRolesList().contains(Role.STORE)
+        || node.getRolesList().contains(Role.COORDINATOR);
   }
 
   private void offerMap(Address to, long theirs) {

@@ -19,9 +19,10 @@ record NodeCommands(
     DevFolder folder,
     List<DevNode> nodes,
     RoundTrips roundTrips,
-    List<Path> apps,
+    List<String> hostFlags,
     List<String> jvmOptions,
-    List<String> nodeOptions) {
+    List<String> nodeOptions,
+    boolean isSecure) {
 
   private static final long SMALLEST_HEAP_MIB = 256;
   private static final long LARGEST_HEAP_MIB = 10 << 10;
@@ -63,6 +64,9 @@ record NodeCommands(
       long share = Math.ceilDiv(coresSeenBy(node), Layout.REGIONS.size());
       Collections.addAll(flags, "--cores", Long.toString(share));
     }
+    if (isSecure) {
+      flags.addAll(folder.credentials().flagsFor(node));
+    }
     if (roundTrips.any()) {
       Collections.addAll(flags, "--rtt", roundTrips.asNodeOption());
     }
@@ -70,7 +74,7 @@ record NodeCommands(
       Collections.addAll(flags, "--allow-origin", edgeOrigins());
     }
     if (node.has("host")) {
-      apps.forEach(app -> Collections.addAll(flags, "--app", app.toString()));
+      flags.addAll(hostFlags);
     }
     if (node.has("coordinator")) {
       long stores = nodes.stream().filter(other -> other.has("store")).count();
