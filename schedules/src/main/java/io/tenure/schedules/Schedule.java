@@ -17,7 +17,7 @@ import java.util.SplittableRandom;
 /** One seed's run: a cluster forms, and then twice suffers faults and must come to rest. */
 record Schedule(long seed, boolean keepsToTheModel, Path dataFolder, Trace trace) {
   private static final int ROUNDS = 2;
- private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** Time for a breach of safety to show what it costs the clients. */
   private static final Duration AFTERMATH = Duration.ofSeconds(3);

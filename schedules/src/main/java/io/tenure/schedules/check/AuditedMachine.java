@@ -141,19 +141,11 @@ final class AuditedMachine implements Machine {
 
   /** A coordinator tells its own node of each map that it applies, and we listen in. */
   private Outbox outbox() {
-    return new Outbox() {
-      @Override
-      public void send(Address to, Message message) {
-        if (message instanceof MapOffered offer && offer.hasMap()) {
-          observer.map.committed(offer.getMap());
-        }
-        parts.outbox().send(to, message);
+    return (to, message) -> {
+      if (message instanceof MapOffered offer && offer.hasMap()) {
+        observer.map.committed(offer.getMap());
       }
-
-      @Override
-      public boolean isBackedUp(Address to) {
-        return parts.outbox().isBackedUp(to);
-      }
+      parts.outbox().send(to, message);
     };
   }
 

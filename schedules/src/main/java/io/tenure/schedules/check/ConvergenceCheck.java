@@ -20,7 +20,7 @@ import java.util.Set;
  * node still runs a replica, and every node says that it is ready.
  */
 public final class ConvergenceCheck {
-  private static final Duration LIMIT = Duration.ofSeconds(120);
+  private static final Duration LIMIT = Duration.ofMinutes(2);
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
   /** The map's own, a directory partition, and a shard in each of three regions. */

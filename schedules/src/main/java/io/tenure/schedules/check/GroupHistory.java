@@ -15,18 +15,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.NavigableSet;
 
 /** All that a group's replicas have done, which each further step is held against. */
 public final class GroupHistory {
   private static final long KEEPING_UP_NANOS = Duration.ofMillis(1500).toNanos();
 
- private record Entry(long term, int contentHash) {}
+  private record Entry(long term, int contentHash) {}
 
   final int id;
   final Voters voters = new Voters();
@@ -46,8 +46,8 @@ public final class GroupHistory {
   private final Set<String> everVoters = new LinkedHashSet<>();
   private final Map<String, Replica> latestReplicas = new HashMap<>();
   private final Map<PeerId, Long> lastAppendedIndexes = new HashMap<>();
- private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
- private long committedIndex;
+  private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
+  private long committedIndex;
   private Replica leader;
 
   GroupHistory(int id, Trace trace) {
@@ -258,7 +258,7 @@ public final class GroupHistory {
 
   private void countMove(List<PeerId> before) {
     changesOfVoters.add(committedIndex);
-trace.count(RarePath.VOTERS_CHANGED);
+    trace.count(RarePath.VOTERS_CHANGED);
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
         trace.count(RarePath.FORMER_VOTER_SEATED_AGAIN);
@@ -270,7 +270,8 @@ trace.count(RarePath.VOTERS_CHANGED);
   }
 
   private boolean isKeepingUp(Replica replica, PeerId peer) {
-    return replica.peer.equals(peer) && register.acknowledgedNanos() - replica.appliedSentNanos < KEEPING_UP_NANOS;
+    return replica.peer.equals(peer)
+        && register.acknowledgedNanos() - replica.appliedSentNanos < KEEPING_UP_NANOS;
   }
 
   @Override

@@ -116,9 +116,9 @@ public final class Observer {
       trace.count(RarePath.CRASH_DURING_CHECKPOINT_TRANSFER);
     }
     if (groups.values().stream().anyMatch(it -> it.isChangingVoters() && it.isHeldBy(node))) {
- trace.count(RarePath.CRASH_IN_JOINT_CONFIGURATION);
-}
-groups.values().forEach(group -> group.processEnded(node));
+      trace.count(RarePath.CRASH_IN_JOINT_CONFIGURATION);
+    }
+    groups.values().forEach(group -> group.processEnded(node));
     replicas.values().removeIf(replica -> replica.node.equals(node));
     byLog.values().removeIf(replica -> replica.node.equals(node));
   }

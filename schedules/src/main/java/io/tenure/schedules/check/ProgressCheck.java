@@ -29,7 +29,7 @@ public final class ProgressCheck {
 
   private static final Duration LIMIT_FOR_THE_GATE = Duration.ofSeconds(20);
 
- private record Quorum(List<PeerId> peers, long sinceNanos) {}
+  private record Quorum(List<PeerId> peers, long sinceNanos) {}
 
   private final Cluster cluster;
   private final Observer observer;
@@ -49,7 +49,7 @@ public final class ProgressCheck {
         countOnce(RarePath.PROGRESS_DEMANDED_WITHOUT_A_VOTER, group, clear);
       }
       demand(group, allVoters(group), LIMIT_FOR_THE_GATE);
- if (demand(group, open, LIMIT_ON_SLOW_LINKS) && !hasLasted(clear.sinceNanos, LIMIT)) {
+      if (demand(group, open, LIMIT_ON_SLOW_LINKS) && !hasLasted(clear.sinceNanos, LIMIT)) {
         countOnce(RarePath.PROGRESS_DEMANDED_ON_SLOW_LINKS, group, open);
       }
     }

@@ -32,6 +32,4 @@ public final class Workload {
   Rate rateOf(GroupHistory group) {
     return bursts.getOrDefault(group, new Rate(TRICKLE_INTERVAL, TRICKLE_BYTES));
   }
-
-  
 }

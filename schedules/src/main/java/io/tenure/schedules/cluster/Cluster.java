@@ -42,11 +42,11 @@ public final class Cluster {
     }
     network =
         Network.install((from, to) -> topology.delayNanos(node(from).region(), node(to).region()));
-    DiskHooks.syncTimes =
+    DiskHooks.install(
         id -> {
           long usualNanos = (node(id).hasSlowDisk() ? SLOW_SYNC : topology.syncTime()).toNanos();
           return Duration.ofNanos(random.nextLong(usualNanos / 2, usualNanos * 2));
-        };
+        });
   }
 
   public Node node(String id) {
@@ -118,8 +118,7 @@ public final class Cluster {
 
   private void exited(Node node, int code) {
     trace.event("%s exits with code %d", node, code);
-    boolean isExpected =
-        code != HALTED_AFTER_A_BUG && (node.wasToldToStop() || isRemoved(node));
+    boolean isExpected = code != HALTED_AFTER_A_BUG && (node.wasToldToStop() || isRemoved(node));
     if (!isExpected) {
       trace.violation(Violation.NODE_EXITED, node.id(), "it exited with code " + code);
     }

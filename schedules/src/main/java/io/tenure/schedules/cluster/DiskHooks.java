@@ -14,10 +14,14 @@ import org.rocksdb.RocksDBException;
 
 /** What patched code calls where it would wait for a disk. */
 public final class DiskHooks {
-  /** How long a sync takes, by the name of the process. */
-  static Function<String, Duration> syncTimes;
+  private static Function<String, Duration> syncTimes;
 
   private DiskHooks() {}
+
+  /** The function says how long a sync takes, by the name of the process. */
+  static void install(Function<String, Duration> times) {
+    syncTimes = times;
+  }
 
   /** A sync takes simulated time, so that a crash can fall between the steps of a change. */
   public static void sync(FileChannel file, boolean withMetadata) throws ClosedChannelException {

@@ -11,9 +11,7 @@ import java.util.function.IntConsumer;
 
 /** One machine, with its disk and, while it runs, a server process. */
 public final class Node {
-  /**
-   * @param roles as for {@code --roles}
-   */
+  /** Who it is. The roles are as for {@code --roles}. */
   public record Identity(String id, String region, String roles) {}
 
   private static final Duration BRIEF_PAUSE = Duration.ofMillis(1500);

@@ -1,9 +1,9 @@
 package io.tenure.schedules.fault;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The random choices that faults make. */

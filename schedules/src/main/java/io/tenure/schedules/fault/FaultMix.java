@@ -15,7 +15,7 @@ import java.util.List;
  * @param mostAtOnce how many faults may overlap
  * @param focusPercent how often a victim is taken from one chosen group, and not from all nodes
  * @param ambushPercent how often a fault strikes just after an election, a move or a transfer began
-  * @param reversalPercent how often the faults change sides: see {@link Nemesis}
+ * @param reversalPercent how often the faults change sides: see {@link Nemesis}
  */
 record FaultMix(
     List<Fault> faults,
@@ -23,16 +23,19 @@ record FaultMix(
     Duration usualLength,
     int mostAtOnce,
     int focusPercent,
-    int ambushPercent, int reversalPercent) {
+    int ambushPercent,
+    int reversalPercent) {
   private static final int FEWEST_KINDS = 3;
 
   /** For going beyond the fault model: disks that forget, thick and fast. */
   static final FaultMix AMNESIA =
-      new FaultMix(List.of(Fault.OLD_DISK), Duration.ofSeconds(1), Duration.ofSeconds(4), 10, 90, 0, 50);
+      new FaultMix(
+          List.of(Fault.OLD_DISK), Duration.ofSeconds(1), Duration.ofSeconds(4), 10, 90, 0, 50);
 
   static FaultMix draw(Dice dice) {
     List<Fault> faults = new ArrayList<>();
-    while (faults.stream().distinct().count() < FEWEST_KINDS || faults.stream().noneMatch(Fault::disablesANode)) {
+    while (faults.stream().distinct().count() < FEWEST_KINDS
+        || faults.stream().noneMatch(Fault::disablesANode)) {
       faults.clear();
       for (Fault fault : Fault.values()) {
         // Moves are the subject, so most schedules have drains.
@@ -48,6 +51,7 @@ record FaultMix(
         Duration.ofSeconds(dice.anyOf(List.of(4, 16, 48, 120))),
         dice.anyOf(List.of(2, 3, 4, 6, 10)),
         dice.anyOf(List.of(0, 60, 90)),
-        dice.anyOf(List.of(0, 30, 70)), dice.anyOf(List.of(0, 4, 4, 8, 16)));
+        dice.anyOf(List.of(0, 30, 70)),
+        dice.anyOf(List.of(0, 4, 4, 8, 16)));
   }
 }

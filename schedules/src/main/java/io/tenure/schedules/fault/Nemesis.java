@@ -12,7 +12,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,7 +24,7 @@ import java.util.random.RandomGenerator;
  * group to those that have missed something.
  */
 public final class Nemesis {
-  private static final Duration LENGTH = Duration.ofSeconds(120);
+  private static final Duration LENGTH = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(6);
   private static final Duration LONGEST_CALM_AFTER_REVERSAL = Duration.ofSeconds(25);
@@ -58,8 +57,8 @@ public final class Nemesis {
       boolean keepsToTheModel) {
     var model = new FaultModel(cluster, observer, keepsToTheModel);
     var dice = new Dice(random);
- FaultMix mix = keepsToTheModel ? FaultMix.draw(dice) : FaultMix.AMNESIA;
- this.stage = new Stage(cluster, observer, trace, dice, mix, model, LENGTH);
+    FaultMix mix = keepsToTheModel ? FaultMix.draw(dice) : FaultMix.AMNESIA;
+    this.stage = new Stage(cluster, observer, trace, dice, mix, model, LENGTH);
     this.workload = workload;
     trace.onRarePath(
         path -> {
@@ -79,8 +78,7 @@ public final class Nemesis {
       }
     }
     if (stage.mix.faults().contains(Fault.OLD_DISK)) {
-      Scheduler.currentProcess()
-          .start("backups", () -> ProcessFaults.keepTakingBackups(stage));
+      Scheduler.currentProcess().start("backups", () -> ProcessFaults.keepTakingBackups(stage));
     }
     for (awaitTurn(); !stage.isOver(); awaitTurn()) {
       if (isReversalDue()) {

@@ -24,8 +24,7 @@ record OperatorActions(Stage stage) {
 
   /** Most drains are cancelled, before or after the replicas have moved. */
   void drain() {
-    stage
-        .victim(node -> isWorthDraining(node)).ifPresent(this::drain);
+    stage.victim(node -> isWorthDraining(node)).ifPresent(this::drain);
   }
 
   /** The cluster is free to refuse, and must if the node is still needed. */

@@ -39,7 +39,7 @@ record ProcessFaults(Stage stage, Aim aim) {
   }
 
   /** Copies every node's folder now and then, and keeps a few copies of various ages. */
- static void keepTakingBackups(Stage stage) {
+  static void keepTakingBackups(Stage stage) {
     while (!stage.isOver()) {
       for (Node node : stage.cluster.nodes(Node::wasEverStarted)) {
         Disk disk = node.disk();
@@ -64,7 +64,8 @@ record ProcessFaults(Stage stage, Aim aim) {
 
   void slowDisk() {
     victim(Node::isRunning)
-        .ifPresent(node -> stage.lastAndUndo(aim.length(), node + " has a slow disk", node.slowDisk()));
+        .ifPresent(
+            node -> stage.lastAndUndo(aim.length(), node + " has a slow disk", node.slowDisk()));
   }
 
   private void stutter(Node node) {

@@ -9,12 +9,12 @@ import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Comparator;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What every fault needs: a choice of victims, and a way to last for a while. */
 final class Stage {
@@ -26,13 +26,15 @@ final class Stage {
   final FaultModel model;
   private final long endNanos;
   private final int focus;
- private final List<CompletableFuture<Void>> faultEnds = new ArrayList<>();
+  private final List<CompletableFuture<Void>> faultEnds = new ArrayList<>();
 
   Stage(
       Cluster cluster,
       Observer observer,
       Trace trace,
-      Dice dice, FaultMix mix, FaultModel model,
+      Dice dice,
+      FaultMix mix,
+      FaultModel model,
       Duration length) {
     this.cluster = cluster;
     this.observer = observer;
@@ -68,7 +70,7 @@ final class Stage {
     faultEnds.add(end);
     Scheduler.after(untilTheEnd(time).toNanos(), () -> end.complete(null));
     end.join();
-    faultEnds.remove(end);
+    faultEnds.removeIf(CompletableFuture::isDone);
   }
 
   void endAnyFault() {

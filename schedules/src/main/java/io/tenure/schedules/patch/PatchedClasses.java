@@ -2,7 +2,6 @@ package io.tenure.schedules.patch;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 
-import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import com.alipay.sofa.jraft.Node;
 import com.lmax.disruptor.RingBuffer;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +11,7 @@ import io.tenure.node.Main;
 import io.tenure.schedules.jvm.Scheduler;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassModel;
 import java.net.URI;
 import java.nio.file.FileSystem;

@@ -72,8 +72,13 @@ final class Patches {
         unlockStaticMethods(SERVER),
         interceptMethod(
             "java/util/concurrent/ThreadPoolExecutor", "execute(", jdk("runOnNewThread")),
-        replaceMethod("java/util/concurrent/ForkJoinPool", "execute(Ljava/lang/Runnable;)", jdk("startThread")),
- redirectCalls(JRAFT + ANY, ".*/ScheduledExecutorService.schedule\\(Ljava/lang/Runnable",
+        replaceMethod(
+            "java/util/concurrent/ForkJoinPool",
+            "execute(Ljava/lang/Runnable;)",
+            jdk("startThread")),
+        redirectCalls(
+            JRAFT + ANY,
+            ".*/ScheduledExecutorService.schedule\\(Ljava/lang/Runnable",
             jdk("scheduleOnNewThread")),
         replaceMethod(JRAFT + "NodeManager", "add(", jdk("returnTrue")));
   }

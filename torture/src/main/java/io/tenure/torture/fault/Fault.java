@@ -39,6 +39,7 @@ public enum Fault {
   ROLLING_RESTART,
   JOIN,
   DRAIN,
+  MOVE_AND_FORGET,
   /** An operator vouches for an old disk. No promise survives that, and the checks must say so. */
   FALSE_VOUCH;
 
@@ -58,6 +59,11 @@ public enum Fault {
   /** These are an operator's doing, and are played only when asked for too. */
   boolean isPlanned() {
     return this == ROLLING_RESTART || this == JOIN || this == DRAIN;
+  }
+
+  /** Each of these starts a further node. */
+  boolean bringsNewcomer() {
+    return this == JOIN || this == DRAIN || this == MOVE_AND_FORGET;
   }
 
   /** With a region gone for good, any further fault would go beyond the promises. */

@@ -99,6 +99,7 @@ public final class Nemesis {
       case ROLLING_RESTART -> changes.restartInTurn();
       case JOIN -> changes.join();
       case DRAIN -> changes.drain();
+      case MOVE_AND_FORGET -> new FaultsDuringMoves(stage, cluster, changes).moveAndForget();
       case TWO_AT_ONCE -> overlapTwo();
       default -> endure(fault, begin(fault));
     }

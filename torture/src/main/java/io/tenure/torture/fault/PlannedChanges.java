@@ -52,11 +52,7 @@ record PlannedChanges(Stage stage, Cluster cluster, ProcessFaults processes) {
   void drain() throws IOException {
     Node node = stage.random().nextInt(3) == 0 ? stage.any(Role.HOST) : stage.anyWithReplicas();
     Node newcomer = startNewcomer(node.region());
-    stage.recorder().note("drain " + node);
-    demand(
-        Patience.LIMIT,
-        () -> newcomer.operate("drain", "--no-wait", node.id()),
-        node + " may drain");
+    beginDrain(node, newcomer);
     if (stage.random().nextBoolean()) {
       stage.pause(0, 3000);
       Trouble crash =
@@ -64,18 +60,35 @@ record PlannedChanges(Stage stage, Cluster cluster, ProcessFaults processes) {
       stage.pause(0, 3000);
       crash.undo().run();
     }
-    demand(Patience.LIMIT, () -> isDrained(node), node + " is drained in the end");
+    awaitDrained(node);
     if (node.is(Role.EDGE)) {
-      demand(
-          Patience.LIMIT,
-          () -> newcomer.operate("drain", "--cancel", node.id()),
-          node + " may return");
+      cancelDrain(node, newcomer);
     } else {
       remove(node, newcomer);
     }
   }
 
-  private void remove(Node node, Node contact) {
+  void beginDrain(Node node, Node contact) {
+    stage.recorder().note("drain " + node);
+    demand(
+        Patience.LIMIT,
+        () -> contact.operate("drain", "--no-wait", node.id()),
+        node + " may drain");
+  }
+
+  void awaitDrained(Node node) {
+    demand(Patience.LIMIT, () -> isDrained(node), node + " is drained in the end");
+  }
+
+  void cancelDrain(Node node, Node contact) {
+    stage.recorder().note("cancel the drain of " + node);
+    demand(
+        Patience.LIMIT,
+        () -> contact.operate("drain", "--cancel", node.id()),
+        node + " may return");
+  }
+
+  void remove(Node node, Node contact) {
     stage.recorder().note("remove " + node);
     demand(Patience.LIMIT, () -> contact.operate("remove", node.id()), node + " may be removed");
     demand(Patience.LIMIT, () -> !node.isAlive(), node + " ends once removed");
@@ -84,7 +97,7 @@ record PlannedChanges(Stage stage, Cluster cluster, ProcessFaults processes) {
     cluster.lose(List.of(node));
   }
 
-  private Node startNewcomer(String region) throws IOException {
+  Node startNewcomer(String region) throws IOException {
     Node newcomer = cluster.add(region, List.of(Role.HOST, Role.STORE, Role.COORDINATOR));
     stage.recorder().note(newcomer + " joins");
     newcomer.start();
@@ -92,7 +105,7 @@ record PlannedChanges(Stage stage, Cluster cluster, ProcessFaults processes) {
     return newcomer;
   }
 
-  private boolean isDrained(Node node) {
+  boolean isDrained(Node node) {
     return cluster.admin("status").stream()
         .flatMap(status -> status.path("nodes").valueStream())
         .filter(each -> each.path("id").asString().equals(node.id()))

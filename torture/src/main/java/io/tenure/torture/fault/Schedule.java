@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 public final class Schedule {
   private Schedule() {}
 
-  /** No kind comes twice before all have come once, and every other run ends by losing a region. */
+  /**
+   * No kind comes twice before all have come once, and every other run ends by losing a region.
+   * Every other run also gets one fault more, which crosses moves with a disk that forgets.
+   */
   public static List<Fault> draw(Layout layout, int count, RandomGenerator random) {
     List<Fault> faults = new ArrayList<>();
     while (faults.size() < count) {
@@ -19,7 +22,9 @@ public final class Schedule {
           new ArrayList<>(
               Stream.of(Fault.values())
                   .filter(fault -> fault.suits(layout) && !fault.endsTheRun())
-                  .filter(fault -> !fault.bringsCrowd() && !fault.isPlanned())
+                  .filter(
+                      fault ->
+                          !fault.bringsCrowd() && !fault.isPlanned() && !fault.bringsNewcomer())
                   .filter(fault -> fault != Fault.LOSE_STORE || faults.isEmpty())
                   .toList());
       Collections.shuffle(round, random);
@@ -27,6 +32,9 @@ public final class Schedule {
     }
     if (count > 1 && random.nextBoolean()) {
       faults.set(count - 1, random.nextBoolean() ? Fault.LOSE_REGION : Fault.VOUCH);
+    }
+    if (count > 1 && random.nextBoolean()) {
+      faults.add(random.nextInt(count), Fault.MOVE_AND_FORGET);
     }
     return faults;
   }
@@ -42,7 +50,7 @@ public final class Schedule {
         throw new IllegalArgumentException(fault + " can only come last");
       }
     }
-    if (faults.stream().filter(fault -> fault == Fault.JOIN || fault == Fault.DRAIN).count() > 6) {
+    if (faults.stream().filter(Fault::bringsNewcomer).count() > 6) {
       throw new IllegalArgumentException("there are ports for only six newcomers");
     }
     if (Collections.frequency(faults, Fault.LOSE_STORE) > 3) {
