@@ -17,7 +17,7 @@ export async function attempt(
   url: string,
   init: RequestInit,
   timeoutMs: number,
-  json: Settings["json"],
+  { json, token }: Settings,
 ): Promise<Attempt> {
   const controller = new AbortController();
   const request = new Request(url, {
@@ -30,6 +30,10 @@ export async function attempt(
   const timer = setTimeout(abort, timeoutMs);
   init.signal?.addEventListener("abort", abort);
   try {
+    const failure = await authorize(request, token, controller.signal);
+    if (failure) {
+      return { problem: failure, retryAfterMs: 0 };
+    }
     const response = await fetch(request, { signal: controller.signal });
     const body = await response.text();
     if (response.status === 200) {
@@ -51,6 +55,31 @@ export async function attempt(
     clearTimeout(timer);
     init.signal?.removeEventListener("abort", abort);
   }
+}
+
+/** Adds the token to the request. If there is none to be had just now, it says why. */
+async function authorize(
+  request: Request,
+  token: Settings["token"],
+  signal: AbortSignal,
+): Promise<Problem | undefined> {
+  try {
+    const bearer = await unlessAborted(token(), signal);
+    if (bearer !== undefined) {
+      request.headers.set("Authorization", `Bearer ${bearer}`);
+    }
+  } catch (error) {
+    const detail = `cannot get a token: ${error}`;
+    return { code: "unauthenticated", detail, retryable: true, applied: "no" };
+  }
+}
+
+export function unlessAborted<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    signal.addEventListener("abort", abort);
+    promise.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
 }
 
 function problemIn(body: string, status: number, json: Settings["json"]): Problem {

@@ -75,10 +75,11 @@ export class Caller {
     const deadlineMs = performance.now() + (options.timeoutMs ?? this.settings.timeoutMs);
     const backoff = new Backoff();
     let mayHaveApplied = false;
+    let hadTokenRefused = false;
     while (!signal?.aborted) {
       const edge = this.edges.current();
       const limitMs = Math.min(attemptTimeoutMs, deadlineMs - performance.now());
-      const result = await attempt(edge + path, { ...init, signal }, limitMs, json);
+      const result = await attempt(edge + path, { ...init, signal }, limitMs, this.settings);
       if ("body" in result) {
         return { value: json.parse(result.body) };
       }
@@ -90,18 +91,25 @@ export class Caller {
       if (signal?.aborted) {
         break;
       }
-      // Overload is usually the object's, and would only follow the client to the next edge.
-      if (problem.retryable && problem.code !== "overloaded") {
+      if (blamesTheEdge(problem)) {
         this.edges.failed(edge);
       }
       const pauseMs = retryAfterMs + backoff.nextPauseMs();
-      if (!problem.retryable || performance.now() + pauseMs >= deadlineMs) {
+      // A token may have expired on its way, so a refused one is asked for once more.
+      const mayRetry = problem.retryable || (problem.status === 401 && !hadTokenRefused);
+      hadTokenRefused = problem.status === 401;
+      if (!mayRetry || performance.now() + pauseMs >= deadlineMs) {
         return { problem, mayHaveApplied };
       }
       await sleep(pauseMs, signal);
     }
     return { problem: ABORTED, mayHaveApplied };
   }
+}
+
+/** Overload is usually the object's, and would only follow the client to the next edge. */
+function blamesTheEdge(problem: Problem): boolean {
+  return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);
 }
 
 /** A key that was made a moment ago is out of date only if this machine's clock is wrong. */

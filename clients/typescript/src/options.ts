@@ -13,6 +13,11 @@ export interface ClientOptions {
    * and is replaced if it is still silent at the next. The default is 3 seconds.
    */
   heartbeatMs?: number;
+  /**
+   * The bearer token, if the edges demand one. A function is asked before every attempt and every
+   * connection, so it should keep a token until shortly before that expires.
+   */
+  token?: string | (() => string | Promise<string>);
   /** Replaces the built-in JSON, for instance with one that keeps integers above 2^53 exact. */
   json?: { parse(text: string): any; stringify(value: unknown): string | undefined };
 }
@@ -36,13 +41,16 @@ export interface ReadOptions extends RequestOptions {
   quorum?: boolean;
 }
 
-export type Settings = Required<Omit<ClientOptions, "edges">>;
+export type Settings = Required<Omit<ClientOptions, "edges" | "token">> & {
+  token(): Promise<string | undefined>;
+};
 
 export function withDefaults(options: ClientOptions): Settings {
   return {
     timeoutMs: options.timeoutMs ?? 30_000,
     attemptTimeoutMs: options.attemptTimeoutMs ?? 12_000,
     heartbeatMs: options.heartbeatMs ?? 3_000,
+    token: async () => (typeof options.token === "function" ? options.token() : options.token),
     json: options.json ?? JSON,
   };
 }

@@ -3,13 +3,16 @@ export async function webSocketClass(): Promise<typeof WebSocket> {
   return globalThis.WebSocket ?? ((await import("ws")).default as unknown as typeof WebSocket);
 }
 
-/** Resolves when the socket has closed, has stopped answering pings, or is no longer wanted. */
+/**
+ * Resolves when the socket has closed, has stopped answering pings, or is no longer wanted. In the
+ * first case it gives the close code.
+ */
 export function listen(
   socket: WebSocket,
   heartbeatMs: number,
   signal: AbortSignal,
   onFrame: (text: string) => void,
-): Promise<void> {
+): Promise<number | undefined> {
   return new Promise((resolve) => {
     // The heartbeat counts its own ticks and not the time, so that a page which was suspended
     // does not blame the edge for the silence.
@@ -23,14 +26,14 @@ export function listen(
         socket.send('{"t":"ping"}');
       }
     }, heartbeatMs);
-    const end = () => {
+    const end = (event?: Event) => {
       clearInterval(heartbeat);
       signal.removeEventListener("abort", end);
       socket.onmessage = socket.onclose = null;
       // A polite close waits for the peer, which may be frozen. Node's ws can skip that.
       const abruptly = (socket as { terminate?(): void }).terminate;
       (abruptly ?? socket.close).call(socket);
-      resolve();
+      resolve((event as CloseEvent | undefined)?.code);
     };
     socket.onmessage = (message) => {
       silentTicks = 0;

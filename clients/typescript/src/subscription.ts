@@ -1,4 +1,4 @@
-import { attempt } from "./attempt.js";
+import { attempt, unlessAborted } from "./attempt.js";
 import { Backoff, sleep } from "./backoff.js";
 import type { Caller } from "./caller.js";
 import { RefusedError } from "./errors.js";
@@ -41,6 +41,7 @@ export interface Subscription {
 }
 
 const MAX_PRESENCE_BYTES = 1024;
+const TOKEN_EXPIRED = 4401;
 
 /** Opens one socket after another, each starting after the last event that was delivered. */
 export class ResumingSubscription<Event> implements Subscription {
@@ -92,10 +93,23 @@ export class ResumingSubscription<Event> implements Subscription {
     const Socket = await webSocketClass();
     let backoff = new Backoff();
     while (!signal.aborted) {
+      let token;
+      try {
+        token = await unlessAborted(settings.token(), signal);
+      } catch {
+        // Whoever hands out tokens may be back soon.
+        await sleep(backoff.nextPauseMs(), signal);
+        continue;
+      }
+      if (signal.aborted) {
+        break;
+      }
       const edge = edges.current();
       const openedMs = performance.now();
-      const socket = new Socket(this.#urlAt(edge));
-      await listen(socket, settings.heartbeatMs, signal, (text) => {
+      // A browser cannot set a header here, and a token in the URL would end up in logs.
+      const protocols = token === undefined ? [] : ["tenure", `bearer.${token}`];
+      const socket = new Socket(this.#urlAt(edge), protocols);
+      const closeCode = await listen(socket, settings.heartbeatMs, signal, (text) => {
         try {
           this.#receive(settings.json.parse(text), socket, edge);
         } catch (error) {
@@ -108,7 +122,9 @@ export class ResumingSubscription<Event> implements Subscription {
       if (signal.aborted) {
         break;
       }
-      edges.failed(edge);
+      if (closeCode !== TOKEN_EXPIRED) {
+        edges.failed(edge);
+      }
       if (wasLive) {
         this.#options.onConnection?.(null);
       } else {
@@ -173,9 +189,9 @@ export class ResumingSubscription<Event> implements Subscription {
    * by reading a method that cannot exist. Any lasting error but `unknown_method` is the reason.
    */
   async #throwIfRefused(edge: string): Promise<void> {
-    const { heartbeatMs, json } = this.#caller.settings;
+    const { settings } = this.#caller;
     const init = { signal: this.#stop.signal };
-    const result = await attempt(`${edge}${this.#path}/-`, init, heartbeatMs, json);
+    const result = await attempt(`${edge}${this.#path}/-`, init, settings.heartbeatMs, settings);
     if ("problem" in result && !result.problem.retryable) {
       if (result.problem.code !== "unknown_method") {
         throw new RefusedError(result.problem);

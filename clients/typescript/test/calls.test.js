@@ -126,3 +126,26 @@ test("a read is a GET, whose failure is a refusal even after a lost answer", asy
 test("a name that a URL would resolve away is an error", () => {
   assert.throws(() => new Tenure({ edges: DEAD_EDGE }).object("counter", ".."), RangeError);
 });
+
+test("a refused token is asked for once more, and the call keeps its key", async (t) => {
+  const refusal = problem(401, "unauthenticated", "no");
+  const edge = await scriptedEdge(t, refusal, ok(1), refusal);
+  let count = 0;
+  const counter = counterAt(edge.url, { token: async () => `token-${++count}` });
+
+  assert.equal(await counter.call("add"), 1);
+  await assert.rejects(counter.call("add"), { name: "RefusedError", code: "unauthenticated" });
+
+  const [first, second] = edge.requests;
+  assert.deepEqual([second.headers.authorization, second.key], ["Bearer token-2", first.key]);
+  assert.equal(edge.requests.length, 4);
+});
+
+test("no token can be had after a lost answer, and the outcome stays unknown", async (t) => {
+  const edge = await scriptedEdge(t, hangUp);
+  const token = () => (edge.requests.length === 0 ? "first" : new Promise(() => {}));
+
+  await assert.rejects(counterAt(edge.url, { token, timeoutMs: 3_000 }).call("add"), {
+    name: "OutcomeUnknownError",
+  });
+});

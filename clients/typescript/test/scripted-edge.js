@@ -36,7 +36,7 @@ export async function socketEdge(t, ...scripts) {
   sockets.on("connection", (socket, request) => {
     urls.push(request.url);
     t.after(() => socket.terminate());
-    scripts.shift()?.((frame) => socket.send(JSON.stringify(frame)), socket);
+    scripts.shift()?.((frame) => socket.send(JSON.stringify(frame)), socket, request);
   });
   return { url: edge.url, urls };
 }

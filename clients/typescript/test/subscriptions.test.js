@@ -78,3 +78,25 @@ test("a lasting refusal ends the subscription with its reason", async (t) => {
 
   await assert.rejects(chatAt(edge.url).subscribe({}).closed, { code: "unknown_type" });
 });
+
+test("a token expires, and the subscription resumes at the same edge with a new one", async (t) => {
+  const offers = [];
+  const edge = await socketEdge(
+    t,
+    (send, socket) => [send(hello(3)), socket.close(4401)],
+    (send, _, request) => {
+      offers.push(request.headers["sec-websocket-protocol"].split(/, ?/));
+      [hello(3), event(4)].forEach(send);
+    },
+  );
+  const other = await socketEdge(t, (send) => [hello(3), event(4)].forEach(send));
+  let count = 0;
+  const tenure = new Tenure({ edges: [edge.url, other.url], token: () => `t${++count}` });
+
+  const subscription = tenure
+    .object("chat", "x")
+    .subscribe({ onEvent: () => subscription.close() });
+  await subscription.closed;
+
+  assert.deepEqual(offers, [["tenure", "bearer.t2"]]);
+});

@@ -2,8 +2,17 @@ package io.tenure.tools;
 
 import io.tenure.client.RemoteObject;
 import io.tenure.client.TenureClient;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -26,12 +35,45 @@ final class Target {
       description = "Edges, nearest first. Default: TENURE_EDGES, or else http://127.0.0.1:7400.")
   List<URI> edges;
 
+  @Option(
+      names = "--token",
+      defaultValue = "${env:TENURE_TOKEN}",
+      description = "The bearer token. Default: TENURE_TOKEN, which other users cannot see.")
+  String token;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      defaultValue = "${env:TENURE_CA}",
+      description = "Trust only these PEM certificates. Default: TENURE_CA, or else the JVM's.")
+  Path authorities;
+
   TenureClient connect() {
     try {
-      return TenureClient.builder(edges).build();
+      return TenureClient.builder(edges)
+          .token(() -> token)
+          .tls(authorities == null ? null : trusting(authorities))
+          .build();
     } catch (IllegalArgumentException e) {
       throw mistake(e.getMessage());
+    } catch (IOException | GeneralSecurityException e) {
+      throw mistake("cannot use --ca " + authorities + ": " + e);
     }
+  }
+
+  private static SSLContext trusting(Path pemFile) throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    try (InputStream in = Files.newInputStream(pemFile)) {
+      for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        store.setCertificateEntry(Integer.toString(store.size()), certificate);
+      }
+    }
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return context;
   }
 
   RemoteObject in(TenureClient client) {

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.Set;
 
 /** Turns one call into as many attempts as it takes, and says truthfully how it ended. */
 final class Caller {
@@ -54,6 +55,11 @@ final class Caller {
     return problem.code().equals("key_expired");
   }
 
+  /** Overload is usually the object's, and would only follow the client to the next edge. */
+  private static boolean blamesTheEdge(Problem problem) {
+    return problem.retryable() && !Set.of("overloaded", "unauthenticated").contains(problem.code());
+  }
+
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   String read(String target, CallOptions options) {
     HttpRequest.Builder request = HttpRequest.newBuilder();
@@ -71,10 +77,11 @@ final class Caller {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     var backoff = new Backoff();
     boolean mayHaveApplied = false;
+    boolean hadTokenRefused = false;
     while (!transport.isAborted()) {
       URI edge = edges.current();
       request.uri(URI.create(edge + target));
-      switch (transport.send(request.build(), deadlineNanos - System.nanoTime())) {
+      switch (transport.send(request, deadlineNanos - System.nanoTime())) {
         case Transport.Answered(String body) -> {
           return new Ending(body, null, true);
         }
@@ -86,12 +93,14 @@ final class Caller {
           if (transport.isAborted()) {
             continue;
           }
-          // Overload is usually the object's, and would only follow the client to the next edge.
-          if (problem.retryable() && !problem.code().equals("overloaded")) {
+          if (blamesTheEdge(problem)) {
             edges.failed(edge);
           }
           Duration pause = retryAfter.plus(backoff.nextPause());
-          if (!problem.retryable() || pause.toNanos() >= deadlineNanos - System.nanoTime()) {
+          // A token may have expired on its way, so a refused one is asked for once more.
+          boolean mayRetry = problem.retryable() || (problem.status() == 401 && !hadTokenRefused);
+          hadTokenRefused = problem.status() == 401;
+          if (!mayRetry || pause.toNanos() >= deadlineNanos - System.nanoTime()) {
             return new Ending(null, problem, mayHaveApplied);
           }
           transport.pause(pause);

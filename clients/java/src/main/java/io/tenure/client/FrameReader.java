@@ -22,6 +22,9 @@ final class FrameReader implements WebSocket.Listener {
 
   private record End() implements Arrival {}
 
+  private static final int TOKEN_EXPIRED = 4401;
+
+  private volatile int closeStatus;
   private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
 
   /** Returns null once the socket has closed, or has not answered a ping. */
@@ -46,6 +49,10 @@ final class FrameReader implements WebSocket.Listener {
     }
   }
 
+  boolean hasTokenExpired() {
+    return closeStatus == TOKEN_EXPIRED;
+  }
+
   @Override
   public void onOpen(WebSocket socket) {
     // The default would ask for a frame before anybody wants one.
@@ -63,6 +70,7 @@ final class FrameReader implements WebSocket.Listener {
 
   @Override
   public CompletionStage<?> onClose(WebSocket socket, int status, String reason) {
+    closeStatus = status;
     return arrived(new End());
   }
 

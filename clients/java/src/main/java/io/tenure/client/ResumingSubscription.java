@@ -67,9 +67,12 @@ final class ResumingSubscription<E> implements Subscription {
       var backoff = new Backoff();
       while (isWanted()) {
         URI edge = caller.edges.current();
-        Duration lasted = follow(edge);
+        var reader = new FrameReader();
+        Duration lasted = follow(edge, reader);
         if (isWanted()) {
-          caller.edges.failed(edge);
+          if (!reader.hasTokenExpired()) {
+            caller.edges.failed(edge);
+          }
           backoff = lasted.compareTo(heartbeat) > 0 ? new Backoff() : backoff;
           caller.transport.pause(backoff.nextPause());
         }
@@ -86,8 +89,7 @@ final class ResumingSubscription<E> implements Subscription {
   }
 
   /** Delivers events until the connection is lost, and returns how long it lasted. */
-  private Duration follow(URI edge) throws InterruptedException {
-    var reader = new FrameReader();
+  private Duration follow(URI edge, FrameReader reader) throws InterruptedException {
     String query = lastSeq.isPresent() ? "?after=" + lastSeq.getAsLong() : "";
     CompletableFuture<WebSocket> opening = caller.transport.openSocket(edge, path + query, reader);
     try {

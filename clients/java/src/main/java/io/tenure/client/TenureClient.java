@@ -3,7 +3,9 @@ package io.tenure.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /**
  * A client of one cluster. Make one and share it.
@@ -28,7 +30,7 @@ public final class TenureClient implements AutoCloseable {
   private final Duration heartbeat;
 
   private TenureClient(Builder builder) {
-    this.transport = new Transport(builder.attemptTimeout);
+    this.transport = new Transport(builder.attemptTimeout, builder.token, builder.tls);
     this.caller =
         new Caller(
             transport, new EdgeSelector(builder.edges, transport::isReady, System::nanoTime));
@@ -64,6 +66,8 @@ public final class TenureClient implements AutoCloseable {
     private Duration timeout = Duration.ofSeconds(30);
     private Duration attemptTimeout = Duration.ofSeconds(12);
     private Duration heartbeat = Duration.ofSeconds(3);
+    private Supplier<String> token = () -> null;
+    private SSLContext tls;
 
     private Builder(List<URI> edges) {
       if (edges.isEmpty() || !edges.stream().allMatch(Builder::isHttp)) {
@@ -98,6 +102,21 @@ public final class TenureClient implements AutoCloseable {
      */
     public Builder heartbeat(Duration heartbeat) {
       this.heartbeat = CallOptions.requirePositive(heartbeat);
+      return this;
+    }
+
+    /**
+     * The bearer token, if the edges demand one. It is asked for before every attempt and every
+     * connection, on any thread, so the supplier should keep one until shortly before it expires.
+     */
+    public Builder token(Supplier<String> token) {
+      this.token = token;
+      return this;
+    }
+
+    /** Decides which edges' certificates to trust. The default is the JVM's own. */
+    public Builder tls(SSLContext tls) {
+      this.tls = tls;
       return this;
     }
 

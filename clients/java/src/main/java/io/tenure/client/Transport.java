@@ -11,10 +11,14 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.WebSocket;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 
 /** The connections to edges. It sends each request once, and leaves retrying to {@link Caller}. */
 final class Transport {
@@ -27,20 +31,32 @@ final class Transport {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
-  private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(CONNECT_TIMEOUT)
-          .build();
+  private final HttpClient http;
+  private final Supplier<String> token;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Duration attemptTimeout;
 
-  Transport(Duration attemptTimeout) {
+  /** The token may be null, and so may the TLS context. */
+  Transport(Duration attemptTimeout, Supplier<String> token, SSLContext tls) {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+    this.token = token;
     this.attemptTimeout = attemptTimeout;
   }
 
   /** If the thread is interrupted, this gives up on the request and leaves the interrupt set. */
-  Attempt send(HttpRequest request, long nanosLeft) {
+  Attempt send(HttpRequest.Builder unsigned, long nanosLeft) {
+    try {
+      authorization().ifPresent(bearer -> unsigned.setHeader("Authorization", bearer));
+    } catch (RuntimeException e) {
+      var problem =
+          new Problem("unauthenticated", "cannot get a token: " + e, 0, true, false, null);
+      return new Failed(problem, Duration.ZERO);
+    }
+    HttpRequest request = unsigned.build();
     // A request's own time-out would not cover an edge that freezes halfway through the body.
     var pending = http.sendAsync(request, BodyHandlers.ofString());
     String edge = request.uri().getAuthority();
@@ -48,8 +64,11 @@ final class Transport {
       return attemptOf(pending.get(Math.min(nanosLeft, attemptTimeout.toNanos()), NANOSECONDS));
     } catch (ExecutionException e) {
       Throwable cause = e.getCause();
-      return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException
-          ? new Failed(Problem.unreachable(edge + ": cannot connect", false), Duration.ZERO)
+      return cause instanceof ConnectException
+              || cause instanceof HttpConnectTimeoutException
+              || cause instanceof SSLHandshakeException
+          ? new Failed(
+              Problem.unreachable(edge + ": cannot connect: " + cause, false), Duration.ZERO)
           : lost(edge + ": " + cause);
     } catch (TimeoutException _) {
       return lost(edge + ": no answer in time");
@@ -84,7 +103,17 @@ final class Transport {
 
   CompletableFuture<WebSocket> openSocket(URI edge, String target, WebSocket.Listener listener) {
     URI url = URI.create(edge.toString().replaceFirst("^http", "ws") + target);
-    return http.newWebSocketBuilder().connectTimeout(attemptTimeout).buildAsync(url, listener);
+    WebSocket.Builder socket = http.newWebSocketBuilder().connectTimeout(attemptTimeout);
+    try {
+      authorization().ifPresent(bearer -> socket.header("Authorization", bearer));
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return socket.buildAsync(url, listener);
+  }
+
+  private Optional<String> authorization() {
+    return Optional.ofNullable(token.get()).map(text -> "Bearer " + text);
   }
 
   /** Whether the client has been closed, or the calling thread interrupted. */

@@ -17,9 +17,11 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -177,6 +179,30 @@ class CallsTest {
     assertThat(edge.requests.getFirst().method()).isEqualTo("GET");
     assertThat(edge.requests.getFirst().target())
         .endsWith("/find?text=a%2Bb%20c&limit=2&tags=%5B%22x%22%5D");
+  }
+
+  @Test
+  void tokenIsRefused_itIsAskedForOnceMoreAndTheCallKeepsItsKey() throws IOException {
+    HttpHandler refusal = problem(401, "unauthenticated", "no", 0);
+    ScriptedEdge edge =
+        edge(
+            refusal,
+            exchange ->
+                ok('"' + exchange.getRequestHeaders().get("Authorization").toString() + '"')
+                    .handle(exchange),
+            refusal);
+    var count = new AtomicInteger();
+    try (var client =
+        TenureClient.builder(List.of(edge.url())).token(() -> "t" + count.addAndGet(1)).build()) {
+      RemoteObject object = client.object("ledger", "x");
+
+      assertThat(object.call("add", Map.of(), String.class)).isEqualTo("[Bearer t2]");
+      assertThatThrownBy(() -> object.call("add", Map.of(), String.class))
+          .isInstanceOf(RefusedException.class);
+    }
+
+    assertThat(edge.requests).hasSize(4);
+    assertThat(edge.requests.get(1).key()).isEqualTo(edge.requests.get(0).key());
   }
 
   private ScriptedEdge edge(HttpHandler... answers) throws IOException {
