@@ -20,20 +20,21 @@ class ArchitectureTest {
           Map.entry("wire", ""),
           Map.entry("loop", ""),
           Map.entry("store.kv", ""),
-          Map.entry("dev", ""),
-          Map.entry("net", "wire loop"),
+          Map.entry("security", "wire"),
+          Map.entry("dev", "security wire"),
+          Map.entry("net", "wire loop flow security"),
           Map.entry("raft.api", "wire loop store.kv"),
           Map.entry("cluster", "wire loop"),
           Map.entry("flow", "wire cluster"),
           Map.entry("runtime", "api loop"),
-          Map.entry("raft", "wire loop store.kv raft.api"),
+          Map.entry("raft", "wire loop flow store.kv raft.api"),
           Map.entry("store.directory", "wire loop store.kv raft.api"),
           Map.entry("store.shard", "wire loop store.kv raft.api"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
           Map.entry("host", "wire loop cluster flow runtime"),
           Map.entry("edge", "wire loop cluster flow"),
           Map.entry("admin", "wire loop cluster"),
-          Map.entry("edge.http", "edge net loop admin"));
+          Map.entry("edge.http", "edge flow net loop admin"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",
@@ -67,6 +68,7 @@ class ArchitectureTest {
   @Test
   void eachLibrary_staysBehindItsPackage() {
     confine("com.alipay..", "io.tenure.raft..");
+    confine("org.bouncycastle..", "io.tenure.security..");
     confine("org.rocksdb..", "io.tenure.store.kv", "io.tenure.raft..");
     confine("io.netty..", "io.tenure.net", "io.tenure.edge.http", "io.tenure.node");
   }

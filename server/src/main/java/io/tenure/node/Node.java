@@ -38,6 +38,7 @@ final class Node implements NodeControls {
   private final HeapMonitor heap = HeapMonitor.watch();
   private final AppReloader reloader;
   private final Optional<Application> application;
+  private final NodeSecurity security;
   private final DataFolder folder;
   private final SocketLoops sockets;
   private final Wiring wiring;
@@ -54,12 +55,14 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
+    security = new NodeSecurity(options.security, self, meters);
     reloader = new AppReloader(options.host.app);
     application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
     sockets = new SocketLoops(options);
     EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
+    security.protect(transport);
     sockets.allowPauses(links, transport::patienceNanos);
     wiring = new Wiring(self, transport, meters);
     membership =

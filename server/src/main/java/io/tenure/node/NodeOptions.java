@@ -80,6 +80,7 @@ final class NodeOptions {
       description = "How many cores to start threads for, on a shared machine. Default: all.")
   int cores = Runtime.getRuntime().availableProcessors();
 
+  @Mixin SecurityOptions security;
   @Mixin BrowserOptions browsers;
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
@@ -138,6 +139,7 @@ final class NodeOptions {
     host.check();
     store.check();
     coordinator.check();
+    security.check(this);
   }
 
   static void require(boolean condition, String otherwise) {

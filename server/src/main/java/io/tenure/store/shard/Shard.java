@@ -15,6 +15,7 @@ import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
+import io.tenure.wire.Leader;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
@@ -73,6 +74,9 @@ public final class Shard implements Machine {
       leadership.tell(host);
       return;
     }
+    if (isAnothers(batch.getTenancy(), host)) {
+      return;
+    }
     if (batch.getHostIsFull()) {
       expiry.unsettle(batch.getTenancy(), loop.nanoTime());
     }
@@ -85,6 +89,12 @@ public final class Shard implements Machine {
     } else {
       ledger.prepare(batch);
     }
+  }
+
+  /** A host may neither write under another's tenancy nor end it. */
+  private boolean isAnothers(long tenancy, Address sender) {
+    TenancyRecord found = ledger.tenancies.find(tenancy);
+    return found != null && !found.getHost().equals(sender.node());
   }
 
   private void consider(Address asker, Question question) {
@@ -102,9 +112,18 @@ public final class Shard implements Machine {
               .setOpen(question.getOpenTenancy()));
     } else if (question.hasEndTenancy()) {
       endEarly(asker, question);
-    } else if (!queries.answer(question, it -> leadership.answer(asker, question.getId(), it))) {
+    } else if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
       leadership.decline(asker, question);
     }
+  }
+
+  /** Any thread may call this. An asker that is declined for want of room asks again soon. */
+  private void answer(Address asker, Question question, Answer answer) {
+    boolean fits = parts.outbox().hasRoomFor(asker, answer.getSerializedSize());
+    leadership.answer(
+        asker,
+        question.getId(),
+        fits ? answer.toBuilder() : Answer.newBuilder().setDeclined(Leader.getDefaultInstance()));
   }
 
   /** A batch that is still on its way voids this end, and the host then asks again. */
@@ -112,7 +131,7 @@ public final class Shard implements Machine {
     TenancyRecord tenancy = ledger.tenancies.find(question.getEndTenancy());
     if (tenancy == null) {
       leadership.answer(host, question.getId(), Answer.newBuilder());
-    } else {
+    } else if (!isAnothers(tenancy.getId(), host)) {
       Command.End.Builder end =
           Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(tenancy.getLastBatch());
       batcher.add(Command.newBuilder().setEnd(end));
