@@ -51,3 +51,11 @@ The compiler checks the call, and the runtime treats it like any other.
 Configuration and secrets share one method, because object code does the same with both. They differ in how they reach a host:
 a secret comes from a file. Values are not stored in the cluster, so no secret ends up in a log or a checkpoint. The price is that
 the operator has to give every host the same ones.
+
+## Who serves Quillroom's page
+
+An edge could serve it, but in `dev` the first edge is also the node that the page invites you to kill, and a reload would then fail.
+It would also put a way to kill processes into the code that every real node runs. So the `dev` process serves the page and does the
+killing. The page is then on another origin than the edges, which makes the demo a test of CORS as well.
+
+The page needs the TypeScript client, and `dev` must work without Node. We commit a compiled copy, and a test fails when it is out of date.

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The application that {@code dev} runs: the user's own if there is one, and else Quillroom. */
@@ -68,7 +69,7 @@ final class DevApp {
   }
 
   /** What to try first, once the cluster serves. */
-  String advice(DevNode edge) {
+  String advice(DevNode edge, Optional<String> page) {
     if (isUsersOwn()) {
       return """
       Call your objects with
@@ -80,11 +81,13 @@ final class DevApp {
           .formatted(edge.url());
     }
     return """
-    Try it:
+    %s
 
       curl %s/v1/objects/counter/visits/add -d '{"by": 1}'
     """
-        .formatted(edge.url());
+        .formatted(
+            page.map("Open the whiteboard at %s or try a call:"::formatted).orElse("Try it:"),
+            edge.url());
   }
 
   private static String absolute(Path path) {

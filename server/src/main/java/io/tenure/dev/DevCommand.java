@@ -6,10 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,7 +40,9 @@ public final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "N",
-      description = "The first edge's port; the rest follow, two for each node (default: 7400).")
+      description =
+          "The first edge's port; the rest follow, two for each node and one for Quillroom's page"
+              + " (default: 7400).")
   int port = 7400;
 
   @Option(names = "--edges", paramLabel = "N", description = "Edge processes per region.")
@@ -92,6 +94,7 @@ public final class DevCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   private volatile boolean served;
+  private Optional<DemoServer> demo = Optional.empty();
 
   @Override
   public Integer call() throws InterruptedException {
@@ -118,14 +121,22 @@ public final class DevCommand implements Callable<Integer> {
 
   private NodeCommands plan(Layout layout) throws CannotStart {
     Path root = Path.of(System.getProperty("tenure.root", "")).toAbsolutePath().normalize();
+    List<DevNode> nodes = layout.nodes(port);
+    var flags = new ArrayList<>(nodeOptions);
+    flags.addAll(trailingNodeOptions);
+    // A secure cluster would refuse the page, which has no token and trusts no private authority.
+    if (!app.isUsersOwn() && !isSecure) {
+      demo = DemoServer.bind(port + 2 * nodes.size(), root.resolve("examples/quillroom/web"));
+      demo.ifPresent(page -> flags.add("--allow-origin=" + String.join(",", page.origins())));
+    }
     return new NodeCommands(
         root,
         new DevFolder(data == null ? app.defaultFolder(root) : data),
-        layout.nodes(port),
+        nodes,
         RoundTrips.parse(rtt),
         app.hostFlags(root),
         jvmOptions,
-        Stream.concat(nodeOptions.stream(), trailingNodeOptions.stream()).toList(),
+        flags,
         isSecure);
   }
 
@@ -145,7 +156,8 @@ public final class DevCommand implements Callable<Integer> {
       AppLogs.follow(processes.all(), out);
     }
     folder.publish(announcement.json());
-    String advice = app.advice(commands.nodes().getFirst());
+    demo.ifPresent(page -> page.start(new FaultInjector(processes, commands)));
+    String advice = app.advice(commands.nodes().getFirst(), demo.map(DemoServer::url));
     out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
     processes.reportDeaths();
     Thread.currentThread().join();

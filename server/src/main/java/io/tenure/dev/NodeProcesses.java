@@ -2,9 +2,11 @@ package io.tenure.dev;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -72,8 +74,23 @@ final class NodeProcesses {
     }
   }
 
+  /** Runs a dead node's command again, unless the cluster is stopping. */
+  synchronized Optional<Process> restart(NodeProcess dead, Path root) throws IOException {
+    if (stopped) {
+      return Optional.empty();
+    }
+    NodeProcess revived = NodeProcess.start(dead.node(), dead.command(), root, dead.log());
+    started.set(started.indexOf(dead), revived);
+    watch(revived);
+    return Optional.of(revived.process());
+  }
+
   void reportDeaths() {
-    all().forEach(each -> each.process().onExit().thenRun(() -> reportDeath(each)));
+    all().forEach(this::watch);
+  }
+
+  private void watch(NodeProcess each) {
+    each.process().onExit().thenRun(() -> reportDeath(each));
   }
 
   private synchronized void reportDeath(NodeProcess dead) {

@@ -1,0 +1,528 @@
+// Generated from clients/typescript by "npm run bundle" in ../web-tests.
+
+// src/attempt.ts
+var NEVER_CONNECTED = /* @__PURE__ */ new Set([
+  "ECONNREFUSED",
+  "ENOTFOUND",
+  "EAI_AGAIN",
+  "UND_ERR_CONNECT_TIMEOUT"
+]);
+async function attempt(url, init, timeoutMs, { json, token }) {
+  const controller = new AbortController();
+  const request = new Request(url, {
+    ...init,
+    signal: null,
+    redirect: "manual",
+    cache: "no-store"
+  });
+  const abort = () => controller.abort();
+  const timer = setTimeout(abort, timeoutMs);
+  init.signal?.addEventListener("abort", abort);
+  try {
+    const failure = await authorize(request, token, controller.signal);
+    if (failure) {
+      return { problem: failure, retryAfterMs: 0 };
+    }
+    const response = await fetch(request, { signal: controller.signal });
+    const body = await response.text();
+    if (response.status === 200) {
+      return { body };
+    }
+    const retryAfterMs = 1e3 * (Number(response.headers.get("retry-after")) || 0);
+    return { problem: problemIn(body, response.status, json), retryAfterMs };
+  } catch (error) {
+    const cause = error.cause?.code;
+    const reason = controller.signal.aborted ? "no answer in time" : cause ?? String(error);
+    const problem = {
+      code: "unreachable",
+      detail: `${new URL(url).origin}: ${reason}`,
+      retryable: true,
+      applied: cause !== void 0 && NEVER_CONNECTED.has(cause) ? "no" : "unknown"
+    };
+    return { problem, retryAfterMs: 0 };
+  } finally {
+    clearTimeout(timer);
+    init.signal?.removeEventListener("abort", abort);
+  }
+}
+async function authorize(request, token, signal) {
+  try {
+    const bearer = await unlessAborted(token(), signal);
+    if (bearer !== void 0) {
+      request.headers.set("Authorization", `Bearer ${bearer}`);
+    }
+  } catch (error) {
+    const detail = `cannot get a token: ${error}`;
+    return { code: "unauthenticated", detail, retryable: true, applied: "no" };
+  }
+}
+function unlessAborted(promise, signal) {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    signal.addEventListener("abort", abort);
+    promise.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
+}
+function problemIn(body, status, json) {
+  try {
+    const problem = json.parse(body);
+    if (typeof problem.code === "string" && ["no", "unknown"].includes(problem.applied)) {
+      return { ...problem, status };
+    }
+  } catch {
+  }
+  return {
+    code: "unreachable",
+    detail: `status ${status} from something that is not an edge`,
+    retryable: status >= 500 || status === 408 || status === 429,
+    applied: "unknown",
+    status
+  };
+}
+
+// src/backoff.ts
+var FIRST_PAUSE_MS = 50;
+var LONGEST_PAUSE_MS = 2e3;
+var Backoff = class {
+  #ceilingMs = FIRST_PAUSE_MS;
+  nextPauseMs() {
+    const pauseMs = this.#ceilingMs * (0.5 + Math.random() / 2);
+    this.#ceilingMs = Math.min(this.#ceilingMs * 2, LONGEST_PAUSE_MS);
+    return pauseMs;
+  }
+};
+function sleep(ms, signal) {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, signal?.aborted ? 0 : ms);
+    signal?.addEventListener("abort", wake);
+  });
+}
+
+// src/errors.ts
+var TenureError = class extends Error {
+  constructor(problem, message) {
+    super(message);
+    this.problem = problem;
+    this.code = problem.code;
+  }
+  problem;
+  /** The edge's code, such as `rejected`, or one of the client's: `unreachable`, `aborted`. */
+  code;
+};
+var RefusedError = class extends TenureError {
+  name = "RefusedError";
+  constructor(problem) {
+    super(problem, `${problem.code}: ${problem.detail}`);
+  }
+};
+var OutcomeUnknownError = class extends TenureError {
+  constructor(problem, key) {
+    super(problem, `the call may have been applied (${problem.code}: ${problem.detail})`);
+    this.key = key;
+  }
+  key;
+  name = "OutcomeUnknownError";
+};
+
+// src/keys.ts
+function newKey() {
+  const time = Date.now().toString(16).padStart(12, "0");
+  const random = randomKey();
+  const variant = (8 + (parseInt(random.charAt(3), 16) & 3)).toString(16);
+  const tail = `7${random.slice(0, 3)}-${variant}${random.slice(4, 7)}-${random.slice(7, 19)}`;
+  return `${time.slice(0, 8)}-${time.slice(8)}-${tail}`;
+}
+function randomKey() {
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+// src/caller.ts
+var ABORTED = {
+  code: "aborted",
+  detail: "the caller stopped waiting",
+  retryable: true,
+  applied: "no"
+};
+var Caller = class {
+  constructor(edges, settings) {
+    this.edges = edges;
+    this.settings = settings;
+  }
+  edges;
+  settings;
+  #makeKey = newKey;
+  async write(path, args, options) {
+    const makeKey = this.#makeKey;
+    const key = options.key ?? makeKey();
+    const headers = {
+      "Content-Type": "application/json",
+      "Idempotency-Key": key
+    };
+    if (options.home !== void 0) {
+      headers["Tenure-Home"] = options.home;
+    }
+    const body = this.settings.json.stringify(args);
+    const ending = await this.#send(path, { method: "POST", headers, body }, options);
+    if ("value" in ending) {
+      return ending.value;
+    }
+    if (ending.mayHaveApplied) {
+      throw new OutcomeUnknownError(ending.problem, key);
+    }
+    if (options.key === void 0 && makeKey === newKey && blamesTheClock(ending.problem)) {
+      this.#makeKey = randomKey;
+      return this.write(path, args, options);
+    }
+    throw new RefusedError(ending.problem);
+  }
+  /** A read has no effect, so it has no key, and its outcome is never unknown. */
+  async read(path, args, options) {
+    const query = Object.entries(args).filter(([, value]) => value !== void 0).map(([name, value]) => `${encodeURIComponent(name)}=${this.#inQuery(value)}`).join("&");
+    const headers = options.quorum ? { "Tenure-Read": "quorum" } : {};
+    const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
+    if ("value" in ending) {
+      return ending.value;
+    }
+    throw new RefusedError(ending.problem);
+  }
+  /** Whatever is a string in JSON, such as a date, goes without its quotes. */
+  #inQuery(value) {
+    const text = this.settings.json.stringify(value) ?? "null";
+    return encodeURIComponent(text.startsWith('"') ? JSON.parse(text) : text);
+  }
+  async #send(path, init, options) {
+    const { attemptTimeoutMs, json } = this.settings;
+    const { signal } = options;
+    const deadlineMs = performance.now() + (options.timeoutMs ?? this.settings.timeoutMs);
+    const backoff = new Backoff();
+    let mayHaveApplied = false;
+    let hadTokenRefused = false;
+    while (!signal?.aborted) {
+      const edge = this.edges.current();
+      const limitMs = Math.min(attemptTimeoutMs, deadlineMs - performance.now());
+      const result = await attempt(edge + path, { ...init, signal }, limitMs, this.settings);
+      if ("body" in result) {
+        return { value: json.parse(result.body) };
+      }
+      const { problem, retryAfterMs } = result;
+      mayHaveApplied = problem.code !== "rejected" && (mayHaveApplied || problem.applied === "unknown");
+      if (signal?.aborted) {
+        break;
+      }
+      if (blamesTheEdge(problem)) {
+        this.edges.failed(edge);
+      }
+      const pauseMs = retryAfterMs + backoff.nextPauseMs();
+      const mayRetry = problem.retryable || problem.status === 401 && !hadTokenRefused;
+      hadTokenRefused = problem.status === 401;
+      if (!mayRetry || performance.now() + pauseMs >= deadlineMs) {
+        return { problem, mayHaveApplied };
+      }
+      await sleep(pauseMs, signal);
+    }
+    return { problem: ABORTED, mayHaveApplied };
+  }
+};
+function blamesTheEdge(problem) {
+  return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);
+}
+function blamesTheClock(problem) {
+  return problem.code === "key_expired";
+}
+
+// src/edges.ts
+var PROBE_INTERVAL_MS = 1e4;
+var PROBE_TIMEOUT_MS = 2e3;
+var EdgeSelector = class {
+  #urls;
+  #index = 0;
+  #nextProbeMs = 0;
+  constructor(urls) {
+    this.#urls = [urls].flat().map((url) => new URL(url).href.replace(/\/+$/, ""));
+    if (this.#urls.length === 0 || !this.#urls.every((url) => /^https?:/.test(url))) {
+      throw new TypeError("edges must be one or more http:// or https:// URLs");
+    }
+  }
+  current() {
+    if (this.#index > 0 && performance.now() >= this.#nextProbeMs) {
+      this.#nextProbeMs = performance.now() + PROBE_INTERVAL_MS;
+      this.#urls.slice(0, this.#index).forEach((url, index) => void this.#probe(url, index));
+    }
+    return this.#urls[this.#index];
+  }
+  /** Many calls may report the same failure. Only the first report moves on. */
+  failed(url) {
+    if (url === this.#urls[this.#index]) {
+      this.#index = (this.#index + 1) % this.#urls.length;
+      this.#nextProbeMs = performance.now() + PROBE_INTERVAL_MS;
+    }
+  }
+  async #probe(url, index) {
+    try {
+      const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
+      if ((await fetch(`${url}/readyz`, { method: "HEAD", signal })).ok) {
+        this.#index = Math.min(this.#index, index);
+      }
+    } catch {
+    }
+  }
+};
+
+// src/options.ts
+function withDefaults(options) {
+  return {
+    timeoutMs: options.timeoutMs ?? 3e4,
+    attemptTimeoutMs: options.attemptTimeoutMs ?? 12e3,
+    heartbeatMs: options.heartbeatMs ?? 3e3,
+    token: async () => typeof options.token === "function" ? options.token() : options.token,
+    json: options.json ?? JSON
+  };
+}
+
+// src/socket.ts
+async function webSocketClass() {
+  return globalThis.WebSocket ?? (await import("ws")).default;
+}
+function listen(socket, heartbeatMs, signal, onFrame) {
+  return new Promise((resolve) => {
+    let silentTicks = 0;
+    const heartbeat = setInterval(() => {
+      silentTicks++;
+      if (silentTicks > 2) {
+        end();
+      } else if (socket.readyState === socket.OPEN && silentTicks > 1) {
+        socket.send('{"t":"ping"}');
+      }
+    }, heartbeatMs);
+    const end = (event) => {
+      clearInterval(heartbeat);
+      signal.removeEventListener("abort", end);
+      socket.onmessage = socket.onclose = null;
+      const abruptly = socket.terminate;
+      (abruptly ?? socket.close).call(socket);
+      resolve(event?.code);
+    };
+    socket.onmessage = (message) => {
+      silentTicks = 0;
+      onFrame(message.data);
+    };
+    socket.onerror = () => {
+    };
+    socket.onclose = end;
+    signal.addEventListener("abort", end);
+  });
+}
+
+// src/subscription.ts
+var MAX_PRESENCE_BYTES = 1024;
+var TOKEN_EXPIRED = 4401;
+var ResumingSubscription = class {
+  closed;
+  #caller;
+  #path;
+  #options;
+  #stop = new AbortController();
+  #failure;
+  #lastSeq;
+  #presenceFrame;
+  /** The present socket, once its edge has said hello. */
+  #live;
+  constructor(caller, path, options) {
+    this.#caller = caller;
+    this.#path = path;
+    this.#options = options;
+    if (options.after !== void 0 && !(Number.isSafeInteger(options.after) && options.after >= 0)) {
+      throw new RangeError("after must be the number of an event, or 0");
+    }
+    this.#lastSeq = options.after;
+    this.closed = this.#run();
+  }
+  setPresence(data) {
+    const text = this.#caller.settings.json.stringify(data) ?? "null";
+    if (!this.#options.onPresence) {
+      throw new TypeError("only a subscription with an onPresence handler has a presence");
+    }
+    if (new TextEncoder().encode(text).length > MAX_PRESENCE_BYTES) {
+      throw new RangeError(`a presence is at most ${MAX_PRESENCE_BYTES} bytes of JSON`);
+    }
+    this.#presenceFrame = `{"t":"presence","data":${text}}`;
+    this.#sendPresence();
+  }
+  close() {
+    this.#stop.abort();
+  }
+  async #run() {
+    const { edges, settings } = this.#caller;
+    const { signal } = this.#stop;
+    const Socket = await webSocketClass();
+    let backoff = new Backoff();
+    while (!signal.aborted) {
+      let token;
+      try {
+        token = await unlessAborted(settings.token(), signal);
+      } catch {
+        await sleep(backoff.nextPauseMs(), signal);
+        continue;
+      }
+      if (signal.aborted) {
+        break;
+      }
+      const edge = edges.current();
+      const openedMs = performance.now();
+      const protocols = token === void 0 ? [] : ["tenure", `bearer.${token}`];
+      const socket = new Socket(this.#urlAt(edge), protocols);
+      const closeCode = await listen(socket, settings.heartbeatMs, signal, (text) => {
+        try {
+          this.#receive(settings.json.parse(text), socket, edge);
+        } catch (error) {
+          this.#failure = { error };
+          this.close();
+        }
+      });
+      const wasLive = this.#live !== void 0;
+      this.#live = void 0;
+      if (signal.aborted) {
+        break;
+      }
+      if (closeCode !== TOKEN_EXPIRED) {
+        edges.failed(edge);
+      }
+      if (wasLive) {
+        this.#options.onConnection?.(null);
+      } else {
+        await this.#throwIfRefused(edge);
+      }
+      if (wasLive && performance.now() - openedMs > settings.heartbeatMs) {
+        backoff = new Backoff();
+      }
+      await sleep(backoff.nextPauseMs(), signal);
+    }
+    if (this.#failure) {
+      throw this.#failure.error;
+    }
+  }
+  #urlAt(edge) {
+    const url = new URL(edge.replace(/^http/, "ws") + this.#path);
+    if (this.#lastSeq !== void 0) {
+      url.searchParams.set("after", String(this.#lastSeq));
+    }
+    if (this.#options.onPresence) {
+      url.searchParams.set("presence", "true");
+    }
+    return url.href;
+  }
+  #receive(frame, socket, edge) {
+    switch (frame.t) {
+      case "hello":
+        this.#lastSeq ??= Number(frame.seq);
+        this.#live = { socket, id: frame.id };
+        this.#sendPresence();
+        this.#options.onConnection?.(edge);
+        break;
+      case "event":
+        this.#lastSeq = Number(frame.seq);
+        this.#options.onEvent?.(frame.data, this.#lastSeq);
+        break;
+      case "reset":
+        this.#lastSeq = Number(frame.seq);
+        if (this.#options.onReset) {
+          this.#options.onReset(this.#lastSeq);
+        } else if (this.#options.onEvent) {
+          throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);
+        }
+        break;
+      case "presence":
+        this.#options.onPresence?.({ id: this.#live.id, count: frame.count, peers: frame.peers });
+        break;
+    }
+  }
+  #sendPresence() {
+    const socket = this.#live?.socket;
+    if (socket && socket.readyState === socket.OPEN && this.#presenceFrame !== void 0) {
+      socket.send(this.#presenceFrame);
+    }
+  }
+  /**
+   * A WebSocket does not reveal why it could not be opened. So this asks the same edge over HTTP,
+   * by reading a method that cannot exist. Any lasting error but `unknown_method` is the reason.
+   */
+  async #throwIfRefused(edge) {
+    const { settings } = this.#caller;
+    const init = { signal: this.#stop.signal };
+    const result = await attempt(`${edge}${this.#path}/-`, init, settings.heartbeatMs, settings);
+    if ("problem" in result && !result.problem.retryable) {
+      if (result.problem.code !== "unknown_method") {
+        throw new RefusedError(result.problem);
+      }
+    }
+  }
+};
+
+// src/client.ts
+var Tenure = class {
+  #caller;
+  constructor(options) {
+    this.#caller = new Caller(new EdgeSelector(options.edges), withDefaults(options));
+  }
+  /**
+   * Names an object, which exists from its first use. This sends nothing.
+   *
+   * `Methods` describes its methods, as in `{ add(args: { by: number }): number }`, and `Event`
+   * what it emits.
+   */
+  object(type, name) {
+    return new ObjectRef(this.#caller, `/v1/objects/${segment(type)}/${segment(name)}`);
+  }
+};
+var ObjectRef = class {
+  #caller;
+  #path;
+  /** Use `Tenure.object`. */
+  constructor(caller, path) {
+    this.#caller = caller;
+    this.#path = path;
+  }
+  /**
+   * Calls a method, which is applied at most once however often it has to be retried.
+   *
+   * @throws {RefusedError} if the call had no effect
+   * @throws {OutcomeUnknownError} if it may have had
+   */
+  async call(method, ...[args, options]) {
+    const path = `${this.#path}/${segment(method)}`;
+    return await this.#caller.write(path, args ?? {}, options ?? {});
+  }
+  /**
+   * Calls a `@ReadOnly` method. This is cheaper than `call`, because no key has to be stored.
+   *
+   * @throws {RefusedError} if there is no result
+   */
+  async read(method, ...[args, options]) {
+    const path = `${this.#path}/${segment(method)}`;
+    return await this.#caller.read(path, args ?? {}, options ?? {});
+  }
+  /** Delivers the object's events in order, once each, whichever edges or owners fail. */
+  subscribe(options) {
+    return new ResumingSubscription(this.#caller, this.#path, options);
+  }
+};
+function segment(text) {
+  if (text === "." || text === "..") {
+    throw new RangeError(`"${text}" cannot be part of a URL's path`);
+  }
+  return encodeURIComponent(text);
+}
+export {
+  ObjectRef,
+  OutcomeUnknownError,
+  RefusedError,
+  Tenure,
+  TenureError,
+  newKey
+};
