@@ -23,6 +23,10 @@ Three options for what may clear that doubt:
 
 A failure to connect counts as "not applied" where the platform reveals it: in Java and in Node, but not in a browser.
 
+The first version retried until the very deadline. A test failed by chance when its last retry began a moment before that, and was
+cut short: a call that had never got a connection was reported as unknown. That is safe, but needlessly vague. Now no retry begins in
+the last second, or in the last quarter of a shorter time.
+
 ## Choosing an edge
 
 - **Round robin** would send most calls to far regions.

@@ -72,7 +72,10 @@ export class Caller {
   async #send(path: string, init: RequestInit, options: CallOptions): Promise<Ending> {
     const { attemptTimeoutMs, json } = this.settings;
     const { signal } = options;
-    const deadlineMs = performance.now() + (options.timeoutMs ?? this.settings.timeoutMs);
+    const timeoutMs = options.timeoutMs ?? this.settings.timeoutMs;
+    const deadlineMs = performance.now() + timeoutMs;
+    // A retry with no time to be answered would only turn a refusal into an unknown outcome.
+    const lastRetryMs = deadlineMs - Math.min(timeoutMs / 4, 1_000);
     const backoff = new Backoff();
     let mayHaveApplied = false;
     let hadTokenRefused = false;
@@ -98,7 +101,7 @@ export class Caller {
       // A token may have expired on its way, so a refused one is asked for once more.
       const mayRetry = problem.retryable || (problem.status === 401 && !hadTokenRefused);
       hadTokenRefused = problem.status === 401;
-      if (!mayRetry || performance.now() + pauseMs >= deadlineMs) {
+      if (!mayRetry || performance.now() + pauseMs >= lastRetryMs) {
         return { problem, mayHaveApplied };
       }
       await sleep(pauseMs, signal);

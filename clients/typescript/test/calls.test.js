@@ -77,7 +77,7 @@ for (const [story, answers, expected] of [
 }
 
 test("a call that never got a connection is refused", async () => {
-  const error = await failureOf(counterAt(DEAD_EDGE, { timeoutMs: 1_000 }).call("add"));
+  const error = await failureOf(counterAt(DEAD_EDGE, { timeoutMs: 4_000 }).call("add"));
 
   assert.ok(error instanceof RefusedError, String(error));
   assert.equal(error.code, "unreachable");

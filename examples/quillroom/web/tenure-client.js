@@ -199,7 +199,9 @@ var Caller = class {
   async #send(path, init, options) {
     const { attemptTimeoutMs, json } = this.settings;
     const { signal } = options;
-    const deadlineMs = performance.now() + (options.timeoutMs ?? this.settings.timeoutMs);
+    const timeoutMs = options.timeoutMs ?? this.settings.timeoutMs;
+    const deadlineMs = performance.now() + timeoutMs;
+    const lastRetryMs = deadlineMs - Math.min(timeoutMs / 4, 1e3);
     const backoff = new Backoff();
     let mayHaveApplied = false;
     let hadTokenRefused = false;
@@ -221,7 +223,7 @@ var Caller = class {
       const pauseMs = retryAfterMs + backoff.nextPauseMs();
       const mayRetry = problem.retryable || problem.status === 401 && !hadTokenRefused;
       hadTokenRefused = problem.status === 401;
-      if (!mayRetry || performance.now() + pauseMs >= deadlineMs) {
+      if (!mayRetry || performance.now() + pauseMs >= lastRetryMs) {
         return { problem, mayHaveApplied };
       }
       await sleep(pauseMs, signal);

@@ -1,5 +1,7 @@
 package io.tenure.client;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -75,6 +77,8 @@ final class Caller {
 
   private Ending send(HttpRequest.Builder request, String target, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    // A retry with no time to be answered would only turn a refusal into an unknown outcome.
+    long lastRetryNanos = deadlineNanos - Math.min(timeout.toNanos() / 4, SECONDS.toNanos(1));
     var backoff = new Backoff();
     boolean mayHaveApplied = false;
     boolean hadTokenRefused = false;
@@ -100,7 +104,7 @@ final class Caller {
           // A token may have expired on its way, so a refused one is asked for once more.
           boolean mayRetry = problem.retryable() || (problem.status() == 401 && !hadTokenRefused);
           hadTokenRefused = problem.status() == 401;
-          if (!mayRetry || pause.toNanos() >= deadlineNanos - System.nanoTime()) {
+          if (!mayRetry || pause.toNanos() >= lastRetryNanos - System.nanoTime()) {
             return new Ending(null, problem, mayHaveApplied);
           }
           transport.pause(pause);

@@ -119,7 +119,7 @@ class CallsTest {
 
   @Test
   void noConnectionIsEverMade_theCallIsRefused() {
-    Ledger ledger = objectAt(ScriptedEdge.DEAD).withTimeout(Duration.ofSeconds(3)).as(Ledger.class);
+    Ledger ledger = objectAt(ScriptedEdge.DEAD).withTimeout(Duration.ofSeconds(4)).as(Ledger.class);
 
     assertThatThrownBy(() -> ledger.add(1))
         .isInstanceOf(RefusedException.class)
