@@ -13,6 +13,8 @@ import java.util.TreeMap;
 
 /** Notices hosts that serve different versions of the application. */
 final class DifferingJars {
+  private static final int MOST_VERSIONS = 5;
+
   private DifferingJars() {}
 
   static Optional<String> among(List<Node> nodes) {
@@ -25,7 +27,7 @@ final class DifferingJars {
     }
     String versions =
         hostsByDigest.entrySet().stream()
-            .limit(Words.MOST_NAMED)
+            .limit(MOST_VERSIONS)
             .map(version -> version.getKey() + " on " + Words.some(version.getValue()))
             .collect(joining("; "));
     return Optional.of(

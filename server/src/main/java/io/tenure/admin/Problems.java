@@ -48,7 +48,7 @@ final class Problems {
     findTroubledReplicas();
     findWeakGroups();
     findInNodes();
-    DifferingJars.among(nodes).ifPresent(warnings::add);
+    DifferingJars.among(this.nodes).ifPresent(warnings::add);
   }
 
   List<String> all() {

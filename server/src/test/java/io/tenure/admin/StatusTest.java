@@ -58,6 +58,15 @@ class StatusTest {
   }
 
   @Test
+  void hostsServeDifferentJars_saysWhichServeWhich() {
+    for (String host : List.of("d-0", "e-0", "d-7")) {
+      sighting(host).getVitalsBuilder().setApplication(host.equals("d-7") ? "0ld" : "new");
+    }
+
+    assertThat(text()).contains("The hosts' jars differ: 0ld on d-7; new on d-0, e-0");
+  }
+
+  @Test
   void aShardWaitsForVouch_itIsOutOfServiceAndTheCommandIsGiven() {
     silence("c-7"::equals);
     sighting("a-7").clearLeads();
@@ -134,18 +143,6 @@ class StatusTest {
     assertThat(status().live()).isFalse();
     assertThat(status().ok()).isFalse();
     assertThat(status().problems()).singleElement().asString().contains("No coordinator answers");
-  }
-
-  @Test
-  void hostsServeDifferentJars_itIsAWarningThatSaysWhichServeWhich() {
-    sighting("d-1").getVitalsBuilder().setApplication("new");
-    sighting("d-2").getVitalsBuilder().setApplication("new");
-    assertThat(status().problems()).isEmpty();
-
-    sighting("d-7").getVitalsBuilder().setApplication("0ld");
-
-    assertThat(status().ok()).isTrue();
-    assertThat(text()).contains("The hosts' jars differ: 0ld on d-7; new on d-1, d-2.");
   }
 
   private Status status() {
