@@ -1,0 +1,55 @@
+# Alarms
+
+## The problem
+
+An object could not wake itself. Alarms have to be set within a turn's transaction, wake a dormant object, survive failover, take
+effect exactly once, and leave other traffic alone when 100,000 fall due together.
+
+## Where they are kept
+
+All of an object's alarms lie under one key of its own state. So commit, rollback and fencing needed no new code, and a few alarms
+travel inside the lease, which lets a dormant object ring without a load. The price is that each change rewrites them all, hence the
+limit of 1,000. A key for each alarm would lift that limit, and cost a load at every wake-up.
+
+The shard watches for writes of that key, and keeps an index of objects by their next time, in the same log entry.
+
+Exactly once follows from the turn that runs the hook also removing the alarm. Everything else may lose or repeat a wake-up freely,
+which is why we did not model it: it adds no rule on which safety rests.
+
+## Who notices that one is due
+
+We weighed these, and built only the last.
+
+| | For | Against |
+|---|---|---|
+| A timer on the owner | no delay | It covers only active objects, so it would be a second mechanism |
+| Hosts poll their shards | hosts set the pace | A standby has no tenancy and would not ask, so a lost region's alarms would wait for a caller. Polling costs packets while nothing is due |
+| The leader calls through an edge | reuses routing and retries | Alarms would depend on edges, and compete in their queues with clients |
+| **The leader tells a host** | nothing is sent while nothing is due; one window bounds the load | up to 0.1 s of delay, and the store has to choose a host |
+
+The leader chooses as an edge would, among the hosts that have a tenancy. If none has, it tries the standbys in turn. It never reads
+who holds the lease: a wrong choice ends in the usual redirect.
+
+**Two clocks must agree that an alarm is due.** At first the owner chose by its own clock alone. Then an owner whose clock was a day ahead,
+once woken for one alarm, would ring all of that day's, and put a failed one off by a day. It now uses the earlier of its own time and the leader's.
+
+**No alarm may stay at the front of the index**, or 256 of them would fill the window for ever. So a quarantined object, or one whose type
+this jar lacks, has its alarm postponed by a commit, like any other failure.
+
+## 100,000 at once
+
+Three nodes on one busy machine, 30, 80 and 150 ms apart. 100,000 dormant objects each had an alarm for the same millisecond, while
+a client wrote to other counters 200 times a second. One run.
+
+| | Writes | Median | p99 | Worst | Errors |
+|---|---|---|---|---|---|
+| Before | 1,930 | 33 ms | 39 ms | 69 ms | 0 |
+| While they rang, for 25 s | 4,690 | 35 ms | 58 ms | 160 ms | 0 |
+| After | 1,527 | 34 ms | 41 ms | 47 ms | 0 |
+
+Exactly 100,000 turns ran. We did not try other sizes of window.
+
+## Tests
+
+`AlarmTest` sets, resets, clears and fails alarms under the simulation's faults, and demands that each rings once. It also loses a
+home region while nobody calls. In `torture`, timers set an alarm with each addition, and the sum of those that rang must come out right.
