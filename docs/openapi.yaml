@@ -52,7 +52,35 @@ paths:
       responses:
         "101": {description: Upgraded.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}:
+    get:
+      summary: List the objects of a type, in the order of their names' UTF-8 bytes
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: after, in: query, schema: {type: string}, description: The previous page's next.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  names: {type: array, items: {type: string}}
+                  next: {type: [string, "null"], description: Null on the last page.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/objects/{type}/{name}:
+    delete:
+      summary: Delete an object's state, alarms and events
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: Idempotency-Key, in: header, schema: {type: string}}
+      responses:
+        "200": {description: It is deleted. Its epoch and event numbers go on from where they were.}
+        default: {$ref: "#/components/responses/Problem"}
     get:
       summary: Say where an object is, without activating it
       parameters:

@@ -16,4 +16,13 @@ public interface DurableMap<V> extends Range<V>, Versioned<V, DurableMap<V>> {
 
   /** Removes the key, if it is there. */
   void remove(String key);
+
+  /**
+   * How many entries there are. This reads them all, until it has once been called in a turn that
+   * may write. From then on the map keeps count, and each put or remove reads its key.
+   */
+  long size();
+
+  /** Removes every entry, without reading any. */
+  void clear();
 }

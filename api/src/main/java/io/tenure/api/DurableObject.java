@@ -98,6 +98,15 @@ public abstract class DurableObject {
     return context.alarmTime(name);
   }
 
+  /**
+   * Deletes all of this object's state, its alarms, and the events of earlier turns. From here on
+   * it looks new, and a further write creates it again. Event numbers go on, and sockets stay open.
+   * Like a write, this counts only if the turn returns.
+   */
+  protected final void deleteObject() {
+    context.deleteObject();
+  }
+
   /** Declares a cell of the initial value's class, which must not be generic. */
   protected final <T> Cell<T> cell(String name, T initial) {
     Objects.requireNonNull(initial, "a cell that starts as null needs a type: cell(name, type)");

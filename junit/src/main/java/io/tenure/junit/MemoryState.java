@@ -66,6 +66,17 @@ final class MemoryState implements TurnState {
     remember(key, entries.remove(key));
   }
 
+  @Override
+  public void clear(ByteString from, ByteString to) {
+    List.copyOf(entries.subMap(from, to).keySet()).forEach(this::delete);
+  }
+
+  /** The events stay, since a test asks for all that were ever emitted. */
+  @Override
+  public void deleteObject() {
+    List.copyOf(entries.keySet()).forEach(this::delete);
+  }
+
   private void remember(ByteString key, ByteString before) {
     if (!undo.containsKey(key)) {
       undo.put(key, before);

@@ -1,6 +1,7 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
+import io.tenure.wire.Methods;
 
 /**
  * What a client asks of an object.
@@ -20,9 +21,17 @@ public record Invocation(
     String home,
     boolean quorum) {
 
+  /** Only {@link #delete} may use it: a client that may call an object may not also delete it. */
+  public static final String DELETE_METHOD = Methods.DELETE;
+
   /** Runs no code: it creates the object if need be, and learns the number of its last event. */
   public static Invocation join(String object, String home) {
     return new Invocation(object, "", ByteString.EMPTY, false, "", home, false);
+  }
+
+  /** An operator's deletion of the object. The key may be empty. */
+  public static Invocation delete(String object, String key) {
+    return new Invocation(object, DELETE_METHOD, ByteString.EMPTY, false, key, "", false);
   }
 
   public boolean mayWrite() {

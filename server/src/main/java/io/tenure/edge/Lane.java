@@ -115,6 +115,10 @@ public final class Lane implements Receiver {
     return calls.patience.nanos();
   }
 
+  public ObjectLister lister() {
+    return new ObjectLister(context, groupClient);
+  }
+
   public Inspector inspector() {
     return inspector;
   }

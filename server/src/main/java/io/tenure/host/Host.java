@@ -23,6 +23,7 @@ import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
@@ -181,7 +182,7 @@ public final class Host implements Receiver {
     if (type == null) {
       return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
     }
-    if (!method.isEmpty() && !type.methods().contains(method)) {
+    if (!method.isEmpty() && !type.methods().contains(method) && !method.equals(Methods.DELETE)) {
       return Replies.error(
           Status.UNKNOWN_METHOD,
           "%s has no method '%s'; it has %s"

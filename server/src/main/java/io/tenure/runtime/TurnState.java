@@ -23,6 +23,12 @@ public interface TurnState {
 
   void delete(ByteString key);
 
+  /** Deletes the keys of [from, to), without reading them. */
+  void clear(ByteString from, ByteString to);
+
+  /** Deletes every key, and the events of earlier turns. Event numbers go on. */
+  void deleteObject();
+
   /** Adds an event for the object's subscribers, and returns its number. */
   long emit(ByteString json);
 

@@ -160,6 +160,11 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
         .map(alarm -> Instant.ofEpochMilli(alarm.setForMillis()));
   }
 
+  @Override
+  public void deleteObject() {
+    state().deleteObject();
+  }
+
   /** The maker of this object's fields, which may be used only while it is constructed. */
   public Fields fieldsBeingDeclared() {
     if (declared == null) {

@@ -34,6 +34,7 @@ class LazyStateTest {
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   private long applied;
   private int loads;
+  private boolean clears;
 
   static LongStream seeds() {
     return LongStream.range(0, 40);
@@ -56,6 +57,13 @@ class LazyStateTest {
       live.trimCache(applied, () -> true);
     }
     assertThat(loads).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void underRandomTurnsThatAlsoClearRangesOrEverything_everyReadMatchesTheModel(long seed) {
+    clears = true;
+    underRandomTurns_everyReadMatchesTheModel(seed);
   }
 
   @Test
@@ -121,7 +129,9 @@ class LazyStateTest {
         continue;
       }
       if (commits) {
-        Commit commit = live.nextCommit().addAllWrites(turn.writes()).build();
+        Commit.Builder next = live.nextCommit();
+        turn.addTo(next);
+        Commit commit = next.build();
         live.committed(commit, commit.getSequence());
         onTheirWay.add(commit);
         model = expected;
@@ -130,11 +140,19 @@ class LazyStateTest {
     }
   }
 
-  private static void play(
+  private void play(
       SplittableRandom random, Turn turn, NavigableMap<ByteString, ByteString> expected) {
     for (int step = 0; step < 8; step++) {
       int number = random.nextInt(KEYS);
       ByteString key = key(number);
+      if (clears && random.nextInt(100) == 0) {
+        ByteString to = key(number + 1 + random.nextInt(KEYS / 3));
+        turn.clear(key, to);
+        expected.subMap(key, to).clear();
+      } else if (clears && random.nextInt(500) == 0) {
+        turn.deleteObject();
+        expected.clear();
+      }
       switch (random.nextInt(5)) {
         case 0, 1 -> {
           ByteString value = key(random.nextInt()).concat(filler(random.nextInt(400)));

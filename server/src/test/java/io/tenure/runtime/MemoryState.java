@@ -44,6 +44,16 @@ class MemoryState implements TurnState {
   }
 
   @Override
+  public void clear(ByteString from, ByteString to) {
+    entries.subMap(from, to).clear();
+  }
+
+  @Override
+  public void deleteObject() {
+    entries.clear();
+  }
+
+  @Override
   public long emit(ByteString json) {
     events.add(json.toStringUtf8());
     return events.size();

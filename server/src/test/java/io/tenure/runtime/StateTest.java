@@ -115,6 +115,30 @@ class StateTest {
   }
 
   @Test
+  void mapsSize_isCountedOnceAndThenKept() {
+    turn(s -> List.of("a", "b", "c").forEach(key -> s.map.put(key, 1)));
+    turn(s -> assertThat(s.map.size()).isEqualTo(3));
+    turn(s -> List.of("c", "d").forEach(key -> s.map.put(key, 2)));
+    turn(s -> List.of("a", "a", "z").forEach(s.map::remove));
+    state.entries.tailMap(StateKeys.LAZY).clear();
+
+    turn(s -> assertThat(s.map.size()).as("kept, since the entries are hidden").isEqualTo(3));
+  }
+
+  @Test
+  void clearedMap_isEmpty_andItsNeighbourIsNot() {
+    turn(s -> List.of("", "a", "😀").forEach(key -> s.map.put(key, 1)));
+    turn(s -> s.neighbour.put("", (int) s.map.size()));
+    turn(s -> s.map.clear());
+    turn(
+        s -> {
+          assertThat(s.map.all()).isEmpty();
+          assertThat(s.map.size()).isZero();
+          assertThat(s.neighbour.get("")).isEqualTo(3);
+        });
+  }
+
+  @Test
   void removedKey_isGone() {
     turn(s -> List.of("a", "b").forEach(key -> s.map.put(key, 1)));
     turn(s -> s.map.remove("a"));

@@ -26,6 +26,9 @@ final class Workbench {
   final SimCluster cluster;
   final Application types;
 
+  /** The region for new objects. */
+  String home = "a";
+
   Workbench(long seed, Class<?>... classes) {
     world = new World(seed);
     Duration idleRelease = Duration.ofMillis(world.pick(List.of(100, 1000, 60_000)));
@@ -46,7 +49,7 @@ final class Workbench {
     List<SimNode> edges = cluster.edges.stream().filter(SimNode::isRunning).toList();
     if (!edges.isEmpty()) {
       ByteString json = ByteString.copyFrom(JsonMapping.VALUES.writeValueAsBytes(arguments));
-      var invocation = new Invocation(object, method, json, false, key, "a", false);
+      var invocation = new Invocation(object, method, json, false, key, home, false);
       cluster.laneOf(world.pick(edges)).call(new Client(), invocation, then);
     }
   }

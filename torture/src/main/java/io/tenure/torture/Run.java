@@ -83,6 +83,7 @@ record Run(
             new Workload(recorder, Cluster.edgesAmong(cluster.nodes()), "s" + seed, random.split());
         load.start(objectsPerType);
         load.startTimers();
+        load.startScratchpads();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(List.of());
       }

@@ -39,6 +39,8 @@ public interface ObjectContext {
 
   long lastEvent();
 
+  void deleteObject();
+
   void setAlarm(String name, Instant time);
 
   void clearAlarm(String name);

@@ -1,2 +1,5 @@
-/** Object types for tests from outside: one that is easy to overload, and one that sets alarms. */
+/**
+ * Object types for tests from outside: one that is easy to overload, one that sets alarms, and one
+ * that deletes itself.
+ */
 package io.tenure.mill;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,10 +23,7 @@ final class Inputs {
 
   /** "type/name", from two segments of a path. */
   static String object(String rawType, String rawName) throws Refusal {
-    String type = decode(rawType);
-    if (type.contains("/") || type.length() > MAX_NAME_BYTES) {
-      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
-    }
+    String type = type(rawType);
     String name = decode(rawName);
     if (name.isEmpty() || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
       throw Refusal.badRequest("a name is 1 to " + MAX_NAME_BYTES + " bytes of UTF-8");
@@ -33,9 +31,18 @@ final class Inputs {
     return type + "/" + name;
   }
 
+  static String type(String rawType) throws Refusal {
+    String type = decode(rawType);
+    if (type.contains("/") || type.length() > MAX_NAME_BYTES) {
+      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
+    }
+    return type;
+  }
+
   static String method(String method) throws Refusal {
     // JSON can spell a lone surrogate, which no link can carry.
     if (method.isEmpty()
+        || method.equals(Invocation.DELETE_METHOD)
         || method.length() > MAX_NAME_BYTES
         || (!isPlain(method) && !UTF_8.newEncoder().canEncode(method))) {
       throw new Refusal(Code.UNKNOWN_METHOD, "there is no such method");
@@ -99,7 +106,7 @@ final class Inputs {
         : UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(parameters(query)));
   }
 
-  private static Map<String, String> parameters(String query) throws Refusal {
+  static Map<String, String> parameters(String query) throws Refusal {
     Map<String, String> parameters = new LinkedHashMap<>();
     for (String pair : query.replace('+', ' ').split("&", -1)) {
       String[] parts = pair.split("=", 2);

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -92,13 +93,43 @@ final class Routes {
             path.startsWith(ADMIN_OBJECTS)
                 ? path.substring(ADMIN_OBJECTS.length()).split("/", -1)
                 : new String[0];
-        if (segments.length != 2) {
-          throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
-        }
-        allow(request, GET, HEAD);
-        answer(client, edge().inspector().object(Inputs.object(segments[0], segments[1])));
+        serveAdminObjects(request, segments, query, client);
       }
     }
+  }
+
+  private void serveAdminObjects(
+      FullHttpRequest request, String[] segments, String query, HttpConnection client)
+      throws Refusal {
+    if (segments.length == 1 && !segments[0].isEmpty()) {
+      allow(request, GET, HEAD);
+      answer(client, list(Inputs.type(segments[0]), Inputs.parameters(query)));
+      return;
+    } else if (segments.length != 2) {
+      throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
+    }
+    allow(request, GET, HEAD, DELETE);
+    String object = Inputs.object(segments[0], segments[1]);
+    if (request.method().equals(DELETE)) {
+      String key = Inputs.key(request.headers().get(KEY));
+      edge().call(client.share, Invocation.delete(object, key), client::answer);
+    } else {
+      answer(client, edge().inspector().object(object));
+    }
+  }
+
+  private CompletableFuture<?> list(String type, Map<String, String> query) throws Refusal {
+    String limit = query.getOrDefault("limit", "100");
+    if (!limit.matches("[1-9][0-9]{0,2}|1000")) {
+      throw Refusal.badRequest("'limit' is a number from 1 to 1000");
+    }
+    return edge()
+        .lister()
+        .list(
+            type,
+            query.getOrDefault("prefix", ""),
+            query.getOrDefault("after", ""),
+            Integer.parseInt(limit));
   }
 
   private EncodedResponse readiness(List<String> obstacles) {

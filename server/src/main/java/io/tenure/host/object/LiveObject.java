@@ -93,6 +93,13 @@ public final class LiveObject {
     sequence = commit.getSequence();
     lastEvent += commit.getEventsCount();
     lastBatch = batch;
+    if (commit.getDeletesObject()) {
+      discardInstance();
+      cache = new StateCache().cleared(Turn.ALL_KEYS, batch);
+    }
+    for (int i = 0; i < commit.getClearsCount(); i++) {
+      cache = cache.cleared(commit.getClears(i), batch);
+    }
     for (int i = 0; i < commit.getWritesCount(); i++) {
       cache.write(commit.getWrites(i), batch);
     }

@@ -5,7 +5,9 @@ import io.tenure.host.state.CachedRange;
 import io.tenure.host.state.StateCache;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * One attempt at one call. Its writes and events stay here until the activation commits them, so
@@ -24,11 +27,18 @@ public final class Turn implements TurnState {
   /** A miss fetches its neighbours too, since a turn that reads one key often reads the next. */
   private static final int LEAST_TO_LOAD = 32;
 
-  private final StateCache cache;
+  static final KeyRange ALL_KEYS = KeyRange.newBuilder().setTo(StateKeys.END).build();
+
   private final long lastEventBefore;
 
   private final TreeMap<byte[], Entry> writes = new TreeMap<>(Arrays::compareUnsigned);
   private final List<ByteString> events = new ArrayList<>(0);
+
+  /** The object's own, or once the turn has cleared something, a copy without that. */
+  private StateCache cache;
+
+  private List<KeyRange> clears = List.of();
+  private boolean deletesObject;
   private Load missing;
   private boolean calledOff;
 
@@ -122,6 +132,32 @@ public final class Turn implements TurnState {
   @Override
   public void delete(ByteString key) {
     writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).build());
+  }
+
+  @Override
+  public void clear(ByteString from, ByteString to) {
+    KeyRange keys = KeyRange.newBuilder().setFrom(from).setTo(to).build();
+    writes.subMap(from.toByteArray(), to.toByteArray()).clear();
+    if (!deletesObject && !clears.contains(keys)) {
+      cache = cache.cleared(keys, 0);
+      clears = Stream.concat(clears.stream(), Stream.of(keys)).toList();
+    }
+  }
+
+  @Override
+  public void deleteObject() {
+    writes.clear();
+    cache = StateCache.knownToBeEmpty();
+    clears = List.of();
+    deletesObject = true;
+  }
+
+  /** Adds all that the turn has done. */
+  public void addTo(Commit.Builder commit) {
+    commit.addAllWrites(writes.values()).addAllEvents(events);
+    if (deletesObject || !clears.isEmpty()) {
+      commit.setDeletesObject(deletesObject).addAllClears(clears);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import com.google.protobuf.ByteString;
 import io.tenure.flow.Limiter;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
@@ -15,6 +16,7 @@ import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -33,6 +35,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       new Outcome.Failed("the call reads more state than one turn may hold in memory");
 
   private static final Outcome NO_ALARM_HOOK = new Outcome.Failed("this jar has no onAlarm for it");
+
+  private static final Outcome DELETED = new Outcome.Returned(ByteString.copyFromUtf8("null"));
 
   final CallQueue waiting = new CallQueue();
   public final Activation activation;
@@ -85,6 +89,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         respond(repeat(request, seen), null, 0);
       } else if (request.isJoin()) {
         join(request);
+      } else if (request.call.getMethod().equals(Methods.DELETE)) {
+        delete();
       } else if (request.alarm == null || chooseAlarm(request)) {
         live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
@@ -180,6 +186,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     respond(reply, null, 0);
   }
 
+  /** It runs no code, and so works for an object that is quarantined or cannot read its state. */
+  private void delete() {
+    Turn turn = live.newTurn();
+    turn.deleteObject();
+    commit(turn, DELETED);
+  }
+
   /** Returns whether there is an alarm to run the object's code for. */
   private boolean chooseAlarm(Request request) {
     Turn look = live.newTurn();
@@ -268,7 +281,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Reply.Builder reply = Replies.of(outcome);
     Commit.Builder commit = live.nextCommit();
     if (outcome instanceof Outcome.Returned) {
-      commit.addAllWrites(turn.writes()).addAllEvents(turn.events());
+      turn.addTo(commit);
     } else {
       live.discardInstance();
       if (request.alarm != null) {
@@ -299,6 +312,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     if (commit.hasKey()
         || commit.hasStrikes()
+        || commit.getDeletesObject()
+        || commit.getClearsCount() > 0
         || commit.getWritesCount() > 0
         || commit.getEventsCount() > 0) {
       Commit built = commit.build();

@@ -98,22 +98,31 @@ public final class CachedRange {
     int eager = countBelow(LAZY_KEYS);
     int kept = eager > 0 && eager < entries.length ? eager : entries.length / 2;
     byte[] border = Arrays.copyOfRange(entries[kept], KEY_START, keyEnd(entries[kept]));
-    CachedRange upper = copy(border, kept);
+    CachedRange upper = copy(border, to, kept, entries.length);
     to = border;
     entries = Arrays.copyOf(entries, kept);
     bytes -= upper.bytes - OVERHEAD_BYTES;
     return upper;
   }
 
-  CachedRange copy() {
-    return copy(from, 0);
+  /** A copy of the part that lies within these bounds, or null if there is none. */
+  CachedRange copyWithin(byte[] lower, byte[] upper) {
+    byte[] start = Arrays.compareUnsigned(lower, from) > 0 ? lower : from;
+    byte[] end = Arrays.compareUnsigned(upper, to) < 0 ? upper : to;
+    return Arrays.compareUnsigned(start, end) < 0
+        ? copy(start, end, countBelow(start), countBelow(end))
+        : null;
   }
 
-  private CachedRange copy(byte[] start, int firstIndex) {
-    var copy = new CachedRange(start, to);
+  CachedRange copy() {
+    return copy(from, to, 0, entries.length);
+  }
+
+  private CachedRange copy(byte[] start, byte[] end, int firstIndex, int endIndex) {
+    var copy = new CachedRange(start, end);
     copy.lastBatch = lastBatch;
     copy.lastUsedTurn = lastUsedTurn;
-    copy.entries = Arrays.copyOfRange(entries, firstIndex, entries.length);
+    copy.entries = Arrays.copyOfRange(entries, firstIndex, endIndex);
     for (byte[] entry : copy.entries) {
       copy.bytes += sizeOf(entry);
     }

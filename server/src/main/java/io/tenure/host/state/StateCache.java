@@ -4,14 +4,17 @@ import static java.util.Arrays.compareUnsigned;
 
 import com.google.protobuf.ByteString;
 import io.tenure.wire.Entry;
+import io.tenure.wire.KeyRange;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The part of an object's state that is in memory. Within a {@link CachedRange} it is the truth,
@@ -146,15 +149,34 @@ public final class StateCache {
     return copy(each -> each.lastBatch > lastAppliedBatch);
   }
 
+  /** A new cache that knows these keys to be absent, as of the commit in this batch. */
+  public StateCache cleared(KeyRange keys, long batch) {
+    byte[] from = border(keys.getFrom());
+    byte[] to = border(keys.getTo());
+    var copy = new StateCache();
+    copy.turn = turn;
+    ranges().stream()
+        .flatMap(
+            each -> Stream.of(each.copyWithin(LOWEST_KEY, from), each.copyWithin(to, END_OF_KEYS)))
+        .filter(Objects::nonNull)
+        .forEach(copy::add);
+    copy.add(used(new CachedRange(from, to))).lastBatch = batch;
+    return copy;
+  }
+
   private StateCache copy(Predicate<CachedRange> keep) {
+    var copy = new StateCache();
+    copy.turn = turn;
+    ranges().stream().filter(keep).map(CachedRange::copy).forEach(copy::add);
+    return copy;
+  }
+
+  private List<CachedRange> ranges() {
     List<CachedRange> all = new ArrayList<>(later == null ? List.of() : later.values());
     if (first != null) {
       all.add(first);
     }
-    var copy = new StateCache();
-    copy.turn = turn;
-    all.stream().filter(keep).map(CachedRange::copy).forEach(copy::add);
-    return copy;
+    return all;
   }
 
   private CachedRange gapFrom(byte[] start, byte[] end) {

@@ -14,7 +14,7 @@ import java.io.ByteArrayOutputStream;
  * <pre>
  * 01 name                     a cell's value
  * 02 name                     a log's extent
- * 03 name                     shows that a map has been written
+ * 03 name                     shows that a map has been written, and may hold its size
  * 04                          the object's alarms
  * 40 length name key          a map's entry
  * 80 length name width index  a log's entry

@@ -30,6 +30,10 @@ public final class GuardedState implements TurnState {
     writable = true;
   }
 
+  boolean isWritable() {
+    return writable;
+  }
+
   /** Null if nothing went wrong. */
   public Throwable fault() {
     return fault;
@@ -69,6 +73,26 @@ public final class GuardedState implements TurnState {
     admitWrite(key.size());
     try {
       state.delete(key);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public void clear(ByteString from, ByteString to) {
+    admitWrite(from.size() + to.size());
+    try {
+      state.clear(from, to);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public void deleteObject() {
+    admitWrite(0);
+    try {
+      state.deleteObject();
     } catch (Error e) {
       throw remember(e);
     }

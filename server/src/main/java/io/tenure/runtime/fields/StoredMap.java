@@ -4,15 +4,20 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Range;
 import io.tenure.runtime.UserObject;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.SequencedMap;
 
-/** A map is the keys with one prefix. A write reads no entry, so it does not wait for storage. */
+/**
+ * A map is the keys with one prefix, and a head key.
+ *
+ * <p>To keep count of its entries, a write must know whether its key was there, and may have to
+ * wait for storage to learn that. So a map starts to keep count only when a turn asks for its size.
+ */
 final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V> {
-  private static final ByteString WRITTEN = ByteString.copyFrom(new byte[1]);
+  private static final ByteString UNCOUNTED = ByteString.copyFrom(new byte[1]);
 
   final ByteString prefix;
-  private boolean hasHead;
 
   StoredMap(UserObject object, ByteString headKey, FieldCodec codec, ByteString prefix) {
     super(object, headKey, codec);
@@ -34,16 +39,47 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
   public void put(String key, V value) {
     Objects.requireNonNull(value, "a map's values may not be null");
     GuardedState state = state();
-    state.put(storedKey(key), encode(value));
-    if (!hasHead && state.get(headKey) == null) {
-      state.put(headKey, WRITTEN);
+    ByteString storedKey = storedKey(key);
+    ByteString head = state.get(headKey);
+    if (head == null) {
+      state.put(headKey, UNCOUNTED);
+    } else if (hasCount(head) && state.get(storedKey) == null) {
+      setCount(countIn(head) + 1);
     }
-    hasHead = true;
+    state.put(storedKey, encode(value));
   }
 
   @Override
   public void remove(String key) {
-    state().delete(storedKey(key));
+    GuardedState state = state();
+    ByteString storedKey = storedKey(key);
+    ByteString head = state.get(headKey);
+    if (hasCount(head) && state.get(storedKey) != null) {
+      setCount(countIn(head) - 1);
+    }
+    state.delete(storedKey);
+  }
+
+  @Override
+  public long size() {
+    GuardedState state = state();
+    ByteString head = state.get(headKey);
+    if (hasCount(head)) {
+      return countIn(head);
+    }
+    long count = state.range(prefix, end(), Integer.MAX_VALUE, /* downwards= */ false).size();
+    if (state.isWritable()) {
+      setCount(count);
+    }
+    return count;
+  }
+
+  @Override
+  public void clear() {
+    if (hasCount(state().get(headKey))) {
+      setCount(0);
+    }
+    state().clear(prefix, end());
   }
 
   @Override
@@ -81,6 +117,23 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
   }
 
   private Range<V> whole() {
-    return new StoredRange<>(this, prefix, prefix.concat(FieldKeys.AFTER_TEXT));
+    return new StoredRange<>(this, prefix, end());
+  }
+
+  private ByteString end() {
+    return prefix.concat(FieldKeys.AFTER_TEXT);
+  }
+
+  private void setCount(long count) {
+    state()
+        .put(headKey, ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(count).flip()));
+  }
+
+  private static boolean hasCount(ByteString head) {
+    return head != null && head.size() == Long.BYTES;
+  }
+
+  private static long countIn(ByteString head) {
+    return head.asReadOnlyByteBuffer().getLong();
   }
 }

@@ -54,7 +54,7 @@ final class Cursor implements AutoCloseable {
     lower.close();
   }
 
-  private static byte[] join(byte[] series, byte[] key) {
+  static byte[] join(byte[] series, byte[] key) {
     byte[] row = Arrays.copyOf(series, series.length + key.length);
     System.arraycopy(key, 0, row, series.length, key.length);
     return row;

@@ -133,6 +133,8 @@ public final class Rocks implements AutoCloseable {
         .useFixedLengthPrefixExtractor(Table.TELLING_BYTES)
         .setCreateIfMissing(true)
         .setMaxWriteBufferNumber(4)
+        // Reads slow down with each deleted range that has not been flushed.
+        .setMemtableMaxRangeDeletions(1_000)
         .setMaxBackgroundJobs(2)
         // Each database has one writer, which can then start from where its last row went.
         .setAllowConcurrentMemtableWrite(false)

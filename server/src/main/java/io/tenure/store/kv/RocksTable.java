@@ -108,6 +108,14 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
+  public void deleteRangeIn(byte[] series, byte[] from, byte[] to) {
+    requireUnreserved(series);
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      staged.add(buffer -> buffer.deleteRangeIn(series, from, to));
+    }
+  }
+
+  @Override
   public synchronized void commit(long index) {
     requireOpen();
     asides.throwIfAnyFailed();

@@ -37,6 +37,9 @@ public interface Table {
   /** A null value deletes the row. */
   void putIn(byte[] series, byte[] key, byte[] value);
 
+  /** Deletes a series' rows from {@code from} up to but not including {@code to}. */
+  void deleteRangeIn(byte[] series, byte[] from, byte[] to);
+
   /** Makes the staged writes visible, all at once, as the effect of the log entry at this index. */
   void commit(long index);
 

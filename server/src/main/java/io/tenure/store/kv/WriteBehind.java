@@ -2,6 +2,7 @@ package io.tenure.store.kv;
 
 import static io.tenure.store.kv.WriteBuffer.isDeletion;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,7 @@ final class WriteBehind {
       boolean downwards,
       BiPredicate<byte[], byte[]> visitor) {
     NavigableMap<byte[], byte[]> found = new TreeMap<>(Arrays::compareUnsigned);
+    List<WriteBuffer.Range> deleted = new ArrayList<>(0);
     while (true) {
       long sealsBefore = seals;
       try (Cursor stored = database.open(series, from, to, downwards)) {
@@ -94,20 +96,25 @@ final class WriteBehind {
           if (seals != sealsBefore) {
             continue; // The buffer that was just emptied may have had rows that the cursor lacks.
           }
-          filling.collect(series, from, to, found);
-          sealed.collect(series, from, to, found);
+          filling.collect(series, from, to, found, deleted);
+          sealed.collect(series, from, to, found, deleted);
         }
-        merge(stored, downwards ? found.descendingMap() : found, visitor);
+        merge(stored, deleted, downwards ? found.descendingMap() : found, visitor);
         return;
       }
     }
   }
 
   private static void merge(
-      Cursor older, NavigableMap<byte[], byte[]> newer, BiPredicate<byte[], byte[]> visitor) {
+      Cursor older,
+      List<WriteBuffer.Range> deleted,
+      NavigableMap<byte[], byte[]> newer,
+      BiPredicate<byte[], byte[]> visitor) {
     BiPredicate<byte[], byte[]> merge =
         (key, stored) -> {
-          if (newer.isEmpty()) {
+          if (WriteBuffer.anyContains(deleted, key)) {
+            return drain(newer.headMap(key, true), visitor);
+          } else if (newer.isEmpty()) {
             return visitor.test(key, stored);
           }
           newer.putIfAbsent(key, stored);

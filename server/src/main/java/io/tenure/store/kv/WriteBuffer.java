@@ -1,9 +1,13 @@
 package io.tenure.store.kv;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.stream.IntStream;
 
@@ -32,11 +36,21 @@ final class WriteBuffer {
   private static final int FIRST_BYTES = 4 << 10;
 
   @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
-  private record Range(byte[] from, byte[] to) {}
+  record Range(byte[] from, byte[] to) {
+    boolean contains(byte[] key) {
+      return Arrays.compareUnsigned(key, from) >= 0 && Arrays.compareUnsigned(key, to) < 0;
+    }
+  }
 
   private final int fullBytes;
   private final int[] newestByHash;
   private final List<Range> deletedRanges = new ArrayList<>();
+
+  /**
+   * By series, with keys that lack the prefix. They hide only rows that are older than this buffer.
+   */
+  private final Map<ByteString, List<Range>> deletedInSeries = new HashMap<>();
+
   private ByteBuffer rows = ByteBuffer.allocate(FIRST_BYTES).position(FIRST_ROW);
 
   WriteBuffer(int fullBytes) {
@@ -76,6 +90,20 @@ final class WriteBuffer {
     }
   }
 
+  void deleteRangeIn(byte[] series, byte[] from, byte[] to) {
+    List<Range> ranges =
+        deletedInSeries.computeIfAbsent(
+            UnsafeByteOperations.unsafeWrap(series), _ -> new ArrayList<>(1));
+    // An object may clear the same map in every turn.
+    ranges.removeIf(range -> Arrays.equals(range.from(), from) && Arrays.equals(range.to(), to));
+    ranges.add(new Range(from, to));
+    for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
+      if (isWithin(row, series, from, to)) {
+        rows.put(row + IS_DELETED, (byte) 1);
+      }
+    }
+  }
+
   /** Returns null if this buffer says nothing about the row. */
   byte[] find(byte[] key) {
     for (int row = newestByHash[chainOf(key)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
@@ -84,35 +112,60 @@ final class WriteBuffer {
       }
     }
     for (Range range : deletedRanges) {
-      if (Arrays.compareUnsigned(key, range.from()) >= 0
-          && Arrays.compareUnsigned(key, range.to()) < 0) {
+      if (range.contains(key)) {
         return DELETED;
       }
     }
     return null;
   }
 
-  /** Adds the series' rows in [from, to), deleted ones too, unless the map has newer ones. */
-  void collect(byte[] series, byte[] from, byte[] to, NavigableMap<byte[], byte[]> found) {
-    int prefix = series.length;
+  /**
+   * Adds the series' rows in [from, to), deleted ones too, unless a newer buffer has replaced or
+   * deleted them. Then it adds the ranges that this one has deleted.
+   */
+  void collect(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      NavigableMap<byte[], byte[]> found,
+      List<Range> deleted) {
     for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
-      int start = row + KEY;
-      if (keyEnd(row) - start >= prefix
-          && Arrays.equals(rows.array(), start, start + prefix, series, 0, prefix)
-          && compare(row, prefix, from) >= 0
-          && compare(row, prefix, to) < 0) {
-        byte[] key = Arrays.copyOfRange(rows.array(), start + prefix, keyEnd(row));
-        if (!found.containsKey(key)) {
+      if (isWithin(row, series, from, to)) {
+        byte[] key = Arrays.copyOfRange(rows.array(), row + KEY + series.length, keyEnd(row));
+        if (!found.containsKey(key) && !anyContains(deleted, key)) {
           found.put(key, valueOf(row));
         }
       }
     }
+    if (!deletedInSeries.isEmpty()) {
+      deleted.addAll(
+          deletedInSeries.getOrDefault(UnsafeByteOperations.unsafeWrap(series), List.of()));
+    }
+  }
+
+  static boolean anyContains(List<Range> ranges, byte[] key) {
+    return !ranges.isEmpty() && ranges.stream().anyMatch(range -> range.contains(key));
+  }
+
+  private boolean isWithin(int row, byte[] series, byte[] from, byte[] to) {
+    int start = row + KEY;
+    return keyEnd(row) - start >= series.length
+        && Arrays.equals(rows.array(), start, start + series.length, series, 0, series.length)
+        && compare(row, series.length, from) >= 0
+        && compare(row, series.length, to) < 0;
   }
 
   /** Only reads, so another thread may do this once nothing more is added. */
   RocksBatch sorted() {
     var batch = new RocksBatch(rows.position());
     deletedRanges.forEach(range -> batch.deleteRange(range.from(), range.to()));
+    deletedInSeries.forEach(
+        (series, ranges) ->
+            ranges.forEach(
+                range ->
+                    batch.deleteRange(
+                        Cursor.join(series.toByteArray(), range.from()),
+                        Cursor.join(series.toByteArray(), range.to()))));
     int[] all = IntStream.iterate(FIRST_ROW, row -> row < rows.position(), this::endOf).toArray();
     int[] keyStarts = Arrays.stream(all).map(row -> row + KEY).toArray();
     int[] keyEnds = Arrays.stream(all).map(this::keyEnd).toArray();
@@ -134,6 +187,7 @@ final class WriteBuffer {
     rows.position(FIRST_ROW);
     Arrays.fill(newestByHash, NONE);
     deletedRanges.clear();
+    deletedInSeries.clear();
   }
 
   private void makeRoom(int bytes) {

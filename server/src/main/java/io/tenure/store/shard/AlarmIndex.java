@@ -3,12 +3,12 @@ package io.tenure.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.store.kv.Table;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
 import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.BiPredicate;
 
 /**
@@ -31,8 +31,12 @@ final class AlarmIndex {
   }
 
   /** Follows the writes of one commit, and notes on the lease where the object's row is. */
-  void update(String object, List<Entry> writes, Lease.Builder lease) {
-    for (Entry write : writes) {
+  void update(String object, Commit commit, Lease.Builder lease) {
+    if (commit.getDeletesObject()) {
+      move(object, 0, lease);
+    }
+    for (int i = 0; i < commit.getWritesCount(); i++) {
+      Entry write = commit.getWrites(i);
       if (write.getKey().equals(StateKeys.ALARMS)) {
         move(
             object,
@@ -43,7 +47,7 @@ final class AlarmIndex {
   }
 
   /** A time of 0 removes the object's row. */
-  void move(String object, long millis, Lease.Builder lease) {
+  private void move(String object, long millis, Lease.Builder lease) {
     if (millis == lease.getAlarmMillis()) {
       return;
     }

@@ -29,6 +29,12 @@ final class Contents {
 
   /** Notes on the lease what it has to know of the object's state and events. */
   void write(String object, Commit commit, Lease.Builder lease) {
+    if (commit.getDeletesObject()) {
+      delete(object, lease);
+    }
+    for (int i = 0; i < commit.getClearsCount(); i++) {
+      state.clear(object, commit.getClears(i).getFrom(), commit.getClears(i).getTo(), lease);
+    }
     state.write(object, commit.getWritesList(), lease);
     long number = lease.getLastEvent();
     lease.setLastEvent(number + commit.getEventsCount());
@@ -38,6 +44,15 @@ final class Contents {
       if (number > EVENTS_KEPT) {
         table.putIn(events, Rows.event(number - EVENTS_KEPT), null);
       }
+    }
+  }
+
+  /** The lease stays, so that epochs and event numbers go on from where they were. */
+  private void delete(String object, Lease.Builder lease) {
+    state.clearAll(object, lease);
+    if (lease.getLastEvent() > lease.getLastDeletedEvent()) {
+      table.deleteRangeIn(Rows.events(object), Rows.event(0), Rows.event(lease.getLastEvent() + 1));
+      lease.setLastDeletedEvent(lease.getLastEvent());
     }
   }
 
@@ -84,11 +99,12 @@ final class Contents {
    * A page of the events in (after, upTo]. It starts later if the first ones are no longer kept.
    * Any thread may call this.
    */
-  Events events(String object, ReadEvents read, long lastEvent) {
+  Events events(String object, ReadEvents read, Lease lease) {
     long after = read.getAfter();
     long upTo = read.getUpTo();
     int mostBytes = read.getMostBytes() > 0 ? read.getMostBytes() : PAGE_BYTES;
-    long first = Math.max(after, lastEvent - EVENTS_KEPT) + 1;
+    long lastDropped = Math.max(lease.getLastEvent() - EVENTS_KEPT, lease.getLastDeletedEvent());
+    long first = Math.max(after, lastDropped) + 1;
     Events.Builder page = Events.newBuilder().setFirst(first);
     long[] bytes = {0};
     if (first <= upTo) {

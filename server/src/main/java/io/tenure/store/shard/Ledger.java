@@ -23,6 +23,7 @@ final class Ledger {
   final Contents contents;
   final KeyRecords keys;
   final AlarmIndex alarms;
+  final NameIndex names;
 
   private final Table table;
   private final Leases leases;
@@ -33,6 +34,7 @@ final class Ledger {
     this.contents = new Contents(table);
     this.keys = new KeyRecords(table);
     this.alarms = new AlarmIndex(table);
+    this.names = new NameIndex(table);
     this.leases = new Leases(table, leaseCacheBytes);
   }
 
@@ -115,7 +117,8 @@ final class Ledger {
   private void write(String object, Commit commit, Lease lease) {
     Lease.Builder next = lease.toBuilder().setSequence(commit.getSequence());
     contents.write(object, commit, next);
-    alarms.update(object, commit.getWritesList(), next);
+    alarms.update(object, commit, next);
+    names.update(object, commit, next);
     if (commit.hasKey()) {
       keys.add(object, commit.getKey(), next);
     }

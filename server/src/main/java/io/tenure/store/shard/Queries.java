@@ -32,6 +32,9 @@ record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
         return events(object, question.getReadEvents(), it -> reply.accept(answer.setEvents(it)));
       }
       case ROSTER -> reply.accept(answer.setRoster(roster()));
+      case LIST_NAMES ->
+          table.readAside(
+              () -> reply.accept(answer.setNames(ledger.names.list(question.getListNames()))));
       case DESCRIBE ->
           reply.accept(
               answer.setDescription(
@@ -57,11 +60,11 @@ record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
   }
 
   private boolean events(String object, ReadEvents read, Consumer<Events> reply) {
-    long last = ledger.lease(object).getLastEvent();
-    if (last < read.getUpTo()) {
+    Lease lease = ledger.lease(object);
+    if (lease.getLastEvent() < read.getUpTo()) {
       return false;
     }
-    table.readAside(() -> reply.accept(ledger.contents.events(object, read, last)));
+    table.readAside(() -> reply.accept(ledger.contents.events(object, read, lease)));
     return true;
   }
 

@@ -27,6 +27,11 @@ final class Rows {
     return "alarm".getBytes(UTF_8);
   }
 
+  /** A series, by "type/name". */
+  static byte[] names() {
+    return "names".getBytes(UTF_8);
+  }
+
   static byte[] lease(String object) {
     return start('l', object, 0).array();
   }

@@ -47,6 +47,23 @@ record StateRows(Table table) {
     }
   }
 
+  void clear(String object, ByteString from, ByteString to, Lease.Builder lease) {
+    if (lease.getHasEagerRows() || (lease.getHasLazyRows() && isBelow(StateKeys.LAZY, to))) {
+      table.deleteRangeIn(Rows.state(object), from.toByteArray(), to.toByteArray());
+    }
+    List<Entry> kept =
+        entriesIn(lease.getSmallState()).stream()
+            .filter(it -> isBelow(it.getKey(), from) || !isBelow(it.getKey(), to))
+            .toList();
+    lease.setSmallState(Page.newBuilder().addAllEntries(kept).build().toByteString());
+  }
+
+  /** Afterwards small state lies in the lease again. */
+  void clearAll(String object, Lease.Builder lease) {
+    clear(object, ByteString.EMPTY, StateKeys.END, lease);
+    lease.clearHasEagerRows().clearHasLazyRows();
+  }
+
   /** What the lease itself says of the start of the state. */
   static Page inLease(Lease lease) {
     if (lease.getHasEagerRows()) {

@@ -62,6 +62,11 @@ public final class MemoryTable implements Table {
   }
 
   @Override
+  public void deleteRangeIn(byte[] series, byte[] from, byte[] to) {
+    deleteRange(join(series, from), join(series, to));
+  }
+
+  @Override
   public void commit(long index) {
     staged.forEach(Runnable::run);
     staged.clear();

@@ -148,6 +148,10 @@ class RocksTableModelTest {
     if (kind == 0 && Arrays.compareUnsigned(lone, otherLone) < 0) {
       return target -> target.deleteRange(lone, otherLone);
     }
+    byte[] otherKey = key();
+    if (kind < 3 && Arrays.compareUnsigned(key, otherKey) < 0) {
+      return target -> target.deleteRangeIn(series, key, otherKey);
+    }
     return kind < 40
         ? target -> target.put(lone, value)
         : target -> target.putIn(series, key, kind < 60 ? null : value);

@@ -104,7 +104,7 @@ class ContentsTest {
     }
 
     Events page =
-        contents.events(OBJECT, ReadEvents.newBuilder().setUpTo(4).build(), /* lastEvent= */ 4);
+        contents.events(OBJECT, ReadEvents.newBuilder().setUpTo(4).build(), leaseAfterEvents(4));
 
     assertThat(page.getFirst()).isEqualTo(3);
     assertThat(page.getDataList())
@@ -117,8 +117,8 @@ class ContentsTest {
     write(Commit.newBuilder().addEvents(ByteString.copyFrom(new byte[1000])));
     ReadEvents.Builder read = ReadEvents.newBuilder().setUpTo(1);
 
-    Events tooSmall = contents.events(OBJECT, read.setMostBytes(999).build(), 1);
-    Events enough = contents.events(OBJECT, read.setMostBytes(1000).build(), 1);
+    Events tooSmall = contents.events(OBJECT, read.setMostBytes(999).build(), leaseAfterEvents(1));
+    Events enough = contents.events(OBJECT, read.setMostBytes(1000).build(), leaseAfterEvents(1));
 
     assertThat(tooSmall).matches(page -> page.getIsCutShort() && page.getDataCount() == 0);
     assertThat(enough).matches(page -> !page.getIsCutShort() && page.getDataCount() == 1);
@@ -140,5 +140,9 @@ class ContentsTest {
   /** The seventh is the first that does not come with the activation. */
   private static ByteString key(int number) {
     return ByteString.copyFrom(new byte[] {(byte) (0x3a + number)});
+  }
+
+  private static Lease leaseAfterEvents(long count) {
+    return Lease.newBuilder().setLastEvent(count).build();
   }
 }

@@ -57,7 +57,8 @@ public final class Checker {
       checkNeedsSecondRegion(operation);
     }
     switch (name.type()) {
-      case Name.COUNTER, Name.MILL, Name.TIMER -> CounterCheck.check(operations, verdict);
+      case Name.COUNTER, Name.MILL, Name.TIMER, Name.SCRATCHPAD ->
+          CounterCheck.check(operations, verdict);
       case Name.REGISTER -> RegisterCheck.check(operations, verdict);
       default -> RoomCheck.check(operations, frames, verdict);
     }

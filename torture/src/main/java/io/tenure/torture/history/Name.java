@@ -13,6 +13,9 @@ public record Name(String type, String name) {
   /** A counter that sets an alarm for each addition. */
   public static final String TIMER = "timer";
 
+  /** A counter that keeps clearing a map, and deleting itself. */
+  public static final String SCRATCHPAD = "scratchpad";
+
   public boolean is(String otherType) {
     return type.equals(otherType);
   }

@@ -106,6 +106,12 @@ public final class Workload {
     }
   }
 
+  /** Adds objects that keep deleting themselves, for a cluster that serves the mill's jar. */
+  public void startScratchpads() {
+    startBusy(subject(Name.SCRATCHPAD, "busy"), edges.getFirst());
+    startSleepy(subject(Name.SCRATCHPAD, "sleepy"), edges.getLast());
+  }
+
   /** Two for each home, since a cut may catch one of them with a write on its way. */
   private void startOnlookers() {
     for (int i = 0; i < 2 * edges.size(); i++) {

@@ -1,0 +1,57 @@
+package io.tenure.store.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Lease;
+import io.tenure.wire.ListNames;
+import io.tenure.wire.Names;
+import java.util.Arrays;
+
+/**
+ * The names of a shard's objects, in order, for listing them. Leases cannot serve for that: they
+ * outlive their objects, and some are claimed in a shard that never becomes the name's home.
+ */
+record NameIndex(Table table) {
+  private static final int MAX_PAGE_SIZE = 1_000;
+  private static final byte[] NO_VALUE = {0};
+
+  /** Sorts after any text, because UTF-8 never has this byte. */
+  private static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
+
+  /** An object is listed from its first write or event until it is deleted. */
+  void update(String object, Commit commit, Lease.Builder lease) {
+    if (lease.getIsListed() && !commit.getDeletesObject()) {
+      return;
+    }
+    boolean exists =
+        commit.getWritesList().stream().anyMatch(Entry::hasValue)
+            || (commit.getEventsCount() > 0 && !commit.getDeletesObject());
+    if (exists != lease.getIsListed()) {
+      table.putIn(Rows.names(), object.getBytes(UTF_8), exists ? NO_VALUE : null);
+      lease.setIsListed(exists);
+    }
+  }
+
+  /** Any thread may call this. */
+  Names list(ListNames request) {
+    byte[] prefix = request.getPrefixBytes().toByteArray();
+    byte[] after = (request.getAfter() + '\0').getBytes(UTF_8);
+    byte[] from = Arrays.compareUnsigned(prefix, after) > 0 ? prefix : after;
+    byte[] to = request.getPrefixBytes().concat(AFTER_TEXT).toByteArray();
+    int limit = Math.min(request.getLimit(), MAX_PAGE_SIZE + 1);
+    Names.Builder page = Names.newBuilder();
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      table.scan(
+          Rows.names(),
+          from,
+          to,
+          /* downwards= */ false,
+          (name, _) -> page.addObjects(new String(name, UTF_8)).getObjectsCount() < limit);
+    }
+    return page.build();
+  }
+}
