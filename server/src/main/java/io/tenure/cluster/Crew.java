@@ -1,5 +1,6 @@
 package io.tenure.cluster;
 
+import io.tenure.wire.Shares;
 import static java.util.Comparator.comparing;
 
 import io.tenure.wire.Group;
@@ -45,14 +46,17 @@ public final class Crew {
 
   /**
    * The host that should own the object if only some are usable. The objects of one that is not are
-   * spread evenly over its ring, spares included, and go further only if the whole ring is out.
+   * spread evenly over its ring, spares included, and go further only if the whole ring is out. They go a
+   * {@linkplain Shares share} at a time, so that each share has one heir.
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
-    long objectHash = Hashes.of(object);
+    long shareHash = Hashes.mix(Shares.of(object) + 1L);
+    long hash = Hashes.of(object);
     for (List<Hand> ring : rings) {
-      Hand chosen = byWeight(ring, objectHash);
+      Hand chosen = byWeight(ring, hash);
+      hash = shareHash;
       if (chosen == null || !isUsable.test(chosen.host)) {
-        chosen = evenly(ring, Hashes.mix(objectHash), isUsable);
+        chosen = evenly(ring, Hashes.mix(shareHash), isUsable);
       }
       if (chosen != null) {
         return Optional.of(chosen.host);

@@ -116,7 +116,7 @@ public final class Host implements Receiver {
       case ClaimAhead claim -> residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested ->
-          residenceOf(contested.getShard()).contested(contested.getObject());
+          residenceOf(contested.getShard()).contested(contested);
       case Answer answer -> shared.asker().answered(answer);
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->

@@ -5,7 +5,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Contested;
-import io.tenure.wire.Hashes;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
 import java.util.List;
@@ -33,7 +33,7 @@ public record HostDispatcher(List<? extends Receiver> hosts) implements Receiver
   }
 
   private Receiver hostOf(String object) {
-    // The host will need this hash too, and a string remembers it.
-    return hosts.get(Math.floorMod(Hashes.mix(object.hashCode()), hosts.size()));
+    // A share goes to one loop as a whole, so that one tenancy can inherit it.
+    return hosts.get(Shares.of(object) % hosts.size());
   }
 }

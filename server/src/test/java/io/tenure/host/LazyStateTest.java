@@ -29,7 +29,7 @@ class LazyStateTest {
   private final ArrayDeque<Commit> onTheirWay = new ArrayDeque<>();
   private final LiveObject live =
       new LiveObject(
-          ClaimResult.newBuilder().setLease(Lease.newBuilder().setSequence(1)).build(), 0);
+          ClaimResult.newBuilder().setLease(Lease.newBuilder().setSequence(1)).build(), 0, 0);
   private NavigableMap<ByteString, ByteString> model =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   private long applied;

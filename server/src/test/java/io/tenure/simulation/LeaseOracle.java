@@ -36,7 +36,8 @@ final class LeaseOracle {
   }
 
   String holderOf(String object) {
-    return describe(object).getHolder();
+    ClaimResult lease = describe(object);
+    return lease.getHolder().isEmpty() ? lease.getHeir() : lease.getHolder();
   }
 
   boolean hasGranted(String object) {

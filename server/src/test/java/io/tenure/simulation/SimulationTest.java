@@ -21,6 +21,7 @@ class SimulationTest {
           "tenure.edge.shared.gets",
           "tenure.edge.shared.socket.reads",
           "tenure.edge.shed",
+          "tenure.host.claims.inherited",
           "tenure.host.refusals",
           "tenure.host.hibernations",
           "tenure.host.key.lookups",

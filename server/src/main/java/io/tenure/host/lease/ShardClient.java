@@ -1,5 +1,6 @@
 package io.tenure.host.lease;
 
+import io.tenure.wire.Contested;
 import io.tenure.cluster.Crew;
 import io.tenure.host.HostContext;
 import io.tenure.host.Replies;
@@ -186,6 +187,7 @@ public final class ShardClient {
     long next = tenancy.lastAppliedBatch() + 1;
     switch (result.getVerdict()) {
       case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
+      case INHERITED -> tenancy.inherited(result);
       case APPLIED -> {
         if (result.getNumber() == next) {
           tenancy.applied(result);
@@ -209,9 +211,14 @@ public final class ShardClient {
   }
 
   /** If no edge has called the object lately, then perhaps none can, and another host should. */
-  public void contested(String object) {
-    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
-    if (activation != null
+  public void contested(Contested contested) {
+    if (tenancy == null) {
+      return;
+    }
+    Activation activation = tenancy.activations.get(contested.getObject());
+    if (contested.getIsShare()) {
+      tenancy.inheritance.contest(contested.getObject());
+    } else if (activation != null
         && activation.isGranted()
         && nanoTime() - activation.lastUsedNanos() > UNREACHABLE_NANOS) {
       activation.retire();

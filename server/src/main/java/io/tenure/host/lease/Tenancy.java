@@ -36,6 +36,7 @@ public final class Tenancy {
 
   public final HostContext shared;
   final CommitStream stream;
+  final Inheritance inheritance;
   public final Loads loads;
   public final RecentKeys recentKeys = new RecentKeys();
   public final Activations activations;
@@ -48,6 +49,10 @@ public final class Tenancy {
   private final TenancyClock clock;
   private final OutputGate gate;
   private final SequencedSet<Activation> stalled = new LinkedHashSet<>();
+
+  /** The highest index of the log that any of its activations is based on. */
+  private long reachedIndex;
+
   private BatchResult lastResult = BatchResult.getDefaultInstance();
 
   Tenancy(HostContext shared, int shard, long id) {
@@ -57,6 +62,7 @@ public final class Tenancy {
     this.activations = new Activations(shared.context().random().nextLong());
     this.clock = new TenancyClock(nanoTime());
     this.stream = new CommitStream(shared, shard, id);
+    this.inheritance = new Inheritance(stream);
     this.gate = new OutputGate(stream, this::isValid);
     this.loads = new Loads(this, shared.memory());
   }
@@ -106,7 +112,7 @@ public final class Tenancy {
     stream.add(
         Operation.newBuilder()
             .setObject(object)
-            .setClaim(Claim.newBuilder().setContests(contests))
+            .setClaim(Claim.newBuilder().setContests(contests).setWantsShare(inheritance.wantsShareOf(object)))
             .build());
   }
 
@@ -140,15 +146,17 @@ public final class Tenancy {
     gate.hold(batch, output);
   }
 
-  /** Asks the shard, to be answered only from state that has all of our applied batches. */
+  /** Asks the shard, to be answered only from state that has all that we have seen applied. */
   public void ask(Question.Builder question, BooleanSupplier wanted, Consumer<Answer> then) {
-    shared.asker().ask(shard, question.setMinIndex(lastResult.getIndex()), wanted, then);
+    shared.asker().ask(shard, question.setMinIndex(reachedIndex), wanted, then);
   }
 
   /** The shard has applied the oldest batch in flight. */
   void applied(BatchResult result) {
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
+    reachedIndex = Math.max(reachedIndex, result.getIndex());
+    inheritance.applied(result, nanoTime());
     gate.release();
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     result.getClaimsList().forEach(this::decided);
@@ -161,10 +169,25 @@ public final class Tenancy {
     }
   }
 
+  /** These objects' turns need not wait for their claims, since a share has the leases already. */
+  void inherited(BatchResult early) {
+    if (!inheritance.accepts(early, nanoTime())) {
+      return;
+    }
+    reachedIndex = Math.max(reachedIndex, early.getIndex());
+    for (ClaimResult claim : early.getClaimsList()) {
+      Activation activation = activations.get(claim.getObject());
+      if (!activation.isGranted()) {
+        shared.inherited().increment();
+        activation.granted(claim, early.getNumber());
+      }
+    }
+  }
+
   private void decided(ClaimResult claim) {
     Activation activation = activations.get(claim.getObject());
     if (claim.getLease().getTenancy() == id) {
-      activation.granted(claim);
+      activation.claimWon(claim);
     } else if (claim.getHolder().isEmpty()) {
       sendClaim(claim.getObject(), false);
     } else {

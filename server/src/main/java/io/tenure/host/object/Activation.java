@@ -39,6 +39,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** Null until presence is of use to somebody. */
   private HostPresence hostPresence;
 
+  private boolean hasWonClaim;
   private boolean called;
   private boolean retiring;
   private boolean closed;
@@ -149,8 +150,19 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
-  public void granted(ClaimResult grant) {
-    live = new LiveObject(grant, tenancy.nanoTime());
+  /** The claim is committed. If the lease was inherited, the object has been running already. */
+  public void claimWon(ClaimResult grant) {
+    hasWonClaim = true;
+    if (isGranted()) {
+      advance();
+    } else {
+      granted(grant, 0);
+    }
+  }
+
+  /** No output leaves before the claim's batch is applied, or it could show an epoch not in the log. */
+  public void granted(ClaimResult grant, long claimBatch) {
+    live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = tenancy.shared.context().loop().wallMillis();
     cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
@@ -158,7 +170,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     advance();
   }
 
-  /** Gives up the lease as soon as no call is running. */
+  /** Gives up the lease as soon as its claim is committed and no call is running. */
   public void retire() {
     retiring = true;
     advance();
@@ -251,7 +263,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   /** Starts the next call, unless something has to happen first; that will call this again. */
   public void advance() {
-    if (retiring && !isBusy() && !closed) {
+    if (retiring && hasWonClaim && !isBusy() && !closed) {
       tenancy.release(this);
     }
     if (isGranted() && runner != null) {

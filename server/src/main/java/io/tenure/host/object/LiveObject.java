@@ -33,7 +33,8 @@ public final class LiveObject {
   private long lastEvent;
   private long lastBatch;
 
-  public LiveObject(ClaimResult grant, long nowNanos) {
+  public LiveObject(ClaimResult grant, long claimBatch, long nowNanos) {
+ lastBatch = claimBatch;
     epoch = grant.getLease().getEpoch();
     keys = new KeyCheck(grant.getLease());
     quarantine = Quarantine.of(grant.getLease().getStrikes(), nowNanos);

@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import java.util.function.Consumer;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Lease;
@@ -43,6 +44,16 @@ final class Leases {
     if (!rows.isEmpty()) {
       table.readAside(() -> rows.forEach(table::get));
     }
+  }
+
+  /** Reads the leases on another thread, as they are now or later. It may also never happen. */
+  void readAside(List<String> objects, Consumer<List<Lease>> then) {
+    table.readAside(
+        () ->
+            then.accept(
+                objects.stream()
+                    .map(object -> Records.parse(Lease.parser(), table.get(Rows.lease(object))))
+                    .toList()));
   }
 
   void put(String object, Lease lease) {

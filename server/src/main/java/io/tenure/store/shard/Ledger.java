@@ -1,5 +1,11 @@
 package io.tenure.store.shard;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
+import io.tenure.wire.Claim;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
@@ -25,10 +31,12 @@ final class Ledger {
 
   private final Table table;
   private final Leases leases;
+  private final Heirs heirs;
 
   Ledger(Table table, LongSupplier leaseCacheBytes) {
     this.table = table;
     this.tenancies = new Tenancies(table);
+    this.heirs = new Heirs(tenancies);
     this.contents = new Contents(table);
     this.keys = new KeyRecords(table);
     this.leases = new Leases(table, leaseCacheBytes);
@@ -65,13 +73,12 @@ final class Ledger {
     tenancies.renew(tenancy, batch.getNumber());
     for (Operation operation : batch.getOperationsList()) {
       String object = operation.getObject();
-      Lease lease = leases.of(object);
-      if (operation.hasCommit()) {
-        write(object, operation.getCommit(), lease);
-      } else if (operation.hasClaim()) {
-        claim(object, batch.getTenancy(), lease);
-      } else if (holds(lease, batch.getTenancy(), operation.getRelease().getEpoch())) {
-        leases.put(object, lease.toBuilder().clearTenancy().build());
+      switch (operation.getKindCase()) {
+        case COMMIT -> write(object, operation.getCommit(), leases.of(object));
+        case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
+        case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
+        case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
+        case KIND_NOT_SET -> throw new IllegalStateException("an operation of a later version");
       }
     }
     return Verdict.APPLIED;
@@ -103,10 +110,29 @@ final class Ledger {
     return lease.getTenancy() == tenancy && lease.getEpoch() == epoch;
   }
 
-  private void claim(String object, long claimant, Lease lease) {
-    if (lease.getTenancy() == claimant || tenancies.find(lease.getTenancy()) == null) {
-      leases.put(
-          object, lease.toBuilder().setTenancy(claimant).setEpoch(lease.getEpoch() + 1).build());
+  private void claim(String object, long claimant, Claim claim) {
+    Lease lease = leases.of(object);
+    if (heirs.isOrphan(lease)) {
+      TenancyRecord heir = heirs.heirTo(object);
+      if (heir != null && heir.getId() != claimant) {
+        return;
+      } else if (heir == null && claim.getWantsShare()) {
+        heirs.grant(claimant, object);
+      }
+    } else if (lease.getTenancy() != 0 && lease.getTenancy() != claimant) {
+      return;
+    }
+    leases.put(object, claimed(lease, claimant).build());
+  }
+
+  private static Lease.Builder claimed(Lease lease, long claimant) {
+    return lease.toBuilder().setTenancy(claimant).setEpoch(lease.getEpoch() + 1);
+  }
+
+  private void release(String object, long tenancy, long epoch) {
+    Lease lease = leases.of(object);
+    if (holds(lease, tenancy, epoch)) {
+      leases.put(object, lease.toBuilder().clearTenancy().build());
     }
   }
 
@@ -133,7 +159,8 @@ final class Ledger {
   ClaimResult.Builder describe(String object) {
     Lease lease = leases.committed(object);
     TenancyRecord holder = tenancies.find(lease.getTenancy());
-    return ClaimResult.newBuilder()
+    TenancyRecord heir = heirs.isOrphan(lease) ? heirs.heirTo(object) : null;
+    return ClaimResult.newBuilder().setHeir(heir == null ? "" : heir.getHost())
         .setObject(object)
         .setLease(lease.toBuilder().clearSmallState())
         .setHolder(holder == null ? "" : holder.getHost());
@@ -143,12 +170,41 @@ final class Ledger {
     return leases.committed(object);
   }
 
-  /** Has the leases that a batch claims fetched from disk while it goes through the log. */
-  void prepare(Batch batch) {
-    leases.fetchAhead(
-        batch.getOperationsList().stream()
-            .filter(Operation::hasClaim)
-            .map(Operation::getObject)
-            .toList());
+  /**
+   * Has the leases that a batch claims fetched from disk while it goes through the log. Those that
+   * its tenancy has inherited are passed on, from another thread, as the claims will leave them.
+   * The batch must not be {@linkplain #settled settled}.
+   */
+  void prepare(Batch batch, Consumer<List<ClaimResult>> onInherited) {
+    TenancyRecord claimant = tenancies.find(batch.getTenancy());
+    List<String> inShares = new ArrayList<>();
+    List<String> others = new ArrayList<>();
+    for (Operation operation : batch.getOperationsList()) {
+      if (operation.hasClaim()) {
+        String object = operation.getObject();
+        (claimant != null && Heirs.inherits(claimant, object) ? inShares : others).add(object);
+      }
+    }
+    leases.fetchAhead(others);
+    if (!inShares.isEmpty()) {
+      // Only the heir can change an orphan, so one that is read later is still as it is now.
+      Predicate<Lease> isOrphan = heirs.orphansAsOfNow();
+      leases.readAside(
+          inShares,
+          found ->
+              onInherited.accept(
+                  IntStream.range(0, found.size())
+                      .filter(i -> isOrphan.test(found.get(i)))
+                      .mapToObj(i -> inherited(inShares.get(i), found.get(i), claimant.getId()))
+                      .toList()));
+    }
+  }
+
+  private static ClaimResult inherited(String object, Lease lease, long heir) {
+    return ClaimResult.newBuilder()
+        .setObject(object)
+        .setLease(claimed(lease, heir).clearSmallState())
+        .setState(StateRows.inLease(lease))
+        .build();
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.loop.Loop;
@@ -83,8 +84,28 @@ public final class Shard implements Machine {
         host.node(), batch, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
       report(host.node(), batch, Verdict.GAP);
     } else {
-      ledger.prepare(batch);
+      ledger.prepare(batch, earlyAnswerTo(host, batch));
     }
+  }
+
+  /** Says how far this replica has got now, since the host must judge whether that is enough. */
+  private Consumer<List<ClaimResult>> earlyAnswerTo(Address host, Batch batch) {
+    long index = parts.table().appliedIndex();
+    long lastAppliedBatch = ledger.tenancies.lastBatchOf(batch.getTenancy());
+    return claims -> {
+      if (!claims.isEmpty()) {
+        BatchResult.Builder early = resultOf(batch, Verdict.INHERITED).addAllClaims(claims);
+        parts.outbox().send(host, early.setIndex(index).setLastAppliedBatch(lastAppliedBatch).build());
+      }
+    };
+  }
+
+  private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
+    return BatchResult.newBuilder()
+        .setShard(parts.group())
+        .setTenancy(batch.getTenancy())
+        .setNumber(batch.getNumber())
+        .setVerdict(verdict);
   }
 
   private void consider(Address asker, Question question) {
@@ -171,15 +192,11 @@ public final class Shard implements Machine {
 
   /**
    * Claims are answered from the leases as they are now, so that a resent batch gets its answer
-   * too. A host does nothing more with an object until it has that answer.
+   * too. A host does not release or claim an object until it has that answer.
    */
   private void report(String host, Batch batch, Verdict verdict) {
-    BatchResult.Builder result =
-        BatchResult.newBuilder()
-            .setShard(parts.group())
-            .setTenancy(batch.getTenancy())
-            .setNumber(batch.getNumber())
-            .setVerdict(verdict)
+    TenancyRecord tenancy = ledger.tenancies.find(batch.getTenancy());
+    BatchResult.Builder result = resultOf(batch, verdict).setHoldsShares(tenancy != null && !tenancy.getShares().isEmpty())
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setLeaderNanos(loop.nanoTime());
@@ -198,11 +215,15 @@ public final class Shard implements Machine {
     if (won && outcome.getLease().getSequence() > 0) {
       outcome.setState(StateRows.inLease(ledger.lease(object)));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
-      Contested contested =
-          Contested.newBuilder().setShard(parts.group()).setObject(object).build();
-      parts.outbox().send(Address.host(outcome.getHolder()), contested);
+      contest(outcome.getHolder(), Contested.newBuilder().setObject(object));
+    } else if (!outcome.getHeir().isEmpty()) {
+      contest(outcome.getHeir(), Contested.newBuilder().setObject(object).setIsShare(true));
     }
     return outcome;
+  }
+
+  private void contest(String host, Contested.Builder contested) {
+    parts.outbox().send(Address.host(host), contested.setShard(parts.group()).build());
   }
 
   @Override

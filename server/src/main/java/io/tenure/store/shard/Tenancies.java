@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.OpenTenancy;
@@ -31,6 +32,10 @@ final class Tenancies {
   void renew(TenancyRecord tenancy, long batch) {
     alive.put(tenancy.getId(), tenancy.toBuilder().setLastBatch(batch).build());
   }
+
+  void setShares(long id, ByteString shares) {
+ alive.put(id, alive.get(id).toBuilder().setShares(shares).build());
+}
 
   /** Frees all of a tenancy's leases at once, unless a batch after this one has renewed it. */
   void end(long id, long lastBatch) {

@@ -1,0 +1,75 @@
+package io.tenure.host.lease;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.commit.CommitStream;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Shares;
+import java.time.Duration;
+import java.util.BitSet;
+
+/**
+ * A tenancy's side of leases by share. The shard makes it the heir to shares of a lost host's
+ * leases, and then answers its claims of those before they are committed. This class decides
+ * whether such an early answer may be believed, and when to give the shares up.
+ */
+final class Inheritance {
+  /** A failover is over by then, and a share only delays the host that the objects return to. */
+  private static final long UNUSED_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final CommitStream stream;
+
+  /** Shares that another host has claimed from. Taking one again could starve that host. */
+  private final BitSet contested = new BitSet();
+
+  private boolean holdsShares;
+  private long usedNanos;
+  private long giveUpBatch;
+
+  Inheritance(CommitStream stream) {
+    this.stream = stream;
+  }
+
+  boolean wantsShareOf(String object) {
+    return !contested.get(Shares.of(object));
+  }
+
+  /**
+   * The answer may come from a deposed leader. It is as good as any if that leader has applied
+   * every batch that we know to be applied, and every one in which we gave up a share.
+   */
+  boolean accepts(BatchResult early, long nowNanos) {
+    usedNanos = nowNanos;
+    return early.getLastAppliedBatch() >= Math.max(stream.lastApplied(), giveUpBatch);
+  }
+
+  /** To be called with the result of each batch. */
+  void applied(BatchResult result, long nowNanos) {
+    if (!holdsShares) {
+      usedNanos = nowNanos;
+    }
+    holdsShares = result.getHoldsShares();
+    if (holdsShares && nowNanos - usedNanos > UNUSED_NANOS) {
+      usedNanos = nowNanos;
+      contested.clear();
+      var all = new BitSet();
+      all.set(0, Shares.COUNT);
+      giveUp(all);
+    }
+  }
+
+  /** Another host is waiting for one of the leases that this name's share covers. */
+  void contest(String object) {
+    if (wantsShareOf(object)) {
+      var share = new BitSet();
+      share.set(Shares.of(object));
+      contested.or(share);
+      giveUp(share);
+    }
+  }
+
+  private void giveUp(BitSet shares) {
+    ByteString bits = ByteString.copyFrom(shares.toByteArray());
+    giveUpBatch = stream.add(Operation.newBuilder().setGiveUpShares(bits).build());
+  }
+}
