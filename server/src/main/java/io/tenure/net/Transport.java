@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.tenure.flow.Limiter;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
@@ -23,7 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ public final class Transport {
 
   private final NodeInfo self;
   private final EventLoop loop;
+  private final Handshakes handshakes;
   private final ToLongFunction<String> delayNanosByRegion;
   private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
@@ -75,7 +77,13 @@ public final class Transport {
     this.ticksWhenUnused = ticksWhenUnused;
     this.self = self;
     this.loop = loop;
+    this.handshakes = new Handshakes(self.getId(), tally);
     this.delayNanosByRegion = delayNanosByRegion;
+  }
+
+  /** Every link then needs mutual TLS. Call it before this node listens or dials. */
+  public void requireTls(Supplier<NodeCredentials> credentials) {
+    handshakes.requireTls(credentials, loop);
   }
 
   public void listen(InetSocketAddress address) {
@@ -103,14 +111,23 @@ public final class Transport {
       }
 
       @Override
-      public boolean isBackedUp(Address to) {
-        Link link = links.get(to.node());
-        return link != null
-            ? link.queuedBytes() > BACKED_UP_BYTES
-            : receivers.get(to.mailbox()) instanceof Mailbox mailbox
-                && mailbox.waitingBytes() > BACKED_UP_BYTES;
+      public boolean hasRoomFor(Address to, int messageBytes) {
+        return messageBytes <= Limiter.SMALL_BYTES || !isBackedUp(to);
       }
     };
+  }
+
+  private boolean isBackedUp(Address to) {
+    Link link = links.get(to.node());
+    if (link == null) {
+      return receivers.get(to.mailbox()) instanceof Mailbox mailbox && mailbox.isBackedUp();
+    }
+    return link.queuedBytes() > BACKED_UP_BYTES
+        || (link.queuedBytes() > Limiter.SMALL_BYTES && queuedBytes() > MAX_QUEUED_BYTES / 2);
+  }
+
+  private long queuedBytes() {
+    return links.values().stream().mapToLong(Link::queuedBytes).sum();
   }
 
   /**
@@ -146,7 +163,7 @@ public final class Transport {
 
   /** Each link is bounded, but there may be hundreds. The one that is furthest behind goes. */
   void trimLinks() {
-    if (links.values().stream().mapToLong(Link::queuedBytes).sum() > MAX_QUEUED_BYTES) {
+    if (queuedBytes() > MAX_QUEUED_BYTES) {
       links.values().stream()
           .max(Comparator.comparingLong(Link::queuedBytes))
           .orElseThrow()
@@ -177,11 +194,14 @@ public final class Transport {
         .channelFactory(Sockets::newChannel)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
-        .handler(pipeline(met::complete))
+        .handler(pipeline(met))
         .connect(Sockets.parse(address))
-        .channel()
-        .closeFuture()
-        .addListener(_ -> met.cancel(false));
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                met.completeExceptionally(connected.cause());
+              }
+            });
     return met;
   }
 
@@ -193,7 +213,12 @@ public final class Transport {
   }
 
   Hello hello() {
-    return Hello.newBuilder().setNode(self).setCluster(cluster).setProcess(process).build();
+    return Hello.newBuilder()
+        .setNode(self)
+        .setCluster(cluster)
+        .setProcess(process)
+        .setPreface(handshakes.preface().line())
+        .build();
   }
 
   /** Whether it is another node of this cluster, or may become one. */
@@ -258,13 +283,15 @@ public final class Transport {
     return link != null ? link : links.computeIfAbsent(peer, _ -> new Link(this, peer, loop));
   }
 
-  private ChannelInitializer<Channel> pipeline(Consumer<NodeInfo> met) {
+  /** The future is null for a connection that the peer dials. */
+  ChannelInitializer<Channel> pipeline(CompletableFuture<NodeInfo> met) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        handshakes.install(channel, met);
         channel
             .pipeline()
-            .addLast(new FrameDecoder(met == null), new Connection(Transport.this, met));
+            .addLast(new Connection(Transport.this, met == null ? null : met::complete));
       }
     };
   }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
 import io.tenure.wire.Role;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,25 +28,22 @@ class RelayTest {
   }
 
   @Test
-  void aRelayDies_nothingMovesAndChangesStillReachEveryNode() {
-    ClusterMap before = cluster.newest().map();
+  void aRelayDies_nobodyElseIsTakenForDeadAndChangesStillReachEveryNode() {
+    SimNode relay = busiestStore().node;
 
-    busiestEdge().node.kill();
-    world.runFor(15_000);
+    relay.kill();
 
-    assertThat(cluster.newest().map().getGroupsList()).isEqualTo(before.getGroupsList());
+    assertOthersKeepTheirDuties(relay.id(), 15_000);
     assertNewcomerIsKnownEverywhere();
   }
 
   @Test
-  void aRelayAnswersButReachesNoCoordinator_nothingMoves() {
-    ClusterMap before = cluster.newest().map();
-    String relay = busiestEdge().node.id();
+  void aRelayAnswersButReachesNoCoordinator_nobodyElseIsTakenForDead() {
+    String relay = busiestStore().node.id();
 
     cluster.network.drops = (from, to) -> from.equals(relay) && to.contains("coordinator");
-    world.runFor(40_000);
 
-    assertThat(cluster.newest().map()).isEqualTo(before);
+    assertOthersKeepTheirDuties(relay, 40_000);
   }
 
   @Test
@@ -116,14 +116,33 @@ class RelayTest {
     assertThat(cluster.refusals).isNotEmpty().allMatch(why -> why.contains("belongs to a node in"));
   }
 
+  /** The relay is a store, so its own replicas move. Whoever is taken for dead loses every duty. */
+  private void assertOthersKeepTheirDuties(String relay, int millis) {
+    Set<String> others = nodesWithDuties();
+    others.remove(relay);
+    for (int passed = 0; passed < millis; passed += 100) {
+      world.runFor(100);
+      assertThat(nodesWithDuties()).containsAll(others);
+    }
+  }
+
+  private Set<String> nodesWithDuties() {
+    Set<String> nodes = new HashSet<>();
+    for (Group group : cluster.newest().map().getGroupsList()) {
+      nodes.addAll(group.getMembersList());
+      nodes.addAll(group.getHostsList());
+    }
+    return nodes;
+  }
+
   private void assertNewcomerIsKnownEverywhere() {
     assertThat(cluster.welcomeMillis()).isLessThan(5000);
   }
 
-  /** An idle edge has no peers but its relay, unless it is one. */
-  private ScaleProcess busiestEdge() {
-    List<ScaleProcess> edges = cluster.alive(Role.EDGE);
-    ScaleProcess busiest = edges.stream().max(comparingInt(this::peersOf)).orElseThrow();
+  /** Relays are stores. */
+  private ScaleProcess busiestStore() {
+    List<ScaleProcess> stores = cluster.alive(Role.STORE);
+    ScaleProcess busiest = stores.stream().max(comparingInt(this::peersOf)).orElseThrow();
     assertThat(peersOf(busiest)).isGreaterThan(5);
     return busiest;
   }
