@@ -1,10 +1,10 @@
 package io.tenure.cluster;
 
-import io.tenure.wire.Shares;
 import static java.util.Comparator.comparing;
 
 import io.tenure.wire.Group;
 import io.tenure.wire.Hashes;
+import io.tenure.wire.Shares;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,8 +46,8 @@ public final class Crew {
 
   /**
    * The host that should own the object if only some are usable. The objects of one that is not are
-   * spread evenly over its ring, spares included, and go further only if the whole ring is out. They go a
-   * {@linkplain Shares share} at a time, so that each share has one heir.
+   * spread evenly over its ring, spares included, and go further only if the whole ring is out.
+   * They go a {@linkplain Shares share} at a time, so that each share has one heir.
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
     long shareHash = Hashes.mix(Shares.of(object) + 1L);

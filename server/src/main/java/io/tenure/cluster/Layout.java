@@ -11,6 +11,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ public final class Layout {
   public static final int UNKNOWN_DISTANCE = Integer.MAX_VALUE;
 
   private final ClusterMap map;
+  private final Timeouts timeouts;
   private final Map<String, NodeInfo> nodes = new HashMap<>();
   private final Map<Integer, Group> groups = new HashMap<>();
   private final Map<List<String>, Integer> distances = new HashMap<>();
@@ -40,6 +42,7 @@ public final class Layout {
 
   public Layout(ClusterMap map) {
     this.map = map;
+    this.timeouts = Timeouts.of(map);
     for (NodeInfo node : map.getNodesList()) {
       nodes.put(node.getId(), node);
       nodesByRegion.computeIfAbsent(node.getRegion(), _ -> new ArrayList<>()).add(node);
@@ -62,6 +65,10 @@ public final class Layout {
 
   public ClusterMap map() {
     return map;
+  }
+
+  public Timeouts timeouts() {
+    return timeouts;
   }
 
   public Optional<NodeInfo> node(String id) {

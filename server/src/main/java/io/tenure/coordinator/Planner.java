@@ -59,6 +59,7 @@ public final class Planner {
   /** Returns the present map itself if it is still right. */
   ClusterMap plan(ClusterMap present, Census census) {
     ClusterMap.Builder map = present.toBuilder();
+    map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     noteNodes(map, census);
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);

@@ -128,8 +128,7 @@ public final class Host implements Receiver {
       case BatchResult result -> residenceOf(result.getShard()).receive(result);
       case ClaimAhead claim -> residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
-      case Contested contested ->
-          residenceOf(contested.getShard()).contested(contested);
+      case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case Answer answer -> shared.asker().answered(answer);
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->

@@ -47,7 +47,7 @@ public record HostContext(
         new Pressure(Duration.ofMillis(400)),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
- context.meters().counter("tenure.host.claims.inherited"),
+        context.meters().counter("tenure.host.claims.inherited"),
         context.meters().counter("tenure.host.commits"),
         context.meters().counter("tenure.host.loads"),
         context.meters().counter("tenure.host.hibernations"),

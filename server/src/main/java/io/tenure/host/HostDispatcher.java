@@ -5,9 +5,9 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Contested;
-import io.tenure.wire.Shares;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
+import io.tenure.wire.Shares;
 import java.util.List;
 
 /**

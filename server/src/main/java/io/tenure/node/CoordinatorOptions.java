@@ -3,6 +3,7 @@ package io.tenure.node;
 import static io.tenure.node.NodeOptions.require;
 
 import io.tenure.coordinator.Policy;
+import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -34,8 +35,15 @@ final class CoordinatorOptions {
           "Coordinator: replace a node that is silent so long. Default: ${DEFAULT-VALUE}.")
   Duration repairAfter;
 
+  @Option(
+      names = "--failure-timeout",
+      description =
+          "Coordinator: a host that is silent for so long loses its objects, and the other timers follow"
+              + " from it. Distant regions lengthen it. From 500ms to 3s. Default: 1500ms.")
+  Duration failureTimeout = Timeouts.DEFAULT_SETTING;
+
   Policy policy() {
-    return new Policy(initialStores, partitions(), shardsPerStore, repairAfter);
+    return new Policy(initialStores, partitions(), shardsPerStore, repairAfter, failureTimeout);
   }
 
   /** More of them create names faster, and each is one more peer for every host and edge. */
@@ -46,5 +54,9 @@ final class CoordinatorOptions {
   void check() {
     require(partitions() > 0, "--partitions must be positive");
     require(shardsPerStore > 0, "--shards-per-store must be positive");
+    require(
+        failureTimeout.compareTo(Timeouts.SHORTEST_SETTING) >= 0
+            && failureTimeout.compareTo(Timeouts.LONGEST_SETTING) <= 0,
+        "--failure-timeout must be from 500ms to 3s");
   }
 }

@@ -15,6 +15,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Report;
+import io.tenure.wire.Timeouts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -62,6 +63,7 @@ final class ReplicaRoles {
         map.getGroupsList().stream()
             .filter(group -> group.getKind() == Group.Kind.SHARD && holds(group))
             .count();
+    Timeouts timeouts = Timeouts.of(map);
     leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
     for (Group group : map.getGroupsList()) {
       int id = group.getId();
@@ -74,7 +76,8 @@ final class ReplicaRoles {
                 group.getFounded(),
                 group.getRevision(),
                 group.getLearnersList(),
-                ReplicaNumbers.of(group));
+                ReplicaNumbers.of(group),
+                timeouts);
         transport.register(
             Address.replica(options.id, id), replicas.ensure(placement, machinesFor(group, map)));
       }

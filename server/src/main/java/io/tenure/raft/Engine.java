@@ -44,6 +44,7 @@ public final class Engine implements AutoCloseable {
   public final FailureLatch latch;
   public final RaftCalls calls;
   public final RaftNode raft;
+  final long electionNanos;
   final LogMatching matching;
   final GroupCommit syncs;
   public final LogRetention retention;
@@ -54,7 +55,8 @@ public final class Engine implements AutoCloseable {
   private RaftLog log;
   private Applier applier;
 
-  Engine(ReplicaContext context, FailureLatch latch, long firstCallId) {
+  Engine(ReplicaContext context, FailureLatch latch, long electionNanos, long firstCallId) {
+    this.electionNanos = electionNanos;
     this.context = context;
     this.latch = latch;
     this.raft = new RaftNode(context.self(), context.group(), this::term);
@@ -91,7 +93,7 @@ public final class Engine implements AutoCloseable {
     schedule.stagger(context.group(), members.indexOf(context.self()));
     applier = new Applier(context, latch, raft, schedule, retention, log.getFirstLogIndex());
 
-    Tuning tuning = new Tuning(calls);
+    Tuning tuning = new Tuning(calls, electionNanos);
     tuning.setFsm(applier);
     tuning.setSnapshotUri(checkpoints.toString());
     tuning.setServiceFactory(new Storage());

@@ -41,7 +41,7 @@ final class LeaderDuties {
     this.self = engine.context.self();
     this.term = engine.term();
     this.peers = new PeerAnswers(self, term, engine.raft.lastApplied(), nowNanos);
-    this.checkQuorum = new CheckQuorum(self.node(), nowNanos);
+    this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;

@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.wire.Timeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
  * @param learners are sent the log too, but are not voters and count for nothing
  * @param numbers by node, the number of its replica, which is part of its {@link ReplicaId}. A
  *     founder may be left out.
+ * @param timeouts a replica goes by those that it started with
  */
 public record Placement(
     int group,
@@ -21,7 +23,8 @@ public record Placement(
     boolean founded,
     long revision,
     List<String> learners,
-    Map<String, Integer> numbers) {
+    Map<String, Integer> numbers,
+    Timeouts timeouts) {
   public Placement {
     members = List.copyOf(members);
     learners = List.copyOf(learners);
@@ -30,7 +33,7 @@ public record Placement(
 
   /** A group that still has its founders, and no learners. */
   public Placement(int group, List<String> members, boolean founded, long revision) {
-    this(group, members, founded, revision, List.of(), Map.of());
+    this(group, members, founded, revision, List.of(), Map.of(), Timeouts.DEFAULT);
   }
 
   ReplicaId replicaOn(String node) {
@@ -60,6 +63,7 @@ public record Placement(
         founded || other.founded,
         newer.revision,
         newer.learners,
-        newer.numbers);
+        newer.numbers,
+        other.timeouts);
   }
 }

@@ -132,7 +132,8 @@ final class Replica {
     FailureLatch latch = new FailureLatch(cause -> loop.execute(() -> recover(cause)));
     startedNanos = loop.nanoTime();
     try {
-      engine = new Engine(context, latch, nonces.nextLong());
+      engine =
+          new Engine(context, latch, placement.get().timeouts().electionNanos(), nonces.nextLong());
       engine.start(placement.get().wantedVoters());
       failedStarts = 0;
       member = new RunningReplica(engine, placement::get, nonces.nextLong());

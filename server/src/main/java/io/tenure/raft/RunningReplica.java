@@ -1,6 +1,5 @@
 package io.tenure.raft;
 
-import io.tenure.raft.election.ElectionTimer;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
@@ -87,8 +86,7 @@ final class RunningReplica {
       lead(now);
     }
     boolean electionIsNear =
-        voter != null
-            && voter.quietNanos() + SLOW_TICK_NANOS > ElectionTimer.ELECTION_TIMEOUT.toNanos();
+        voter != null && voter.quietNanos() + SLOW_TICK_NANOS > engine.electionNanos;
     return electionIsNear ? FAST_TICK_NANOS : SLOW_TICK_NANOS;
   }
 

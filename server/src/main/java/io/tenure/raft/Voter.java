@@ -45,7 +45,7 @@ final class Voter {
     this.gate = gate;
     this.placement = placement;
     this.self = engine.context.shared().node();
-    this.electionTimer = new ElectionTimer(rank(self) == 0, now());
+    this.electionTimer = new ElectionTimer(engine.electionNanos, rank(self) == 0, now());
     this.appliedNanos = now();
   }
 

@@ -3,7 +3,7 @@ package io.tenure.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.raft.api.Log;
-import io.tenure.raft.election.ElectionTimer;
+import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,7 @@ class ElectionTest extends GroupTestBase {
 
     Log log = group.notebook(group.awaitLeader("b", "c")).parts.log();
 
-    long margin = ElectionTimer.ELECTION_TIMEOUT.toNanos() / 2;
+    long margin = Timeouts.DEFAULT.electionNanos() / 2;
     assertThat(log.lastArrivalNanos(System.nanoTime())).isBetween(sentNanos, stoppedNanos + margin);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.store.kv.Folders;
 import io.tenure.store.kv.RocksTable;
 import io.tenure.wire.Address;
+import io.tenure.wire.Timeouts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,7 +103,7 @@ final class Group implements AutoCloseable {
   private Placement numbered(List<String> members, long revision, List<String> learners) {
     Stream.concat(members.stream(), learners.stream())
         .forEach(node -> numbers.computeIfAbsent(node, _ -> ++lastNumber));
-    return new Placement(id, members, true, revision, learners, numbers);
+    return new Placement(id, members, true, revision, learners, numbers, Timeouts.DEFAULT);
   }
 
   void tell(String... names) {

@@ -1,12 +1,12 @@
 package io.tenure.edge.routing;
 
+import io.tenure.wire.Timeouts;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** Whether one host seems to be running. A host that is talking anyway is never pinged. */
 final class HostFailureDetector {
-  private static final long QUIET_WITH_CALLS_NANOS = Duration.ofMillis(400).toNanos();
   private static final long QUIET_WITH_ROOMS_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long PING_TIMEOUT_NANOS = Duration.ofMillis(650).toNanos();
   private static final long PING_OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long BLINK_NANOS = Duration.ofMillis(500).toNanos();
   private static final long PING_WHILE_DOWN_NANOS = Duration.ofMillis(300).toNanos();
@@ -23,6 +23,7 @@ final class HostFailureDetector {
     }
   }
 
+  private final Supplier<Timeouts> timeouts;
   private long heardNanos;
 
   /** When it was last heard, or last had no reason to speak. */
@@ -38,7 +39,8 @@ final class HostFailureDetector {
   private boolean stopping;
   private boolean crowded;
 
-  HostFailureDetector(long nowNanos) {
+  HostFailureDetector(Supplier<Timeouts> timeouts, long nowNanos) {
+    this.timeouts = timeouts;
     heardNanos = nowNanos - DOUBT_AGAIN_NANOS;
     pingedNanos = heardNanos;
     quietSinceNanos = nowNanos;
@@ -88,7 +90,7 @@ final class HostFailureDetector {
 
   /** It is working through a queue, so a call that it has not answered is late rather than lost. */
   boolean isBehind(long nowNanos) {
-    return crowded && nowNanos - heardNanos < QUIET_WITH_CALLS_NANOS;
+    return crowded && nowNanos - heardNanos < timeouts.get().quietNanos();
   }
 
   /** The next tick pings it, unless it has just been heard or has lately been pinged. */
@@ -107,7 +109,7 @@ final class HostFailureDetector {
   /** Returns whether to ping now. */
   boolean tick(long nowNanos, boolean hasCalls, boolean hasRooms, Pauses pauses) {
     // As of the last tick, since the lane has read its sockets since. It may have stalled itself.
-    if (pinged && lastTickNanos - pingedNanos > PING_TIMEOUT_NANOS) {
+    if (pinged && lastTickNanos - pingedNanos > timeouts.get().pingNanos()) {
       markDown(nowNanos);
       fellSilent = true;
     }
@@ -125,10 +127,10 @@ final class HostFailureDetector {
   }
 
   private boolean isDue(long nowNanos, boolean hasCalls, Pauses pauses) {
-    long quietNanos = hasCalls ? QUIET_WITH_CALLS_NANOS : pauses.withRoomsNanos();
+    long quietNanos = hasCalls ? timeouts.get().quietNanos() : pauses.withRoomsNanos();
     boolean isInDoubt =
         doubted
-            && nowNanos - heardNanos > QUIET_WITH_CALLS_NANOS
+            && nowNanos - heardNanos > timeouts.get().quietNanos()
             && nowNanos - pingedNanos >= DOUBT_AGAIN_NANOS;
     return !pinged && (isInDoubt || nowNanos - quietSinceNanos > quietNanos);
   }

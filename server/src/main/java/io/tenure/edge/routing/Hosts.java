@@ -286,7 +286,7 @@ public final class Hosts {
         host,
         _ ->
             new Peer(
-                new HostFailureDetector(context.nanoTime()),
+                new HostFailureDetector(() -> context.layout().timeouts(), context.nanoTime()),
                 new LinkedHashMap<>(),
                 new LinkedHashMap<>()));
   }

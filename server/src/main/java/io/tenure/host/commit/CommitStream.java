@@ -19,7 +19,6 @@ public final class CommitStream {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
   static final int WINDOW_BYTES = 8 << 20;
-  private static final long RENEW_NANOS = Duration.ofMillis(350).toNanos();
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
@@ -51,7 +50,7 @@ public final class CommitStream {
     this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
     this.batchClock = new BatchClock(context.nanoTime());
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
-    this.lastSealedNanos = context.nanoTime() - RENEW_NANOS;
+    this.lastSealedNanos = context.nanoTime() - context.layout().timeouts().renewalNanos();
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
   }
 
@@ -119,7 +118,9 @@ public final class CommitStream {
   public void tick(boolean renew) {
     long nowNanos = context.nanoTime();
     // Renewals that queue behind an unanswered one would be stale by the time they were applied.
-    if (renew && nowNanos - lastSealedNanos >= RENEW_NANOS && unansweredNanos() < RESEND_NANOS) {
+    if (renew
+        && nowNanos - lastSealedNanos >= context.layout().timeouts().renewalNanos()
+        && unansweredNanos() < RESEND_NANOS) {
       seal();
     }
     if (inFlight.isEmpty()) {

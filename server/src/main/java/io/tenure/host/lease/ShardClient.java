@@ -1,6 +1,5 @@
 package io.tenure.host.lease;
 
-import io.tenure.wire.Contested;
 import io.tenure.cluster.Crew;
 import io.tenure.host.HostContext;
 import io.tenure.host.Replies;
@@ -9,11 +8,13 @@ import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Contested;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Suspended;
+import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,12 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardClient {
   private static final Logger log = LoggerFactory.getLogger(ShardClient.class);
-
-  /**
-   * Longer than most elections, so that one does not scatter new objects over standbys, and short
-   * enough to have passed by the time the shard ends the tenancy and edges look for a new host.
-   */
-  private static final long UNREACHABLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
   private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -149,8 +144,8 @@ public final class ShardClient {
 
   private boolean isUnreachable() {
     return tenancy != null
-        ? tenancy.stream.unansweredNanos() > UNREACHABLE_NANOS
-        : opening && nanoTime() - openingSinceNanos > UNREACHABLE_NANOS;
+        ? tenancy.stream.unansweredNanos() > timeouts().shardUnreachableNanos()
+        : opening && nanoTime() - openingSinceNanos > timeouts().shardUnreachableNanos();
   }
 
   private void open() {
@@ -163,15 +158,15 @@ public final class ShardClient {
       // A standby is mostly called on because home has gone, and the leader that it knew with it.
       shared.asker().leaders().doubt(shard);
     }
-    OpenTenancy.Builder terms =
-        OpenTenancy.newBuilder().setLengthMillis((int) TenancyClock.LENGTH.toMillis());
+    long lengthMillis = Duration.ofNanos(timeouts().tenancyNanos()).toMillis();
+    OpenTenancy terms = OpenTenancy.newBuilder().setLengthMillis((int) lengthMillis).build();
     Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
-    shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy()));
+    shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy(), terms));
   }
 
-  private void opened(long id) {
+  private void opened(long id, OpenTenancy terms) {
     opening = false;
-    tenancy = new Tenancy(shared, shard, id);
+    tenancy = new Tenancy(shared, shard, id, terms);
     sweep = new IdleSweep(tenancy);
     rebalancer = new Rebalancer(tenancy, crew());
     tenancy.nextBatch();
@@ -221,7 +216,7 @@ public final class ShardClient {
       tenancy.inheritance.contest(contested.getObject());
     } else if (activation != null
         && activation.isGranted()
-        && nanoTime() - activation.lastUsedNanos() > UNREACHABLE_NANOS) {
+        && nanoTime() - activation.lastUsedNanos() > timeouts().shardUnreachableNanos()) {
       activation.retire();
     }
   }
@@ -301,6 +296,10 @@ public final class ShardClient {
         shared.context().outbox().send(edge, warning);
       }
     }
+  }
+
+  private Timeouts timeouts() {
+    return shared.context().layout().timeouts();
   }
 
   private long nanoTime() {

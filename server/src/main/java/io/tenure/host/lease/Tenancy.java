@@ -16,6 +16,7 @@ import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.KeyClock;
+import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Release;
@@ -55,12 +56,12 @@ public final class Tenancy {
 
   private BatchResult lastResult = BatchResult.getDefaultInstance();
 
-  Tenancy(HostContext shared, int shard, long id) {
+  Tenancy(HostContext shared, int shard, long id, OpenTenancy terms) {
     this.shared = shared;
     this.shard = shard;
     this.id = id;
     this.activations = new Activations(shared.context().random().nextLong());
-    this.clock = new TenancyClock(nanoTime());
+    this.clock = new TenancyClock(terms, nanoTime());
     this.stream = new CommitStream(shared, shard, id);
     this.inheritance = new Inheritance(stream);
     this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
@@ -112,7 +113,10 @@ public final class Tenancy {
     stream.add(
         Operation.newBuilder()
             .setObject(object)
-            .setClaim(Claim.newBuilder().setContests(contests).setWantsShare(inheritance.wantsShareOf(object)))
+            .setClaim(
+                Claim.newBuilder()
+                    .setContests(contests)
+                    .setWantsShare(inheritance.wantsShareOf(object)))
             .build());
   }
 

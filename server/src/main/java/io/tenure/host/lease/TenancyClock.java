@@ -1,5 +1,6 @@
 package io.tenure.host.lease;
 
+import io.tenure.wire.OpenTenancy;
 import java.time.Duration;
 
 /**
@@ -10,19 +11,18 @@ import java.time.Duration;
  * the host stops before any replica would end the tenancy.
  */
 final class TenancyClock {
-  static final Duration LENGTH = Duration.ofMillis(2500);
-
-  private static final long RELIED_ON_NANOS = LENGTH.toNanos() * 9 / 10;
+  private final long reliedOnNanos;
 
   private volatile long validUntilNanos;
 
   /** Starts out run down: a tenancy is of no use until a batch has renewed it. */
-  TenancyClock(long nowNanos) {
+  TenancyClock(OpenTenancy terms, long nowNanos) {
+    reliedOnNanos = Duration.ofMillis(terms.getLengthMillis()).toNanos() * 9 / 10;
     validUntilNanos = nowNanos;
   }
 
   void renewed(long firstSentNanos) {
-    validUntilNanos = firstSentNanos + RELIED_ON_NANOS;
+    validUntilNanos = firstSentNanos + reliedOnNanos;
   }
 
   void runDown(long nowNanos) {

@@ -160,7 +160,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
-  /** No output leaves before the claim's batch is applied, or it could show an epoch not in the log. */
+  /**
+   * No output leaves before the claim's batch is applied, or it could show an epoch not in the log.
+   */
   public void granted(ClaimResult grant, long claimBatch) {
     live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
     // The newest key says about when the object was last written, on whichever host.

@@ -34,7 +34,7 @@ public final class LiveObject {
   private long lastBatch;
 
   public LiveObject(ClaimResult grant, long claimBatch, long nowNanos) {
- lastBatch = claimBatch;
+    lastBatch = claimBatch;
     epoch = grant.getLease().getEpoch();
     keys = new KeyCheck(grant.getLease());
     quarantine = Quarantine.of(grant.getLease().getStrikes(), nowNanos);

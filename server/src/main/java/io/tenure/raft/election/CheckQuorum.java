@@ -16,16 +16,18 @@ public final class CheckQuorum {
    * Followers that miss their leader elect another without waiting for this. It only ends a leader
    * that is heard and cannot hear, so it can afford to outlast a stalled thread or lost packets.
    */
-  private static final long TIMEOUT_NANOS = 3 * ElectionTimer.ELECTION_TIMEOUT.toNanos();
-
-  private static final long STALL_NANOS = ElectionTimer.ELECTION_TIMEOUT.toNanos() * 3 / 4;
+  private static final int ELECTION_TIMEOUTS = 3;
 
   private final String self;
+  private final long timeoutNanos;
+  private final long stallNanos;
   private final Map<String, Long> heardNanos = new HashMap<>();
   private long listeningSinceNanos;
   private long tickedNanos;
 
-  public CheckQuorum(String self, long electedNanos) {
+  public CheckQuorum(String self, long electionNanos, long electedNanos) {
+    this.timeoutNanos = ELECTION_TIMEOUTS * electionNanos;
+    this.stallNanos = timeoutNanos / 4;
     this.self = self;
     this.listeningSinceNanos = electedNanos;
     this.tickedNanos = electedNanos;
@@ -33,7 +35,7 @@ public final class CheckQuorum {
 
   /** After a late tick the silence may be our own, with the answers still waiting to be read. */
   public void tick(long nowNanos) {
-    if (nowNanos - tickedNanos > STALL_NANOS) {
+    if (nowNanos - tickedNanos > stallNanos) {
       heardNanos.clear();
       listeningSinceNanos = nowNanos;
     }
@@ -51,7 +53,7 @@ public final class CheckQuorum {
             .filter(voter -> !voter.equals(self))
             .filter(
                 voter ->
-                    nowNanos - heardNanos.getOrDefault(voter, listeningSinceNanos) > TIMEOUT_NANOS)
+                    nowNanos - heardNanos.getOrDefault(voter, listeningSinceNanos) > timeoutNanos)
             .count();
     return silent > 0 && 2 * silent >= voters.size();
   }

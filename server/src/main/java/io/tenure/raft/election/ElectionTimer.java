@@ -1,7 +1,5 @@
 package io.tenure.raft.election;
 
-import java.time.Duration;
-
 /**
  * Decides when a replica asks for pre-votes and when it stands, so that two seldom stand at once.
  *
@@ -10,28 +8,31 @@ import java.time.Duration;
  * Only speed depends on this, never safety. It does no I/O and reads no clock.
  */
 public final class ElectionTimer {
-  public static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
-  private static final long TIMEOUT_NANOS = ELECTION_TIMEOUT.toNanos();
-  private static final long PER_RANK_NANOS = Duration.ofMillis(100).toNanos();
-
   /** A rank whose turn comes a whole time-out after the first. */
-  public static final int LAST_RANK = (int) (TIMEOUT_NANOS / PER_RANK_NANOS);
+  public static final int LAST_RANK = 10;
 
-  private static final long ASK_EVERY_NANOS = Duration.ofMillis(200).toNanos();
+  private final long timeoutNanos;
+  private final long perRankNanos;
+  private final long askEveryNanos;
 
   /** Enough for the asker's pre-vote to return and its request for a vote to arrive. */
-  private static final long HOLD_NANOS = Duration.ofMillis(600).toNanos();
+  private final long holdNanos;
 
   /** An asker that can send but not receive asks for ever, and must not hold others for ever. */
-  private static final long HOLD_AT_MOST_EVERY_NANOS = 3 * HOLD_NANOS;
+  private final long holdAtMostEveryNanos;
 
   private long quietSinceNanos;
   private long askedAtNanos;
   private long heldAtNanos;
 
   /** Home asks at once. If there is a leader already, the answer is no and nothing is disturbed. */
-  public ElectionTimer(boolean isHome, long nowNanos) {
-    quietSinceNanos = isHome ? nowNanos - TIMEOUT_NANOS : nowNanos;
+  public ElectionTimer(long timeoutNanos, boolean isHome, long nowNanos) {
+    this.timeoutNanos = timeoutNanos;
+    this.perRankNanos = timeoutNanos / LAST_RANK;
+    this.askEveryNanos = timeoutNanos / 5;
+    this.holdNanos = timeoutNanos * 3 / 5;
+    this.holdAtMostEveryNanos = 3 * holdNanos;
+    quietSinceNanos = isHome ? nowNanos - timeoutNanos : nowNanos;
     forgetElection(nowNanos);
   }
 
@@ -43,8 +44,8 @@ public final class ElectionTimer {
 
   /** It granted a pre-vote. If both had asked, only the one that ranks lower gives way. */
   public void granted(int ownRank, int askerRank, long nowNanos) {
-    boolean goesFirst = ownRank < askerRank && nowNanos - askedAtNanos < HOLD_NANOS;
-    if (!goesFirst && nowNanos - heldAtNanos >= HOLD_AT_MOST_EVERY_NANOS) {
+    boolean goesFirst = ownRank < askerRank && nowNanos - askedAtNanos < holdNanos;
+    if (!goesFirst && nowNanos - heldAtNanos >= holdAtMostEveryNanos) {
       heldAtNanos = nowNanos;
     }
   }
@@ -52,8 +53,8 @@ public final class ElectionTimer {
   /** Whether to ask for pre-votes now. If so, it counts as having asked. */
   public boolean takeTurn(int ownRank, long nowNanos) {
     boolean due =
-        quietNanos(nowNanos) >= TIMEOUT_NANOS + ownRank * PER_RANK_NANOS
-            && nowNanos - askedAtNanos >= ASK_EVERY_NANOS
+        quietNanos(nowNanos) >= timeoutNanos + ownRank * perRankNanos
+            && nowNanos - askedAtNanos >= askEveryNanos
             && mayStand(nowNanos);
     if (due) {
       askedAtNanos = nowNanos;
@@ -63,11 +64,11 @@ public final class ElectionTimer {
 
   /** Whether a pre-vote granted to this replica still counts. */
   public boolean mayStand(long nowNanos) {
-    return isLeaderless(nowNanos) && nowNanos - heldAtNanos >= HOLD_NANOS;
+    return isLeaderless(nowNanos) && nowNanos - heldAtNanos >= holdNanos;
   }
 
   public boolean isLeaderless(long nowNanos) {
-    return quietNanos(nowNanos) >= TIMEOUT_NANOS;
+    return quietNanos(nowNanos) >= timeoutNanos;
   }
 
   public long quietNanos(long nowNanos) {
@@ -75,7 +76,7 @@ public final class ElectionTimer {
   }
 
   private void forgetElection(long nowNanos) {
-    askedAtNanos = nowNanos - HOLD_AT_MOST_EVERY_NANOS;
+    askedAtNanos = nowNanos - holdAtMostEveryNanos;
     heldAtNanos = askedAtNanos;
   }
 }

@@ -8,7 +8,8 @@ import com.alipay.sofa.jraft.util.timer.Timeout;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import io.tenure.raft.election.CheckQuorum;
-import io.tenure.raft.election.ElectionTimer;
+import io.tenure.wire.Timeouts;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +60,9 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
     @Override
     public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
       return super.schedule(
-          task, Math.min(delay, unit.convert(ElectionTimer.ELECTION_TIMEOUT)), unit);
+          task,
+          Math.min(delay, unit.convert(Duration.ofNanos(Timeouts.DEFAULT.electionNanos()))),
+          unit);
     }
 
     /** All groups share it, for as long as the process lives. */

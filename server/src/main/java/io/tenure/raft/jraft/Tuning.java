@@ -3,7 +3,7 @@ package io.tenure.raft.jraft;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import io.tenure.raft.Proposals;
-import io.tenure.raft.election.ElectionTimer;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -15,9 +15,9 @@ public final class Tuning extends NodeOptions {
 
   final RaftCalls calls;
 
-  public Tuning(RaftCalls calls) {
+  public Tuning(RaftCalls calls, long electionNanos) {
     this.calls = calls;
-    setElectionTimeoutMs((int) ElectionTimer.ELECTION_TIMEOUT.toMillis());
+    setElectionTimeoutMs((int) Duration.ofNanos(electionNanos).toMillis());
     setRpcDefaultTimeout(CALL_TIMEOUT_MILLIS);
     setRpcInstallSnapshotTimeout(CALL_TIMEOUT_MILLIS);
     // Checkpoints go by size, not by time.

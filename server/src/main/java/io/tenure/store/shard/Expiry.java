@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.wire.Command;
 import io.tenure.wire.TenancyRecord;
+import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,11 +20,12 @@ import java.util.OptionalLong;
  * host sent it. So a replica always believes in a tenancy for longer than its host does. Followers
  * count too, so that a new leader need not wait out a whole tenancy again. It would if it counted
  * from applying: a busy host's last renewals are applied only after the election.
+ *
+ * <p>No host can renew during an election, so a new leader gives living hosts a period of grace. It
+ * knows which those are, because a host that gets no answers keeps asking every replica who leads.
+ * The hosts that were lost together with the last leader get none, and their objects need not wait.
  */
 final class Expiry {
-  /** Time for living hosts to find a new leader and renew, before any is taken for dead. */
-  private static final long GRACE_NANOS = SECONDS.toNanos(1);
-
   private static final long PROPOSE_AGAIN_NANOS = MILLISECONDS.toNanos(500);
   private static final long STEADY_AFTER_NANOS = SECONDS.toNanos(3);
   private static final long STEADY_GAP_NANOS = SECONDS.toNanos(1);
@@ -33,10 +35,11 @@ final class Expiry {
     long renewedNanos;
     long steadySinceNanos;
     long endProposedNanos;
+    long heardNanos;
+    long graceEndsNanos;
   }
 
   private final Map<Long, Count> counts = new HashMap<>();
-  private long graceEndsNanos;
 
   /** Notes renewals. To be called at the start, and after every entry. */
   void observe(Collection<TenancyRecord> alive, long arrivedNanos) {
@@ -44,6 +47,7 @@ final class Expiry {
       Count count = counts.get(tenancy.getId());
       if (count == null) {
         count = new Count();
+        count.graceEndsNanos = arrivedNanos;
         count.steadySinceNanos = arrivedNanos;
         count.endProposedNanos = arrivedNanos - PROPOSE_AGAIN_NANOS;
         counts.put(tenancy.getId(), count);
@@ -54,14 +58,37 @@ final class Expiry {
       }
       count.batch = tenancy.getLastBatch();
       count.renewedNanos = arrivedNanos;
+      count.heardNanos = arrivedNanos;
     }
     if (counts.size() > alive.size()) {
       counts.keySet().retainAll(alive.stream().map(TenancyRecord::getId).toList());
     }
   }
 
-  void startGrace(long nowNanos) {
-    graceEndsNanos = nowNanos + GRACE_NANOS;
+  /** The host is alive, though it may be unable to renew. */
+  void heardFrom(String host, Collection<TenancyRecord> alive, long nowNanos) {
+    alive.stream()
+        .filter(tenancy -> tenancy.getHost().equals(host))
+        .forEach(tenancy -> counts.get(tenancy.getId()).heardNanos = nowNanos);
+  }
+
+  /** Time for each host that has been heard lately to find this leader, and renew. */
+  void startGraceForLiving(Collection<TenancyRecord> alive, long nowNanos) {
+    startGrace(
+        alive.stream()
+            .filter(
+                it -> nowNanos - counts.get(it.getId()).heardNanos < timeoutsOf(it).electionNanos())
+            .toList(),
+        nowNanos);
+  }
+
+  void startGrace(Collection<TenancyRecord> tenancies, long nowNanos) {
+    tenancies.forEach(
+        it -> counts.get(it.getId()).graceEndsNanos = nowNanos + timeoutsOf(it).electionNanos());
+  }
+
+  private static Timeouts timeoutsOf(TenancyRecord tenancy) {
+    return new Timeouts(MILLISECONDS.toNanos(tenancy.getTerms().getLengthMillis()));
   }
 
   /** The tenancies whose end the leader should propose now. */
@@ -88,9 +115,10 @@ final class Expiry {
   }
 
   private long leftNanos(TenancyRecord tenancy, long nowNanos) {
-    long lengthNanos = MILLISECONDS.toNanos(tenancy.getTerms().getLengthMillis());
-    long quietNanos = nowNanos - counts.get(tenancy.getId()).renewedNanos;
-    return Math.max(lengthNanos - quietNanos, graceEndsNanos - nowNanos);
+    Count count = counts.get(tenancy.getId());
+    long quietNanos = nowNanos - count.renewedNanos;
+    return Math.max(
+        timeoutsOf(tenancy).tenancyNanos() - quietNanos, count.graceEndsNanos - nowNanos);
   }
 
   /** It has to prove itself steady all over again. */

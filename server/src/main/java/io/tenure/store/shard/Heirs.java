@@ -28,7 +28,9 @@ record Heirs(Tenancies tenancies) {
     var alive = tenancies.alive().stream().map(TenancyRecord::getId).collect(Collectors.toSet());
     long last = tenancies.last();
     return lease ->
-        lease.getTenancy() != 0 && lease.getTenancy() <= last && !alive.contains(lease.getTenancy());
+        lease.getTenancy() != 0
+            && lease.getTenancy() <= last
+            && !alive.contains(lease.getTenancy());
   }
 
   /** Returns null if the name's share has no heir. */

@@ -1,12 +1,12 @@
 package io.tenure.store.shard;
 
-import java.util.function.Consumer;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Lease;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */

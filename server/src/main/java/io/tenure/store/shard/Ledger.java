@@ -1,23 +1,23 @@
 package io.tenure.store.shard;
 
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.List;
-import io.tenure.wire.Claim;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
+import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Operation;
 import io.tenure.wire.TenancyRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The rules by which a shard takes or refuses a batch. This is the fence: whatever a host believes,
@@ -160,7 +160,8 @@ final class Ledger {
     Lease lease = leases.committed(object);
     TenancyRecord holder = tenancies.find(lease.getTenancy());
     TenancyRecord heir = heirs.isOrphan(lease) ? heirs.heirTo(object) : null;
-    return ClaimResult.newBuilder().setHeir(heir == null ? "" : heir.getHost())
+    return ClaimResult.newBuilder()
+        .setHeir(heir == null ? "" : heir.getHost())
         .setObject(object)
         .setLease(lease.toBuilder().clearSmallState())
         .setHolder(holder == null ? "" : holder.getHost());

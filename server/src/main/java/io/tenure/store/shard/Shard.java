@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.loop.Loop;
@@ -22,17 +21,19 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TenancyRecord;
+import io.tenure.wire.Timeouts;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
 public final class Shard implements Machine {
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long STALL_NANOS = Timeouts.SHORTEST_SETTING.toNanos();
 
   private final Parts parts;
   private final Loop loop;
@@ -65,7 +66,12 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question -> consider(from, question);
-      case WhoLeads _ -> leadership.keepInformed(from);
+      case WhoLeads _ -> {
+        if (from.equals(Address.host(from.node()))) {
+          expiry.heardFrom(from.node(), ledger.tenancies.alive(), loop.nanoTime());
+        }
+        leadership.keepInformed(from);
+      }
       default -> {}
     }
   }
@@ -99,7 +105,9 @@ public final class Shard implements Machine {
     return claims -> {
       if (!claims.isEmpty()) {
         BatchResult.Builder early = resultOf(batch, Verdict.INHERITED).addAllClaims(claims);
-        parts.outbox().send(host, early.setIndex(index).setLastAppliedBatch(lastAppliedBatch).build());
+        parts
+            .outbox()
+            .send(host, early.setIndex(index).setLastAppliedBatch(lastAppliedBatch).build());
       }
     };
   }
@@ -215,7 +223,9 @@ public final class Shard implements Machine {
    */
   private void report(String host, Batch batch, Verdict verdict) {
     TenancyRecord tenancy = ledger.tenancies.find(batch.getTenancy());
-    BatchResult.Builder result = resultOf(batch, verdict).setHoldsShares(tenancy != null && !tenancy.getShares().isEmpty())
+    BatchResult.Builder result =
+        resultOf(batch, verdict)
+            .setHoldsShares(tenancy != null && !tenancy.getShares().isEmpty())
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setLeaderNanos(loop.nanoTime());
@@ -250,7 +260,7 @@ public final class Shard implements Machine {
     leadership.changed(leader, term);
     batcher.leaderChanged();
     if (leadership.leads()) {
-      expiry.startGrace(loop.nanoTime());
+      expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
     }
   }
@@ -259,7 +269,7 @@ public final class Shard implements Machine {
     long nowNanos = loop.nanoTime();
     if (nowNanos - lastTickNanos > STALL_NANOS) {
       // It was this replica that stood still, and the renewals may be waiting to be read.
-      expiry.startGrace(nowNanos);
+      expiry.startGrace(ledger.tenancies.alive(), nowNanos);
     }
     lastTickNanos = nowNanos;
     if (leadership.leads()) {

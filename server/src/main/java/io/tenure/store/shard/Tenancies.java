@@ -34,8 +34,8 @@ final class Tenancies {
   }
 
   void setShares(long id, ByteString shares) {
- alive.put(id, alive.get(id).toBuilder().setShares(shares).build());
-}
+    alive.put(id, alive.get(id).toBuilder().setShares(shares).build());
+  }
 
   /** Frees all of a tenancy's leases at once, unless a batch after this one has renewed it. */
   void end(long id, long lastBatch) {

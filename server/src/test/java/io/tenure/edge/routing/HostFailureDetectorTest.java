@@ -2,6 +2,7 @@ package io.tenure.edge.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.wire.Timeouts;
 import org.junit.jupiter.api.Test;
 
 class HostFailureDetectorTest {
@@ -11,7 +12,7 @@ class HostFailureDetectorTest {
   private static final HostFailureDetector.Pauses AMONG_MANY =
       HostFailureDetector.Pauses.among(150, 150);
 
-  private final HostFailureDetector detector = new HostFailureDetector(0);
+  private final HostFailureDetector detector = new HostFailureDetector(() -> Timeouts.DEFAULT, 0);
 
   @Test
   void anIdleHostIsDoubtedOnce_itIsPingedAtOnce() {

@@ -2,6 +2,7 @@ package io.tenure.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.wire.Timeouts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -9,7 +10,8 @@ class CheckQuorumTest {
   private static final long SECOND = 1_000_000_000;
   private static final List<String> VOTERS = List.of("a", "b", "c");
 
-  private final CheckQuorum checkQuorum = new CheckQuorum("a", 10 * SECOND);
+  private final CheckQuorum checkQuorum =
+      new CheckQuorum("a", Timeouts.DEFAULT.electionNanos(), 10 * SECOND);
 
   @Test
   void nobodyAnswersANewLeader_itHasOneTimeOut() {

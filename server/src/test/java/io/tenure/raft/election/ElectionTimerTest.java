@@ -2,13 +2,14 @@ package io.tenure.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** The leader's last word came at 0 ms. Replica b has rank 1, and c rank 2. */
 class ElectionTimerTest {
-  private final ElectionTimer b = new ElectionTimer(false, at(0));
-  private final ElectionTimer c = new ElectionTimer(false, at(0));
+  private final ElectionTimer b = new ElectionTimer(Timeouts.DEFAULT.electionNanos(), false, at(0));
+  private final ElectionTimer c = new ElectionTimer(Timeouts.DEFAULT.electionNanos(), false, at(0));
 
   @Test
   void leaderFallsSilent_replicasAskByRank_andAskAgain() {
@@ -22,7 +23,8 @@ class ElectionTimerTest {
 
   @Test
   void homeIsLetIn_itAsksAtOnce() {
-    assertThat(new ElectionTimer(true, at(0)).takeTurn(0, at(0))).isTrue();
+    assertThat(new ElectionTimer(Timeouts.DEFAULT.electionNanos(), true, at(0)).takeTurn(0, at(0)))
+        .isTrue();
   }
 
   @Test

@@ -1,0 +1,73 @@
+package io.tenure.wire;
+
+import java.time.Duration;
+
+/**
+ * How soon each kind of failure is noticed. All follow from one setting and from the round trips
+ * between regions, which every node finds in the cluster map. Nodes whose maps differ may disagree
+ * for a moment. That is harmless, because a tenancy's length is fixed in the log when it opens, and
+ * nothing else here bears on safety.
+ *
+ * @param tenancyNanos how long a shard waits for a host's next renewal
+ */
+public record Timeouts(long tenancyNanos) {
+  public static final Duration DEFAULT_SETTING = Duration.ofMillis(1500);
+  public static final Duration SHORTEST_SETTING = Duration.ofMillis(500);
+
+  /** A failover can take three tenancies, and has to be over within ten seconds. */
+  public static final Duration LONGEST_SETTING = Duration.ofSeconds(3);
+
+  public static final Timeouts DEFAULT = new Timeouts(DEFAULT_SETTING.toNanos());
+
+  /**
+   * A renewal from a far host takes two round trips to commit, and the next is sent within a fifth
+   * of the tenancy. With eight, nearly half of the tenancy is still left for pauses and queues.
+   */
+  private static final int ROUND_TRIPS_PER_TENANCY = 8;
+
+  public static Timeouts of(ClusterMapOrBuilder map) {
+    long settingMillis =
+        map.getFailureTimeoutMillis() == 0
+            ? DEFAULT_SETTING.toMillis()
+            : map.getFailureTimeoutMillis();
+    long roundTripMillis =
+        map.getDistancesList().stream().mapToLong(Distance::getRoundTripMillis).max().orElse(0);
+    long millis =
+        Math.clamp(
+            ROUND_TRIPS_PER_TENANCY * roundTripMillis, settingMillis, LONGEST_SETTING.toMillis());
+    return new Timeouts(Duration.ofMillis(millis).toNanos());
+  }
+
+  /** An idle host renews this often. A busy one renews with every batch. */
+  public long renewalNanos() {
+    return tenancyNanos / 5;
+  }
+
+  /**
+   * Followers stand for election after so much silence. An election takes four round trips more, so
+   * a lost region's shards have leaders at about the time that its tenancies can be ended.
+   */
+  public long electionNanos() {
+    return tenancyNanos * 2 / 3;
+  }
+
+  /**
+   * A host that has had no answer from a shard for this long is not just waiting for an election.
+   */
+  public long shardUnreachableNanos() {
+    return 2 * electionNanos();
+  }
+
+  /** An edge pings a host that owes it an answer, and has been quiet for this long. */
+  public long quietNanos() {
+    return tenancyNanos * 4 / 15;
+  }
+
+  /**
+   * With {@link #quietNanos} this is well within a tenancy, so by the time that a dead host's
+   * tenancy ends, edges no longer choose that host.
+   */
+  public long pingNanos() {
+    return tenancyNanos * 13 / 30;
+  }
+}
