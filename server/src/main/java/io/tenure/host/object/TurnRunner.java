@@ -78,7 +78,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         }
         break;
       }
-      if (seen.hasRecord() || seen.getExpired()) {
+      if (seen.getExpired() && request.call.hasOrder()) {
+        // If the key clock is later set back, a resend must not apply behind the socket's next
+        // call.
+        Reply.Builder refusal = repeat(request, seen);
+        finish(live.nextCommit().setKey(recordOf(request, refusal)), refusal);
+      } else if (seen.hasRecord() || seen.getExpired()) {
         respond(repeat(request, seen), null, 0);
       } else if (request.isJoin()) {
         join(request);
@@ -158,7 +163,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private Reply.Builder repeat(Request request, FoundKey seen) {
     KeyRecord first = seen.getRecord();
-    if (seen.getExpired()) {
+    if (seen.getExpired() || first.getStatus() == Status.KEY_EXPIRED) {
       return Replies.error(Status.KEY_EXPIRED, "the idempotency key is older than the key window")
           .setKeyClockMillis(tenancy.keyClock().getNowMillis());
     }
@@ -255,18 +260,31 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       commit.setStrikes(live.quarantine.strikes());
     }
     if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
-      commit.setKey(
-          KeyRecord.newBuilder()
-              .setKey(request.call.getKey())
-              .setFingerprint(Fingerprints.of(request.call))
-              .setStatus(reply.getStatus())
-              .setValue(reply.getValue())
-              .setRecordedMillis(tenancy.shared.context().loop().wallMillis()));
+      commit.setKey(recordOf(request, reply));
     }
+    finish(commit, reply);
+  }
+
+  private KeyRecord.Builder recordOf(Request request, Reply.Builder reply) {
+    return KeyRecord.newBuilder()
+        .setKey(request.call.getKey())
+        .setFingerprint(Fingerprints.of(request.call))
+        .setStatus(reply.getStatus())
+        .setValue(reply.getValue())
+        .setRecordedMillis(tenancy.shared.context().loop().wallMillis());
+  }
+
+  /** Sends the first call's commit, unless it is empty, and has its reply wait for that. */
+  private void finish(Commit.Builder commit, Reply.Builder reply) {
+    Request request = waiting.first();
     Events events = null;
     int commitBytes = 0;
     if (commit.getEventsCount() > 0 && !activation.subscribers().isEmpty()) {
-      events = Events.newBuilder().setFirst(live.lastEvent() + 1).addAllData(turn.events()).build();
+      events =
+          Events.newBuilder()
+              .setFirst(live.lastEvent() + 1)
+              .addAllData(commit.getEventsList())
+              .build();
     }
     if (commit.hasKey()
         || commit.hasStrikes()

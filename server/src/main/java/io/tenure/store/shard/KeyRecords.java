@@ -7,6 +7,7 @@ import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
+import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
 
 /**
@@ -44,6 +45,10 @@ final class KeyRecords {
       lease.setLargestResultBytes(resultBytes);
     }
     long keyMillis = Keys.timeOf(key);
+    if (record.getStatus() == Status.KEY_EXPIRED) {
+      keepRefusing(object, key, lease);
+      return;
+    }
     long presentMillis =
         clock.getNowMillis() == 0
             ? record.getRecordedMillis()
@@ -62,6 +67,22 @@ final class KeyRecords {
       file(Rows.markedKeyResult(presentMillis, object, key), presentMillis, record);
     } else {
       file(row, keyMillis, record);
+    }
+  }
+
+  /**
+   * Until something has been forgotten the horizon may go back, and the key would then be taken for
+   * new. Noting the refusal does not count as forgetting, or it would pin a clock that is wrong.
+   */
+  private void keepRefusing(String object, String key, Lease.Builder lease) {
+    long keyMillis = Keys.timeOf(key);
+    if (keyMillis == Keys.NO_TIME || hasForgotten(clock)) {
+      return;
+    }
+    byte[] row = Rows.keyResult(keyMillis, object, key);
+    if (table.get(row) == null) {
+      table.put(row, KeyRecord.newBuilder().setStatus(Status.KEY_EXPIRED).build().toByteArray());
+      lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), keyMillis));
     }
   }
 

@@ -8,6 +8,7 @@ import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
+import io.tenure.wire.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,6 +46,22 @@ class KeyExpiryTest {
     assertThat(find(old).getExpired()).isTrue();
     pass(4 + after / 20);
     assertThat(fresh).map(this::find).allMatch(FoundKey::getExpired);
+  }
+
+  @Test
+  void aSocketsCallWasRefusedByAClockThatIsThenSetBack_itsKeyStaysRefused() {
+    long now = loop.wallMillis();
+    keys.move(
+        KeyClock.newBuilder().setNowMillis(YEAR_2999).setHorizonMillis(YEAR_2999 - 1).build());
+    String key = timedKey(now);
+    KeyRecord refusal = KeyRecord.newBuilder().setKey(key).setStatus(Status.KEY_EXPIRED).build();
+    keys.add(OBJECT, refusal, Lease.newBuilder());
+
+    leadWithWindowOf(60);
+    pass(2);
+
+    assertThat(find(timedKey(now - 1))).isEqualTo(FoundKey.getDefaultInstance());
+    assertThat(find(key).getRecord().getStatus()).isEqualTo(Status.KEY_EXPIRED);
   }
 
   @Test
