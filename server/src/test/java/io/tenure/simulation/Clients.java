@@ -5,6 +5,7 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
+import io.tenure.wire.Shares;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -30,6 +31,16 @@ final class Clients {
     this.weather = weather;
     this.objects = new ArrayList<>();
     IntStream.range(0, weather.objects()).forEach(i -> objects.add("tape/" + i));
+  }
+
+  /** Many objects, so that one is still an orphan when another has won their share. */
+  void useNamesOfTwoShares() {
+    objects.clear();
+    IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> "tape/shared-" + i)
+        .filter(name -> Shares.of(name) < 2)
+        .limit(24)
+        .forEach(objects::add);
   }
 
   void start() {

@@ -27,6 +27,9 @@ public final class Simulation {
   /** From this seed on, the shards' hosts and their weights change too. */
   static final long FIRST_SEED_WITH_RESTAFFING = 10_000_000_000L;
 
+  /** From this seed on, the objects lie in only two shares, so that hosts inherit them. */
+  static final long FIRST_SEED_WITH_SHARES = 11_000_000_000L;
+
   private static final int STORM_MILLIS = 20_000;
   private static final int RECOVERY_MILLIS = 10_000;
 
@@ -51,6 +54,9 @@ public final class Simulation {
       cluster.splitEdgesInto(5);
     }
     clients = new Clients(world, cluster, weather);
+    if (seed >= FIRST_SEED_WITH_SHARES) {
+      clients.useNamesOfTwoShares();
+    }
     if (seed >= FIRST_SEED_WITH_RESTARTS) {
       new Restarts(world, cluster).scatterOver(STORM_MILLIS);
     }

@@ -21,7 +21,6 @@ class SimulationTest {
           "tenure.edge.shared.gets",
           "tenure.edge.shared.socket.reads",
           "tenure.edge.shed",
-          "tenure.host.claims.inherited",
           "tenure.host.refusals",
           "tenure.host.hibernations",
           "tenure.host.key.lookups",
@@ -94,6 +93,14 @@ class SimulationTest {
     assertTakes(
         List.of("tenure.host.handovers"),
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 20));
+  }
+
+  @Test
+  void withObjectsInheritedByShare_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_SHARES;
+    assertTakes(
+        List.of("tenure.host.claims.inherited", "tenure.host.shares.contested"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 6));
   }
 
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {

@@ -213,6 +213,7 @@ public final class ShardClient {
     }
     Activation activation = tenancy.activations.get(contested.getObject());
     if (contested.getIsShare()) {
+      shared.sharesContested().increment();
       tenancy.inheritance.contest(contested.getObject());
     } else if (activation != null
         && activation.isGranted()

@@ -172,14 +172,31 @@ class ShardTest {
     shard.receive(Address.host("host"), batch(dead, 1, claim()));
     loop.runFor(10);
     shard.leaderChanged("", 2);
-    loop.runFor(1400);
+    loop.runFor(1700);
     pass(1);
     shard.leaderChanged("store", 2);
 
-    pass(1050);
+    pass(750);
     assertThat(send(open(), 1, claim()).getClaims(0).getLease().getTenancy()).isEqualTo(dead);
     pass(200);
     assertThat(send(open(), 1, claim()).getClaims(0).getLease().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void afterALongElection_aHostThatKeptAskingGetsGrace_andASilentOneNone() {
+    long asking = open();
+    var terms = OpenTenancy.newBuilder().setLengthMillis(2500);
+    shard.receive(Address.host("silent"), Question.newBuilder().setOpenTenancy(terms).build());
+    pass(10);
+    shard.leaderChanged("", 2);
+    pass(3000);
+    shard.receive(Address.host("host"), WhoLeads.getDefaultInstance());
+    shard.leaderChanged("store", 2);
+
+    pass(200);
+
+    Answer answer = ask(Question.newBuilder().setRoster(Question.Plain.getDefaultInstance()));
+    assertThat(answer.getRoster().getAliveList()).containsExactly(asking);
   }
 
   @Test
