@@ -72,13 +72,17 @@ export class Caller {
   async #send(path: string, init: RequestInit, options: CallOptions): Promise<Ending> {
     const { attemptTimeoutMs, json } = this.settings;
     const { signal } = options;
-    const deadlineMs = performance.now() + (options.timeoutMs ?? this.settings.timeoutMs);
+    const timeoutMs = options.timeoutMs ?? this.settings.timeoutMs;
+    const deadlineMs = performance.now() + timeoutMs;
+    // A retry with no time to be answered would only turn a refusal into an unknown outcome.
+    const lastRetryMs = deadlineMs - Math.min(timeoutMs / 4, 1_000);
     const backoff = new Backoff();
     let mayHaveApplied = false;
+    let hadTokenRefused = false;
     while (!signal?.aborted) {
       const edge = this.edges.current();
       const limitMs = Math.min(attemptTimeoutMs, deadlineMs - performance.now());
-      const result = await attempt(edge + path, { ...init, signal }, limitMs, json);
+      const result = await attempt(edge + path, { ...init, signal }, limitMs, this.settings);
       if ("body" in result) {
         return { value: json.parse(result.body) };
       }
@@ -90,18 +94,25 @@ export class Caller {
       if (signal?.aborted) {
         break;
       }
-      // Overload is usually the object's, and would only follow the client to the next edge.
-      if (problem.retryable && problem.code !== "overloaded") {
+      if (blamesTheEdge(problem)) {
         this.edges.failed(edge);
       }
       const pauseMs = retryAfterMs + backoff.nextPauseMs();
-      if (!problem.retryable || performance.now() + pauseMs >= deadlineMs) {
+      // A token may have expired on its way, so a refused one is asked for once more.
+      const mayRetry = problem.retryable || (problem.status === 401 && !hadTokenRefused);
+      hadTokenRefused = problem.status === 401;
+      if (!mayRetry || performance.now() + pauseMs >= lastRetryMs) {
         return { problem, mayHaveApplied };
       }
       await sleep(pauseMs, signal);
     }
     return { problem: ABORTED, mayHaveApplied };
   }
+}
+
+/** Overload is usually the object's, and would only follow the client to the next edge. */
+function blamesTheEdge(problem: Problem): boolean {
+  return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);
 }
 
 /** A key that was made a moment ago is out of date only if this machine's clock is wrong. */
