@@ -33,6 +33,7 @@ public final class GroupClient {
     long sentNanos;
     long resendNanos;
     int sends;
+    boolean wasDeclined;
   }
 
   private final Context context;
@@ -69,6 +70,7 @@ public final class GroupClient {
       return;
     }
     if (answer.hasDeclined()) {
+      asked.wasDeclined = true;
       resendSoon(asked);
       return;
     }
@@ -106,7 +108,10 @@ public final class GroupClient {
     open.values().removeIf(asked -> !asked.wanted.getAsBoolean());
     for (Open asked : open.values()) {
       if (nowNanos - asked.resendNanos >= 0) {
-        silentSinceNanos.put(asked.sentTo, nowNanos);
+        // A replica that declines, as a new leader does for a moment, can still answer lookups.
+        if (!asked.wasDeclined) {
+          silentSinceNanos.put(asked.sentTo, nowNanos);
+        }
         send(asked);
       } else if (nowNanos - asked.sentNanos > DOUBT_NANOS) {
         leaders.watch(asked.group);
@@ -125,6 +130,7 @@ public final class GroupClient {
   private void send(Open asked) {
     Optional<String> target = targetOf(asked);
     asked.sends++;
+    asked.wasDeclined = false;
     asked.sentTo = target.orElse("");
     asked.sentNanos = context.nanoTime();
     asked.resendNanos = asked.sentNanos + (target.isEmpty() ? SOON_NANOS : FIRST_RESEND_NANOS);
