@@ -14,6 +14,12 @@ import java.time.Duration;
  * <p>It reads no clock, and is for one thread at a time.
  */
 public final class DelayWindow {
+  /**
+   * Every window also gains this much of its least size in each round trip. That counts for more in
+   * a small window, so senders that share a queue drift towards equal shares.
+   */
+  private static final double FAIRNESS = 0.25;
+
   private final long leastBytes;
   private final long mostBytes;
   private final long targetNanos;
@@ -46,7 +52,8 @@ public final class DelayWindow {
   }
 
   public void answered(long bytes, long delayNanos) {
-    double gain = Math.max(-0.5, (double) (targetNanos - delayNanos) / targetNanos);
+    double offTarget = (double) (targetNanos - delayNanos) / targetNanos;
+    double gain = Math.clamp(offTarget + FAIRNESS * leastBytes / limitBytes, -0.5, 1);
     // A window that is mostly unused has not shown that the path could carry more.
     if (gain < 0 || 2 * unansweredBytes >= limitBytes) {
       limitBytes = Math.clamp(limitBytes + (long) (gain * bytes), leastBytes, mostBytes);

@@ -17,6 +17,7 @@ import io.tenure.wire.KeepAlive;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.NodeInfo;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private final long sinceNanos = System.nanoTime();
   private final Silence silence;
   private Channel channel;
+  private TrafficClass trafficClass;
   private Link link;
   private String peer;
   private String peerCluster;
@@ -103,7 +105,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       String self = transport.hello().getNode().getId();
       preface.writeCharSequence(FrameDecoder.PREFACE + self + "\n", US_ASCII);
       channel.write(preface, channel.voidPromise());
-      send(Frame.of(transport.hello()));
+      trafficClass =
+          Objects.requireNonNullElse(
+              channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
+      send(Frame.of(transport.hello().toBuilder().setTrafficClass(trafficClass.number).build()));
     }
     scheduleTick();
   }
@@ -133,7 +138,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       case KeepAlive keepAlive -> keptAlive(keepAlive);
       case Dismissal notice -> transport.dismissedBy(peer, notice);
       case Farewell farewell -> heardFarewell(farewell);
-      case LossNotice _ -> transport.reportLoss(peer);
+      case LossNotice _ -> transport.reportLoss(peer, trafficClass);
       default -> deliver(frame);
     }
   }
@@ -178,6 +183,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       throw new CorruptedFrameException("the first frame is not a hello");
     }
     if (met == null) {
+      trafficClass = TrafficClass.requestedIn(hello);
       send(Frame.of(transport.hello()));
     }
     peer = hello.getNode().getId();
@@ -186,7 +192,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (transport.isPeer(hello)) {
       switch (transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {
-          link = transport.admit(hello);
+          link = transport.admit(hello, trafficClass);
           measureRoundTrip();
           link.connected(this, hello.getNode().getRegion());
         }

@@ -13,8 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
- * The way to one peer: a bounded queue, and whichever connection to that peer is newest. Whenever a
- * message may have been dropped, the receivers at both ends hear that the link was lost.
+ * The way to one peer for one {@link TrafficClass}: a bounded queue, and whichever such connection
+ * to that peer is newest. Whenever a message may have been dropped, the receivers at both ends hear
+ * that the link was lost.
  */
 final class Link {
   static final long MAX_QUEUED_BYTES = 128 << 20;
@@ -27,6 +28,7 @@ final class Link {
 
   private final Transport transport;
   private final String peer;
+  private final TrafficClass trafficClass;
   private final EventLoop loop;
   private final Queue<Queued> urgent = new MpscUnboundedArrayQueue<>(128);
   private final Queue<Queued> ordinary = new MpscUnboundedArrayQueue<>(128);
@@ -44,7 +46,8 @@ final class Link {
   private long delayNanos;
   private long restUntilNanos = System.nanoTime();
 
-  Link(Transport transport, String peer, EventLoop loop) {
+  Link(Transport transport, String peer, TrafficClass trafficClass, EventLoop loop) {
+    this.trafficClass = trafficClass;
     this.transport = transport;
     this.peer = peer;
     this.loop = loop;
@@ -109,7 +112,7 @@ final class Link {
       }
       int expectedBytes = (int) Math.min(queuedBytes.get(), WRITE_BYTES / 16);
       ByteBuf out = connection.channel().alloc().ioBuffer(expectedBytes);
-      // Each gets its share of a write, so that a checkpoint on its way does not starve calls.
+      // Each gets its share of a write, so that large commits on their way do not starve calls.
       int frames = takeDueFrames(urgent, dueNanos, out) + takeDueFrames(ordinary, dueNanos, out);
       transport.tally.wrote(frames, out.readableBytes());
       queuedBytes.addAndGet(-out.readableBytes());
@@ -151,7 +154,7 @@ final class Link {
       return;
     }
     dialling = true;
-    transport.dial(peer).whenComplete((_, _) -> dialEnded());
+    transport.dial(peer, trafficClass).whenComplete((_, _) -> dialEnded());
   }
 
   private void dialEnded() {
@@ -179,7 +182,7 @@ final class Link {
     wasLost = false;
     wasParting = false;
     if (mayHaveMissed) {
-      transport.reportLoss(peer);
+      transport.reportLoss(peer, trafficClass);
     }
     drain();
   }
@@ -194,7 +197,7 @@ final class Link {
       connection = null;
       lose();
     } else {
-      transport.reportLoss(peer);
+      transport.reportLoss(peer, trafficClass);
     }
   }
 
@@ -213,6 +216,6 @@ final class Link {
       }
     }
     wasLost = true;
-    transport.reportLoss(peer);
+    transport.reportLoss(peer, trafficClass);
   }
 }

@@ -44,6 +44,8 @@ public final class Transport {
    */
   static final int LINKS_ALWAYS_KEPT = 32;
 
+  private record Route(String peer, TrafficClass trafficClass) {}
+
   public final Tally tally = new Tally();
 
   final int ticksWhenUnused;
@@ -52,7 +54,7 @@ public final class Transport {
   private final EventLoop loop;
   private final ToLongFunction<String> delayNanosByRegion;
   private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
-  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, IncarnationGuard> incumbencies = new HashMap<>();
   private final long process = new SecureRandom().nextLong();
@@ -96,7 +98,8 @@ public final class Transport {
       @Override
       public void send(Address to, Message message) {
         if (!to.node().equals(self.getId())) {
-          linkTo(to.node()).send(new Frame(to.mailbox(), from.mailbox(), message));
+          linkTo(to.node(), TrafficClass.of(message))
+              .send(new Frame(to.mailbox(), from.mailbox(), message));
         } else if (receivers.containsKey(to.mailbox())) {
           receivers.get(to.mailbox()).receive(from, message);
         }
@@ -104,7 +107,7 @@ public final class Transport {
 
       @Override
       public boolean isBackedUp(Address to) {
-        Link link = links.get(to.node());
+        Link link = links.get(new Route(to.node(), TrafficClass.GENERAL));
         return link != null
             ? link.queuedBytes() > BACKED_UP_BYTES
             : receivers.get(to.mailbox()) instanceof Mailbox mailbox
@@ -130,14 +133,21 @@ public final class Transport {
    * loop's thread only.
    */
   public boolean isHostInUse(String peer) {
-    Link link = links.get(peer);
+    Link link = links.get(new Route(peer, TrafficClass.GENERAL));
     return link != null && link.isHostInUse();
   }
 
   /** Connects to these, and spares their links until the next call. For the loop's thread only. */
   public void keepWarm(Set<String> peers) {
     warm = peers;
-    peers.forEach(peer -> linkTo(peer).dial());
+    for (String peer : peers) {
+      linkTo(peer, TrafficClass.GENERAL).dial();
+      // Two followers say nothing to each other until one of them must be elected and then append.
+      if (links.containsKey(new Route(peer, TrafficClass.RAFT_CONTROL))) {
+        linkTo(peer, TrafficClass.RAFT_CONTROL).dial();
+        linkTo(peer, TrafficClass.RAFT_LOG).dial();
+      }
+    }
   }
 
   boolean canDoWithout(String peer) {
@@ -171,10 +181,15 @@ public final class Transport {
 
   /** Makes one attempt to connect, and says which node is at the address. */
   public CompletableFuture<NodeInfo> meet(String address) {
+    return connect(address, TrafficClass.GENERAL);
+  }
+
+  private CompletableFuture<NodeInfo> connect(String address, TrafficClass trafficClass) {
     var met = new CompletableFuture<NodeInfo>();
     new Bootstrap()
         .group(loop)
         .channelFactory(Sockets::newChannel)
+        .attr(TrafficClass.DIALLED_FOR, trafficClass)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
         .handler(pipeline(met::complete))
@@ -185,10 +200,10 @@ public final class Transport {
     return met;
   }
 
-  CompletableFuture<NodeInfo> dial(String peer) {
+  CompletableFuture<NodeInfo> dial(String peer, TrafficClass trafficClass) {
     String address = addresses.get(peer);
     return address != null
-        ? meet(address)
+        ? connect(address, trafficClass)
         : CompletableFuture.failedFuture(new UnknownHostException(peer));
   }
 
@@ -216,9 +231,9 @@ public final class Transport {
   }
 
   /** Returns the link that a new connection belongs to. */
-  Link admit(Hello hello) {
+  Link admit(Hello hello, TrafficClass trafficClass) {
     locate(hello.getNode());
-    return linkTo(hello.getNode().getId());
+    return linkTo(hello.getNode().getId(), trafficClass);
   }
 
   /** Completes, with the reason, if a peer finds that another process has this node's id. */
@@ -245,17 +260,33 @@ public final class Transport {
     }
   }
 
-  void reportLoss(String peer) {
-    receivers.values().forEach(receiver -> receiver.linkLost(peer));
+  /** Tells those whose messages the link carries. A download notices a lost piece by itself. */
+  void reportLoss(String peer, TrafficClass trafficClass) {
+    int raftMailbox = Address.raft(peer).mailbox();
+    receivers.forEach(
+        (mailbox, receiver) -> {
+          boolean isAffected =
+              switch (trafficClass) {
+                case GENERAL -> mailbox != raftMailbox;
+                case RAFT_CONTROL, RAFT_LOG -> mailbox == raftMailbox;
+                case CHECKPOINTS -> false;
+              };
+          if (isAffected) {
+            receiver.linkLost(peer);
+          }
+        });
   }
 
   long delayNanosTo(String region) {
     return delayNanosByRegion.applyAsLong(region);
   }
 
-  private Link linkTo(String peer) {
-    Link link = links.get(peer);
-    return link != null ? link : links.computeIfAbsent(peer, _ -> new Link(this, peer, loop));
+  private Link linkTo(String peer, TrafficClass trafficClass) {
+    Route route = new Route(peer, trafficClass);
+    Link link = links.get(route);
+    return link != null
+        ? link
+        : links.computeIfAbsent(route, _ -> new Link(this, peer, trafficClass, loop));
   }
 
   private ChannelInitializer<Channel> pipeline(Consumer<NodeInfo> met) {

@@ -138,7 +138,6 @@ public final class Engine implements AutoCloseable {
     context.runner().stop();
     stopRaft();
     transfers.close();
-    calls.abandon();
     if (applier != null) {
       applier.close();
     }

@@ -1,6 +1,5 @@
 package io.tenure.raft;
 
-import io.tenure.raft.jraft.SendWindow;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.store.kv.Rocks;
 import io.tenure.wire.Address;
@@ -24,6 +23,5 @@ public record NodeResources(
     Outbox outbox,
     Rocks rocks,
     ExecutorService background,
-    SendWindow window,
     CheckpointSender checkpointSender,
     AtomicBoolean stopping) {}

@@ -2,7 +2,6 @@ package io.tenure.raft;
 
 import com.google.protobuf.Message;
 import io.tenure.raft.api.Machine;
-import io.tenure.raft.jraft.SendWindow;
 import io.tenure.raft.jraft.Signals;
 import io.tenure.raft.jraft.Tuning;
 import io.tenure.raft.snapshot.CheckpointSender;
@@ -63,7 +62,6 @@ public final class Replicas implements Receiver, AutoCloseable {
             new Rocks(settings.folder(), settings.cacheBytes()),
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
-            new SendWindow(),
             new CheckpointSender(node),
             new AtomicBoolean());
   }

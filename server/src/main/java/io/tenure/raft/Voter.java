@@ -95,11 +95,15 @@ final class Voter {
   }
 
   private void append(AppendEntriesRequest request, Responder responder) {
+    long arrivedNanos = now();
     RpcRequestClosure onceSynced =
         new RpcRequestClosure(responder) {
           @Override
           public void sendResponse(Message written) {
-            engine.syncs.afterAll(() -> super.sendResponse(written));
+            engine.syncs.afterAll(
+                () ->
+                    responder.sendResponse(
+                        written, Reply.newBuilder().setSavingNanos(now() - arrivedNanos)));
           }
         };
     if (request.getEntriesCount() > 0) {
@@ -126,7 +130,9 @@ final class Voter {
       append(engine.matching.after(checkpointIndex, request), responder);
     } else {
       long lastIndex = response.getLastLogIndex();
-      responder.sendMismatch(response, engine.matching.conflictWith(request, lastIndex));
+      responder.sendResponse(
+          response,
+          Reply.newBuilder().setConflict(engine.matching.conflictWith(request, lastIndex)));
     }
   }
 

@@ -67,7 +67,7 @@ class StalledLinkTest {
     Hello hello = Hello.newBuilder().setNode(node(id)).build();
     channel.writeInbound(Frame.of(hello));
     channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
-    return new Peer(transport.admit(hello), channel);
+    return new Peer(transport.admit(hello, TrafficClass.GENERAL), channel);
   }
 
   private static NodeInfo node(String id) {

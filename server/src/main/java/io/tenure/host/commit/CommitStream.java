@@ -2,6 +2,7 @@ package io.tenure.host.commit;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
+import io.tenure.flow.DelayWindow;
 import io.tenure.flow.ExtraDelay;
 import io.tenure.host.HostContext;
 import io.tenure.loop.Pacer;
@@ -19,6 +20,13 @@ public final class CommitStream {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
   private static final int WINDOW_BYTES = 8 << 20;
+
+  /**
+   * Every batch renews the tenancy, so batches must not wait long behind each other. Commits beyond
+   * what the shard takes in this time wait at the host as calls, where they can still be refused.
+   */
+  private static final Duration TARGET_DELAY = Duration.ofMillis(400);
+
   private static final long RENEW_NANOS = Duration.ofMillis(350).toNanos();
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
@@ -33,11 +41,11 @@ public final class CommitStream {
   private final Pacer pacer;
   private final BatchClock batchClock;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
+  private final DelayWindow window = new DelayWindow(BATCH_BYTES, WINDOW_BYTES, TARGET_DELAY);
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
   private int openBytes;
   private boolean openIsAwaited;
-  private long inFlightBytes;
   private long lastSealedNanos;
   private long lastProgressNanos;
   private long lastResentNanos;
@@ -74,11 +82,11 @@ public final class CommitStream {
   }
 
   public boolean hasRoom() {
-    // Renewals travel behind these commits, so a slow shard must not be given a long queue of them.
+    // The window learns only from answers, and a shard that has stalled gives none.
     boolean isSlow =
         !inFlight.isEmpty()
             && context.nanoTime() - inFlight.element().firstSentNanos() > RESEND_NANOS / 2;
-    return inFlightBytes < (isSlow ? BATCH_BYTES : WINDOW_BYTES);
+    return isSlow ? window.unansweredBytes() < BATCH_BYTES : window.hasRoom();
   }
 
   public boolean isEmpty() {
@@ -97,9 +105,9 @@ public final class CommitStream {
   /** The oldest batch in flight has been applied. Returns when it was first sent. */
   public long applied(long leaderNanos) {
     Sent sent = inFlight.remove();
-    inFlightBytes -= sent.batch().getSerializedSize();
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSentNanos();
+    window.answered(sent.batch().getSerializedSize(), tookNanos);
     delay.add(tookNanos, lastProgressNanos);
     batchClock.heardClock(leaderNanos, lastProgressNanos);
     batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
@@ -166,7 +174,7 @@ public final class CommitStream {
       lastProgressNanos = lastSealedNanos;
     }
     inFlight.add(new Sent(batch, lastSealedNanos));
-    inFlightBytes += batch.getSerializedSize();
+    window.sent(batch.getSerializedSize());
     send(batch);
   }
 

@@ -23,11 +23,16 @@ import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.RaftMessage.Call.Kind;
 import io.tenure.wire.RaftMessage.Reply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
@@ -36,8 +41,13 @@ import java.util.zip.CRC32C;
  * else, JRaft's callbacks included, runs on the raft loop.
  */
 public final class RaftCalls {
+  /** An append has longer to be answered, by as much as its own bytes take on a link this slow. */
+  private static final long SLOWEST_LINK_BYTES_PER_SECOND = 128 << 10;
+
   private static final class Pending {
     String peer;
+    Call.Builder message;
+    boolean hasEntries;
     Kind kind;
     Parser<? extends Message> response;
     boolean isPreVote;
@@ -54,6 +64,11 @@ public final class RaftCalls {
   private final AtomicLong nextId;
   private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+
+  /** Guarded by this object's monitor, under which JRaft is never called back. */
+  private final Map<String, SendWindow<Pending>> windows = new HashMap<>();
+
+  private volatile IntConsumer outstandingLimit = _ -> {};
 
   /**
    * @param firstId random, so that a reply to an earlier start matches no call of this one
@@ -74,6 +89,11 @@ public final class RaftCalls {
     return (int) crc.getValue();
   }
 
+  /** The listener is told how many appends JRaft may have outstanding, and must only store that. */
+  void onOutstandingLimit(IntConsumer listener) {
+    outstandingLimit = listener;
+  }
+
   /** One replicator's appends keep their order. */
   void send(String peer, Message request, InvokeCallback done, long timeoutMillis) {
     appends
@@ -84,24 +104,52 @@ public final class RaftCalls {
   private void sendNow(String peer, Message request, InvokeCallback done, long timeoutMillis) {
     Pending call = describe(request);
     // A failing leader may still say who should follow it, which promises nothing.
-    boolean silenced = latch.isBlown() && call.kind != Kind.TIMEOUT_NOW;
-    boolean carriesEntries = request instanceof AppendEntriesRequest a && a.getEntriesCount() > 0;
-    if (silenced || (carriesEntries && !context.shared().window().hasRoom(peer, context.group()))) {
+    if (latch.isBlown() && call.kind != Kind.TIMEOUT_NOW) {
       context.loop().execute(() -> done.complete(null, new RemotingException("not sent")));
       return;
     }
     ByteString body = request.toByteString();
-    Call.Builder message =
-        Call.newBuilder().setKind(call.kind).setBody(body).setChecksum(checksum(body));
+    call.hasEntries = request instanceof AppendEntriesRequest a && a.getEntriesCount() > 0;
+    call.message =
+        Call.newBuilder()
+            .setKind(call.kind)
+            .setHasEntries(call.hasEntries)
+            .setBody(body)
+            .setChecksum(checksum(body));
     call.peer = peer;
     call.done = done;
     call.bytes = body.size();
-    call.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    call.sinceNanos = context.loop().nanoTime();
+    call.timeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(timeoutMillis)
+            + TimeUnit.SECONDS.toNanos(call.bytes) / SLOWEST_LINK_BYTES_PER_SECOND;
+    if (call.hasEntries) {
+      updateWindow(peer, window -> window.add(call, call.bytes));
+    } else {
+      transmit(call);
+    }
+  }
+
+  /** Makes the change, and then sends the appends that there is room for. */
+  private synchronized void updateWindow(String peer, Consumer<SendWindow<Pending>> change) {
+    SendWindow<Pending> window = windows.computeIfAbsent(peer, _ -> new SendWindow<>());
+    change.accept(window);
+    for (Pending call; !latch.isBlown() && (call = window.poll()) != null; ) {
+      transmit(call);
+    }
+    int limit = SendWindow.MOST_OUTSTANDING_APPENDS;
+    for (SendWindow<Pending> each : windows.values()) {
+      limit = Math.min(limit, each.outstandingLimit());
+    }
+    outstandingLimit.accept(limit);
+  }
+
+  private void transmit(Pending call) {
     long id = nextId.getAndIncrement();
-    context.shared().window().add(peer, context.group(), call.bytes);
+    RaftMessage.Builder message = RaftMessage.newBuilder().setCall(call.message.setId(id));
+    call.message = null;
+    call.sinceNanos = context.loop().nanoTime();
     pending.put(id, call);
-    context.send(peer, RaftMessage.newBuilder().setCall(message.setId(id)));
+    context.send(call.peer, message);
   }
 
   /** A pre-vote's reply reaches JRaft only if the replica may stand, as JRaft then does at once. */
@@ -110,7 +158,22 @@ public final class RaftCalls {
     if (call == null || !call.peer.equals(peer)) {
       return;
     }
-    forget(reply.getId(), call);
+    pending.remove(reply.getId());
+    long travelNanos = context.loop().nanoTime() - call.sinceNanos - reply.getSavingNanos();
+    List<Pending> unsent = new ArrayList<>();
+    if (call.hasEntries) {
+      updateWindow(
+          peer,
+          window -> {
+            window.answered(call.bytes, travelNanos);
+            // The follower would refuse all that follow a refused append.
+            if (reply.hasError() || reply.hasConflict()) {
+              unsent.addAll(window.clear());
+            }
+          });
+    } else if (call.kind == Kind.APPEND) {
+      updateWindow(peer, window -> window.heartbeatAnswered(travelNanos));
+    }
     try {
       Message response =
           reply.hasError()
@@ -129,6 +192,7 @@ public final class RaftCalls {
     } catch (InvalidProtocolBufferException e) {
       call.done.complete(null, e);
     }
+    unsent.forEach(it -> it.done.complete(null, new RemotingException("not sent")));
   }
 
   public void expire(long nowNanos) {
@@ -139,29 +203,30 @@ public final class RaftCalls {
     fail(call -> call.peer.equals(peer), "link lost");
   }
 
-  /** Gives back the window. JRaft has stopped, so nobody is told. */
-  public void abandon() {
-    pending.forEach(this::forget);
-  }
-
   private void fail(Predicate<Pending> which, String why) {
     // In the order sent, and only those sent so far, since a callback may send more.
+    List<Pending> failed = new ArrayList<>();
+    List<Pending> unsent = new ArrayList<>();
     pending.entrySet().stream()
         .filter(entry -> which.test(entry.getValue()))
         .sorted(Map.Entry.comparingByKey())
-        .forEach(
-            entry -> {
-              Pending call = entry.getValue();
-              forget(entry.getKey(), call);
-              if (!call.isPreVote) { // JRaft would only log it, five times a second.
-                call.done.complete(null, new RemotingException(why));
-              }
+        .forEach(entry -> failed.add(pending.remove(entry.getKey())));
+    for (Pending call : failed) {
+      if (call.hasEntries) {
+        updateWindow(
+            call.peer,
+            window -> {
+              window.lost(call.bytes);
+              unsent.addAll(window.clear());
             });
-  }
-
-  private void forget(long id, Pending call) {
-    pending.remove(id);
-    context.shared().window().add(call.peer, context.group(), -call.bytes);
+      }
+    }
+    failed.addAll(unsent);
+    for (Pending call : failed) {
+      if (!call.isPreVote) { // JRaft would only log it, five times a second.
+        call.done.complete(null, new RemotingException(why));
+      }
+    }
   }
 
   private static Pending describe(Message request) {

@@ -36,13 +36,12 @@ public record Responder(ReplicaContext seat, FailureLatch fuse, String peer, lon
     seat.send(peer, reply(callId, said));
   }
 
-  /** Refuses an append, and says where the two logs may meet. */
-  public void sendMismatch(Message refusal, RaftMessage.Conflict conflict) {
-    if (!fuse.isBlown()) {
-      RaftMessage.Builder message = reply(callId, refusal);
-      message.getReplyBuilder().setConflict(conflict);
-      seat.send(peer, message);
-    }
+  /** Answers an append, with what JRaft's own response has no place for. */
+  public void sendResponse(Message response, Reply.Builder details) {
+    Message said = fuse.isBlown() ? refusal("the replica is closing") : response;
+    RaftMessage.Builder message = reply(callId, said);
+    message.getReplyBuilder().mergeFrom(details.build());
+    seat.send(peer, message);
   }
 
   @Override

@@ -37,7 +37,7 @@ public final class Tuning extends NodeOptions {
     // Slows the leader down for a follower that applies slowly. It must be well above what a
     // leader may leave uncommitted, or the next leader could not get its first entry through.
     raft.setMaxLogsInMemoryBytes(3 * Proposals.MOST_BYTES);
-    // Up to 256 of these are in flight to a replica that is catching up.
+    calls.onOutstandingLimit(raft::setMaxReplicatorInflightMsgs);
     raft.setMaxBodySize(64 << 10);
     raft.setMaxAppendBufferSize(1 << 20);
   }
