@@ -17,6 +17,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.ReplicaContext;
+import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.Slack;
 import io.tenure.wire.RaftMessage;
@@ -51,6 +52,7 @@ public final class RaftCalls {
     Kind kind;
     Parser<? extends Message> response;
     boolean isPreVote;
+    boolean isFromPartialVoter;
     int bytes;
     InvokeCallback done;
     long timeoutNanos;
@@ -61,6 +63,7 @@ public final class RaftCalls {
   private final FailureLatch latch;
   private final Slack slack;
   private final LogMatching matching;
+  private final RaftNode raft;
   private final AtomicLong nextId;
   private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
@@ -74,7 +77,13 @@ public final class RaftCalls {
    * @param firstId random, so that a reply to an earlier start matches no call of this one
    */
   public RaftCalls(
-      ReplicaContext context, FailureLatch latch, Slack slack, LogMatching matching, long firstId) {
+      ReplicaContext context,
+      FailureLatch latch,
+      Slack slack,
+      LogMatching matching,
+      RaftNode raft,
+      long firstId) {
+    this.raft = raft;
     this.matching = matching;
     this.slack = slack;
     this.context = context;
@@ -104,16 +113,22 @@ public final class RaftCalls {
   private void sendNow(String peer, Message request, InvokeCallback done, long timeoutMillis) {
     Pending call = describe(request);
     // A failing leader may still say who should follow it, which promises nothing.
-    if (latch.isBlown() && call.kind != Kind.TIMEOUT_NOW) {
+    boolean silenced = latch.isBlown() && call.kind != Kind.TIMEOUT_NOW;
+    call.hasEntries = request instanceof AppendEntriesRequest a && a.getEntriesCount() > 0;
+    boolean isWithheld =
+        call.hasEntries
+            && JointConsensus.mustWithhold((AppendEntriesRequest) request, raft::isVoter);
+    if (silenced || isWithheld) {
       context.loop().execute(() -> done.complete(null, new RemotingException("not sent")));
       return;
     }
     ByteString body = request.toByteString();
-    call.hasEntries = request instanceof AppendEntriesRequest a && a.getEntriesCount() > 0;
+    call.isFromPartialVoter = call.isPreVote && raft.isPartialVoter();
     call.message =
         Call.newBuilder()
             .setKind(call.kind)
             .setHasEntries(call.hasEntries)
+            .setFromPartialVoter(call.isFromPartialVoter)
             .setBody(body)
             .setChecksum(checksum(body));
     call.peer = peer;
@@ -173,6 +188,7 @@ public final class RaftCalls {
           });
     } else if (call.kind == Kind.APPEND) {
       updateWindow(peer, window -> window.heartbeatAnswered(travelNanos));
+      failOvertakenBy(call);
     }
     try {
       Message response =
@@ -185,7 +201,9 @@ public final class RaftCalls {
       boolean counts =
           !call.isPreVote
               || (response instanceof RequestVoteResponse vote
-                  && (!vote.getGranted() || mayStand.getAsBoolean()));
+                  && (!vote.getGranted()
+                      || (mayStand.getAsBoolean()
+                          && call.isFromPartialVoter == raft.isPartialVoter())));
       if (counts) {
         call.done.complete(response, null);
       }
@@ -193,6 +211,20 @@ public final class RaftCalls {
       call.done.complete(null, e);
     }
     unsent.forEach(it -> it.done.complete(null, new RemotingException("not sent")));
+  }
+
+  /**
+   * Heartbeats and probes are answered at once and in order. So an earlier one that is still open
+   * was dropped, as by a replica that was starting, and JRaft need not wait seconds to probe again.
+   */
+  private void failOvertakenBy(Pending answered) {
+    fail(
+        call ->
+            call.kind == Kind.APPEND
+                && !call.hasEntries
+                && call.peer.equals(answered.peer)
+                && call.sinceNanos - answered.sinceNanos < 0,
+        "a later call was answered first");
   }
 
   public void expire(long nowNanos) {
