@@ -57,7 +57,7 @@ final class Link {
     return queuedBytes.get();
   }
 
-  private boolean isConnected() {
+  boolean isConnected() {
     return connection != null && !connection.isParting();
   }
 

@@ -143,9 +143,10 @@ public final class Transport {
     for (String peer : peers) {
       linkTo(peer, TrafficClass.GENERAL).dial();
       // Two followers say nothing to each other until one of them must be elected and then append.
-      if (links.containsKey(new Route(peer, TrafficClass.RAFT_CONTROL))) {
-        linkTo(peer, TrafficClass.RAFT_CONTROL).dial();
-        linkTo(peer, TrafficClass.RAFT_LOG).dial();
+      Link control = links.get(new Route(peer, TrafficClass.RAFT_CONTROL));
+      if (control != null) {
+        // A peer that cannot be reached need not be dialled once more for the log.
+        (control.isConnected() ? linkTo(peer, TrafficClass.RAFT_LOG) : control).dial();
       }
     }
   }
