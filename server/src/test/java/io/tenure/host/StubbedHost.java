@@ -77,6 +77,12 @@ public final class StubbedHost {
   public Duration mailboxLag = Duration.ZERO;
   public boolean saidItIsFull;
 
+  /** Batches queue for the shard's link, unless this is 0. */
+  public long shardBytesPerSecond;
+
+  public Duration slowestBatch = Duration.ZERO;
+
+  private long linkFreeNanos;
   private final Loop loop;
   private final Consumer<Reply> replies;
   private final Host host;
@@ -108,12 +114,24 @@ public final class StubbedHost {
     switch (message) {
       case Reply reply -> replies.accept(reply);
       case ClaimAhead claim -> invited.add(claim.getObject());
-      case Batch batch -> loop.after(COMMIT_NANOS, () -> host.receive(to, applied(batch)));
+      case Batch batch -> loop.after(commitNanos(batch), () -> host.receive(to, applied(batch)));
       case Question question -> loop.execute(() -> host.receive(to, answer(question)));
       case Echo echo when !mailboxLag.isZero() ->
           loop.after(mailboxLag.toNanos(), () -> host.receive(to, echo));
       default -> loop.execute(() -> host.receive(to, message));
     }
+  }
+
+  private long commitNanos(Batch batch) {
+    if (shardBytesPerSecond == 0) {
+      return COMMIT_NANOS;
+    }
+    long nowNanos = loop.nanoTime();
+    long sendingNanos = batch.getSerializedSize() * 1_000_000_000L / shardBytesPerSecond;
+    linkFreeNanos = Math.max(linkFreeNanos, nowNanos) + sendingNanos;
+    long nanos = linkFreeNanos - nowNanos + COMMIT_NANOS;
+    slowestBatch = Duration.ofNanos(Math.max(slowestBatch.toNanos(), nanos));
+    return nanos;
   }
 
   private BatchResult applied(Batch batch) {

@@ -1,0 +1,45 @@
+package io.tenure.host.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.StubbedHost;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Call;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CommitStreamTest {
+  private static final int CALLS = 100;
+  private static final ByteString POST =
+      ByteString.copyFromUtf8("{\"text\":\"" + "x".repeat(50_000) + "\"}");
+
+  private final ManualLoop loop = new ManualLoop();
+  private final List<Status> statuses = new ArrayList<>();
+  private final StubbedHost host =
+      new StubbedHost(
+          loop,
+          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          IdleRelease.after(Duration.ofHours(1)),
+          1L << 30,
+          reply -> statuses.add(reply.getStatus()));
+
+  @Test
+  void burstIsFarMoreThanTheShardTakesInATenancy_theCallsWait_andRenewalsStayQuick() {
+    host.shardBytesPerSecond = 2_000_000;
+
+    for (int i = 0; i < CALLS; i++) {
+      Call.Builder call = Call.newBuilder().setObject("chat/" + i).setMethod("post");
+      host.take(call.setShard(StubbedHost.SHARD).setArguments(POST).build());
+      loop.runFor(4);
+    }
+    loop.runFor(8000);
+
+    assertThat(statuses).hasSize(CALLS).containsOnly(Status.OK);
+    assertThat(host.slowestBatch).isLessThan(Duration.ofSeconds(1));
+  }
+}
