@@ -80,6 +80,7 @@ final class NodeOptions {
       description = "How many cores to start threads for, on a shared machine. Default: all.")
   int cores = Runtime.getRuntime().availableProcessors();
 
+  @Mixin SecurityOptions security;
   @Mixin BrowserOptions browsers;
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
@@ -130,13 +131,15 @@ final class NodeOptions {
     require(
         !has(Role.COORDINATOR) || seeds.size() >= 3,
         "a cluster needs three regions: --seeds must name a coordinator in each");
-    require(!has(Role.HOST) || !host.apps.isEmpty(), "a host needs object types: give --app JAR");
+    require(
+        !has(Role.HOST) || !host.app.jars.isEmpty(), "a host needs object types: give --app JAR");
     require(cores > 0, "--cores must be positive");
     originPolicy();
     edge.check();
     host.check();
     store.check();
     coordinator.check();
+    security.check(this);
   }
 
   static void require(boolean condition, String otherwise) {

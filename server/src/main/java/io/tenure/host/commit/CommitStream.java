@@ -19,7 +19,7 @@ import java.util.ArrayDeque;
 public final class CommitStream {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
-  private static final int WINDOW_BYTES = 8 << 20;
+  static final int WINDOW_BYTES = 8 << 20;
 
   /**
    * Every batch renews the tenancy, so batches must not wait long behind each other. Commits beyond
