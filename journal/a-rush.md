@@ -25,6 +25,8 @@ We stored 1.2 million objects on nine processes that shared five cores, with a w
 That was the first run. Four shorter ones had no stall under load, with or without a heap touched in advance, perhaps because the machine had used that memory by then. **So we reproduced most
 of a second's silence, and no step-down.** Lost packets would do the same: across regions, TCP needs a second for two losses in a row. We cannot say which it was.
 
+We later found a [third explanation](full-links.md#leaders-that-stepped-down-with-no-fault), which fits better: answers waited behind appends.
+
 The cure does not depend on that. Stepping down is needed only when a leader is heard but cannot hear: in any other failure the followers elect without it. So it now waits three seconds.
 A one-way partition takes two seconds longer to get over, and P5 does not cover those. `ElectionTest` holds the answers back for 1.6 s, which deposed the old leader.
 A leader whose *own* words stop for over a second is still replaced, as it must be. Against that, `bench/fleet` now touches a GiB of heap for each core of a host or store; that is a precaution, not a measured gain.

@@ -31,6 +31,11 @@ pass an entry that the logs share. The idea is also used by etcd. JRaft is uncha
 With it, the same check took its write after **3.9 s**, in two runs of two. Its control, in which the old leader has nothing
 uncommitted, also takes 3.9 s, so the search no longer shows.
 
+## A probe that is never answered
+
+A replica that is still starting drops messages. JRaft then waited three seconds for its first probe, and ignored the answers to later ones
+meanwhile. We saw that delay in the logs of a refill. Heartbeats and probes are answered in order, so the answer to a later one now fails the earlier one at once.
+
 ## The opposite case
 
 A leader that has missed acknowledgements can build on an entry that the follower has already compacted away. JRaft's follower refuses

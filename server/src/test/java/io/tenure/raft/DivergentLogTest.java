@@ -3,6 +3,7 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -72,6 +73,46 @@ class DivergentLogTest extends GroupTestBase {
 
     await().until(reply::isDone);
     assertThat(response(reply.join()).getSuccess()).isTrue();
+  }
+
+  @Test
+  void probeIsDropped_theLeaderDoesNotWaitOutItsTimeLimit() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    AtomicInteger heartbeatsSinceDrop = new AtomicInteger(-1);
+    AtomicInteger heartbeatsUntilNextProbe = new AtomicInteger(-1);
+    group.network.tamper(
+        message -> {
+          AppendEntriesRequest request = request(message);
+          if (!request.getPeerId().startsWith("c") || request.getEntriesCount() > 0) {
+            return message;
+          }
+          if (!request.hasData()) {
+            heartbeatsSinceDrop.updateAndGet(count -> count < 0 ? count : count + 1);
+          } else if (heartbeatsSinceDrop.compareAndSet(-1, 0)) {
+            return RaftMessage.getDefaultInstance();
+          } else {
+            heartbeatsUntilNextProbe.compareAndSet(-1, heartbeatsSinceDrop.get());
+          }
+          return message;
+        });
+
+    // A new leader begins with a probe.
+    group.node("a").stopLeading();
+
+    await().until(() -> heartbeatsUntilNextProbe.get() >= 0);
+    assertThat(heartbeatsUntilNextProbe).as("the time limit is 15 heartbeats").hasValueLessThan(10);
+  }
+
+  private static AppendEntriesRequest request(Message message) {
+    RaftMessage.Call call = ((RaftMessage) message).getCall();
+    try {
+      return call.getKind() == RaftMessage.Call.Kind.APPEND
+          ? AppendEntriesRequest.parseFrom(call.getBody())
+          : AppendEntriesRequest.getDefaultInstance();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private static AppendEntriesResponse response(Message message) {
