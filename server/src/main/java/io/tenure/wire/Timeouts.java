@@ -44,6 +44,14 @@ public record Timeouts(long tenancyNanos) {
   }
 
   /**
+   * How long a host lets its batches take when the way to the shard is full. That is more than the
+   * two round trips which one may need, and twice as much still renews the tenancy in time.
+   */
+  public long commitNanos() {
+    return tenancyNanos * 4 / 15;
+  }
+
+  /**
    * Followers stand for election after so much silence. An election takes four round trips more, so
    * a lost region's shards have leaders at about the time that its tenancies can be ended.
    */

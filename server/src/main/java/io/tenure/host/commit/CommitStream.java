@@ -2,6 +2,7 @@ package io.tenure.host.commit;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
+import io.tenure.flow.DelayWindow;
 import io.tenure.flow.ExtraDelay;
 import io.tenure.host.HostContext;
 import io.tenure.loop.Pacer;
@@ -32,11 +33,17 @@ public final class CommitStream {
   private final Pacer pacer;
   private final BatchClock batchClock;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
+
+  /**
+   * Every batch renews the tenancy, so batches must not wait long behind each other. Commits beyond
+   * what the shard takes in that time wait at the host as calls, where they can still be refused.
+   */
+  private final DelayWindow window;
+
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
   private int openBytes;
   private boolean openIsAwaited;
-  private long inFlightBytes;
   private long lastSealedNanos;
   private long lastProgressNanos;
   private long lastResentNanos;
@@ -47,6 +54,8 @@ public final class CommitStream {
     this.context = shared.context();
     this.leaders = shared.asker().leaders();
     this.shard = shard;
+    Duration targetDelay = Duration.ofNanos(context.layout().timeouts().commitNanos());
+    this.window = new DelayWindow(BATCH_BYTES, WINDOW_BYTES, targetDelay);
     this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
     this.batchClock = new BatchClock(context.nanoTime());
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
@@ -73,11 +82,11 @@ public final class CommitStream {
   }
 
   public boolean hasRoom() {
-    // Renewals travel behind these commits, so a slow shard must not be given a long queue of them.
+    // The window learns only from answers, and a shard that has stalled gives none.
     boolean isSlow =
         !inFlight.isEmpty()
             && context.nanoTime() - inFlight.element().firstSentNanos() > RESEND_NANOS / 2;
-    return inFlightBytes < (isSlow ? BATCH_BYTES : WINDOW_BYTES);
+    return isSlow ? window.unansweredBytes() < BATCH_BYTES : window.hasRoom();
   }
 
   public boolean isEmpty() {
@@ -96,9 +105,9 @@ public final class CommitStream {
   /** The oldest batch in flight has been applied. Returns when it was first sent. */
   public long applied(long leaderNanos) {
     Sent sent = inFlight.remove();
-    inFlightBytes -= sent.batch().getSerializedSize();
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSentNanos();
+    window.answered(sent.batch().getSerializedSize(), tookNanos);
     delay.add(tookNanos, lastProgressNanos);
     batchClock.heardClock(leaderNanos, lastProgressNanos);
     batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
@@ -167,7 +176,7 @@ public final class CommitStream {
       lastProgressNanos = lastSealedNanos;
     }
     inFlight.add(new Sent(batch, lastSealedNanos));
-    inFlightBytes += batch.getSerializedSize();
+    window.sent(batch.getSerializedSize());
     send(batch);
   }
 
