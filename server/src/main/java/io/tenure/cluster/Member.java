@@ -50,8 +50,10 @@ public final class Member implements Receiver {
     void refuse(String why);
   }
 
+  public static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final long REPORT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long REPORT_NANOS = REPORT_INTERVAL.toNanos();
   private static final long EAGER_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Context context;

@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.loop.Loop;
 import java.util.Arrays;
 import java.util.List;
 
@@ -23,6 +24,11 @@ final class Attempt {
   Result result;
 
   long endStep = Long.MAX_VALUE;
+  long startNanos;
+  long endNanos;
+
+  /** The process of the edge that took it, or null if none did. */
+  Loop process;
 
   Runnable onAnswer = () -> {};
 

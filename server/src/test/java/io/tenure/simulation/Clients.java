@@ -5,8 +5,11 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
+import io.tenure.loop.Loop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -21,6 +24,7 @@ final class Clients {
   private final World world;
   private final SimCluster cluster;
   private final Weather weather;
+  private final Map<String, Long> lengthsSeen = new HashMap<>();
   private long lastMark;
   private boolean stopped;
 
@@ -71,6 +75,21 @@ final class Clients {
   void stop() {
     stopped = true;
     sockets.stream().filter(SimSocket::isOpen).forEach(socket -> setReady(socket, true));
+  }
+
+  /** Long after the last call, only the death of its edge excuses a call or a socket unanswered. */
+  void demandAnswers() {
+    List<Loop> living = cluster.edges.stream().map(SimNode::loop).toList();
+    for (Attempt attempt : attempts) {
+      if (attempt.result == null && attempt.process != null && living.contains(attempt.process)) {
+        throw new AssertionError("unanswered: " + attempt);
+      }
+    }
+    for (SimSocket socket : sockets) {
+      if (socket.hello < 0 && !socket.wasRefused && living.contains(socket.process)) {
+        throw new AssertionError("unanswered: a socket on " + socket.object);
+      }
+    }
   }
 
   private void act() {
@@ -159,6 +178,7 @@ final class Clients {
     }
     long millis =
         SimNode.trueWallMillis(world) - (world.chance(0.1) ? world.random.nextInt(4000) : 0);
+    millis += world.chance(0.1) ? world.pick(List.of(8000L, 86_400_000L)) : 0;
     String timed = new UUID(millis << 16 | 0x7000, Long.MIN_VALUE | lastMark).toString();
     String key = world.pick(List.of("", "opaque-" + lastMark, timed, timed));
     return write(object, key, world.chance(0.1) ? 30_000 : 0, world.chance(0.05));
@@ -194,8 +214,11 @@ final class Clients {
             attempt.arguments,
             attempt.isRead() && world.chance(0.5),
             attempt.key,
-            world.pick(List.of("", "", "a", "b")),
+            // A region that does not exist is no mistake for an object that does.
+            world.pick(
+                List.of("", lengthsSeen.containsKey(attempt.object) ? "gone" : "", "a", "b")),
             quorum);
+    attempt.process = edge.loop();
     onLane(edge, lane -> lane.call(new Client(), invocation, result -> answer(attempt, result)));
   }
 
@@ -210,6 +233,7 @@ final class Clients {
 
   private void send(SimSocket socket, Attempt attempt) {
     socket.calls.add(attempt);
+    attempt.process = socket.process;
     socket.process.execute(
         () ->
             socket.seat.call(
@@ -220,7 +244,12 @@ final class Clients {
   }
 
   private void subscribe(String object, SimNode edge) {
-    OptionalLong after = world.chance(0.4) ? OptionalLong.of(0) : OptionalLong.empty();
+    // A stale owner, which wild clocks allow, would take a real event's number for one from ahead.
+    long seen = weather.clocksAreSound() ? lengthsSeen.getOrDefault(object, 0L) : 0;
+    OptionalLong after =
+        world.chance(0.5)
+            ? OptionalLong.of(world.pick(List.of(0L, 0L, seen, SimSocket.FAR_AHEAD)))
+            : OptionalLong.empty();
     var socket = new SimSocket(object, edge, after, world.step());
     sockets.add(socket);
     onLane(edge, lane -> socket.seat = lane.join(object, "", after, socket));
@@ -239,6 +268,7 @@ final class Clients {
   }
 
   private Attempt record(Attempt attempt) {
+    attempt.startNanos = world.nowNanos();
     attempts.add(attempt);
     return attempt;
   }
@@ -249,6 +279,10 @@ final class Clients {
     }
     attempt.result = result;
     attempt.endStep = world.step();
+    attempt.endNanos = world.nowNanos();
+    if (attempt.succeeded() && !attempt.isRead()) {
+      lengthsSeen.merge(attempt.object, attempt.length(), Math::max);
+    }
     attempt.onAnswer.run();
   }
 }

@@ -12,6 +12,7 @@ final class Nemesis {
   private final List<SimNode> nodes;
   private final List<Runnable> outstanding = new ArrayList<>();
   private boolean stopped;
+  private boolean faultsLast;
 
   Nemesis(World world, SimCluster cluster) {
     this.world = world;
@@ -30,12 +31,23 @@ final class Nemesis {
         });
   }
 
+  /** Faults come only for so long, and none ends by itself, so that recovery has to do without. */
+  void leaveFaultsAfter(int millis) {
+    faultsLast = true;
+    world.after(millis * 1_000_000L, () -> stopped = true);
+  }
+
+  boolean hasFaultsOutstanding() {
+    return !outstanding.isEmpty();
+  }
+
   void mendAll() {
     stopped = true;
     List.copyOf(outstanding).forEach(this::mend);
   }
 
   private void strike() {
+    world.faultBegins();
     SimNode node = world.pick(world.chance(0.5) ? cluster.hosts : nodes);
     SimNode other = world.pick(nodes);
     List<SimNode> region =
@@ -112,6 +124,9 @@ final class Nemesis {
           undo.run();
         };
     outstanding.add(mending);
+    if (faultsLast) {
+      return;
+    }
     // Often for about as long as a tenancy, where the races are.
     long nanos =
         world.chance(0.4) ? world.nanosBetween(1900, 3200) : world.nanosBetween(10, 12_000);

@@ -27,6 +27,8 @@ class PlantedBugTest {
     "GUESS_TRUSTS_ANY_LEASE, P0",
     "KEYS_NOT_SAVED, P4",
     "READ_JOINS_EARLIER_CALL, P2",
+    "NO_STANDBY_HOSTS, P5",
+    "NO_RESET, events",
     "CALL_OVERTAKES_READ, order"
   })
   void withAPlantedBug_someSeedBreaksThePromise(

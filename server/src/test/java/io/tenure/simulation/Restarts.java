@@ -31,6 +31,7 @@ final class Restarts {
     if (!node.isAlive()) {
       return;
     }
+    world.faultBegins();
     world.note("stop " + node.id());
     var switchboard = (HostDispatcher) node.mailboxes.get(Address.host(node.id()).mailbox());
     List<Host> loops = switchboard.hosts().stream().map(Host.class::cast).toList();

@@ -96,6 +96,11 @@ final class SimCluster {
     network.nodes.values().forEach(SimNode::start);
   }
 
+  /** The map as this node knows it. */
+  Layout layoutAt(SimNode node) {
+    return laterLayouts.getOrDefault(node.id(), layout);
+  }
+
   Lane laneOf(SimNode edge) {
     int lane = lanesPerEdge == 1 ? 0 : world.random.nextInt(lanesPerEdge);
     return (Lane) edge.mailboxes.get(Address.edgeLane(edge.id(), lane).mailbox());
@@ -139,7 +144,9 @@ final class SimCluster {
             network,
             id,
             members,
-            parts -> new Shard(parts, weather.keyWindow(), () -> ROOM_FOR_A_FEW_LEASES),
+            parts ->
+                new Shard(
+                    parts, weather.keyWindow(), weather.eventsKept(), () -> ROOM_FOR_A_FEW_LEASES),
             oracle::committed));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }
@@ -215,7 +222,7 @@ final class SimCluster {
         node.loop(),
         network.outbox(address),
         world.random.split(),
-        () -> laterLayouts.getOrDefault(node.id(), layout),
+        () -> layoutAt(node),
         meters);
   }
 }

@@ -64,6 +64,10 @@ final class SimNetwork {
     return wire(one.id(), other.id()).cuts == 0 && wire(other.id(), one.id()).cuts == 0;
   }
 
+  boolean isCutOneWay(SimNode one, SimNode other) {
+    return (wire(one.id(), other.id()).cuts == 0) != (wire(other.id(), one.id()).cuts == 0);
+  }
+
   void cut(SimNode from, SimNode to) {
     wire(from.id(), to.id()).cuts++;
   }

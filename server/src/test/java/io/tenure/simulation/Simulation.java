@@ -28,6 +28,7 @@ public final class Simulation {
   static final long FIRST_SEED_WITH_RESTAFFING = 10_000_000_000L;
 
   private static final int STORM_MILLIS = 20_000;
+  private static final int LASTING_FAULTS_MILLIS = 7_000;
   private static final int RECOVERY_MILLIS = 10_000;
 
   /** The counts say how often each rare path ran. */
@@ -85,6 +86,12 @@ public final class Simulation {
     if (hasRaces) {
       clients.raceForNewNames();
     }
+    if (weather.hasLastingFaults()) {
+      nemesis.leaveFaultsAfter(LASTING_FAULTS_MILLIS);
+    }
+    if (weather.clocksAreSound() && !weather.hasFlood() && !isShortOfMemory) {
+      new RecoveryWatch(world, cluster, clients, nemesis::hasFaultsOutstanding).start();
+    }
     nemesis.strikeEvery(weather.millisBetweenFaults());
     if (weather.hasFlood()) {
       world.after(world.nanosBetween(2000, 8000), () -> clients.flood(1200));
@@ -94,6 +101,7 @@ public final class Simulation {
     cluster.objectBytes = SimCluster.PLENTY_OF_BYTES;
     clients.stop();
     demandProgress();
+    clients.demandAnswers();
     for (String object : clients.objects) {
       new Verdict(
               finalTape(object),
@@ -162,6 +170,9 @@ public final class Simulation {
     counts.put(
         "claimed in vain",
         (double) clients.objects.stream().filter(cluster::wasClaimedInVain).count());
+    counts.put("resets", clients.sockets.stream().mapToDouble(it -> it.skips.size()).sum());
+    counts.put(
+        "sockets ahead", (double) clients.sockets.stream().filter(SimSocket::wasAhead).count());
     counts.put(
         "overtaken reads", cluster.groups.stream().mapToDouble(SimGroup::overtakenReads).sum());
     return counts;

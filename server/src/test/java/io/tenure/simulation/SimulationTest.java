@@ -29,6 +29,9 @@ class SimulationTest {
           "key_expired",
           "overtaken reads",
           "rejected",
+          "resets",
+          "sockets ahead",
+          RecoveryWatch.JUDGED,
           "timeout",
           "unavailable");
 

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A socket at the edge in region c listens to an object of region a, whose own edge writes. */
@@ -21,8 +23,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 @MethodSource("seeds")
 class StrandedTest {
   private static final String OBJECT = "tape/room";
-  private static final Weather CALM =
-      new Weather(true, Duration.ofMinutes(1), Duration.ofHours(1), 1, 0, 0, false);
   private static final ByteString ARGUMENTS =
       ByteString.copyFromUtf8("{\"mark\":1,\"padBytes\":0,\"refuse\":false}");
 
@@ -33,15 +33,18 @@ class StrandedTest {
   private int written;
   private String owner;
 
-  StrandedTest(long seed) {
+  StrandedTest(long seed, Duration idleRelease) {
     world = new World(seed);
-    cluster = new SimCluster(world, CALM);
+    cluster =
+        new SimCluster(world, new Weather(true, idleRelease, Duration.ofHours(1), 1, 0, 0, false));
     edge = cluster.edges.getLast();
     socket = new SimSocket(OBJECT, edge, OptionalLong.of(0), 0);
   }
 
-  static LongStream seeds() {
-    return LongStream.rangeClosed(1, 5);
+  /** An object with subscribers hibernates when it is idle, which must not look like a call. */
+  static Stream<Arguments> seeds() {
+    return LongStream.rangeClosed(1, 7)
+        .mapToObj(seed -> Arguments.of(seed, Duration.ofSeconds(seed <= 5 ? 60 : 1)));
   }
 
   @BeforeEach

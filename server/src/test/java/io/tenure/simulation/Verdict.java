@@ -34,10 +34,15 @@ record Verdict(List<Long> tape, List<Attempt> attempts, List<SimSocket> sockets,
 
   /** A key that carries a time is at the mercy of the shard's first wall clock; no other is. */
   private void keysAreKept() {
+    Map<String, Long> firstSentNanos = new HashMap<>();
+    attempts.forEach(attempt -> firstSentNanos.merge(attempt.key, attempt.startNanos, Math::min));
+    double shortestNanos = weather.keyWindow().toNanos() / weather.fastestClockRate();
     for (Attempt attempt : attempts) {
       boolean expired = attempt.result != null && attempt.result.code() == Code.KEY_EXPIRED;
       require(
-          !expired || !attempt.key.startsWith("opaque") || weather.keyWindow().toMinutes() < 1,
+          !expired
+              || !attempt.key.startsWith("opaque")
+              || attempt.endNanos - firstSentNanos.get(attempt.key) >= shortestNanos,
           () -> "P4: a key expired within its window: " + attempt);
     }
   }
@@ -124,16 +129,24 @@ record Verdict(List<Long> tape, List<Attempt> attempts, List<SimSocket> sockets,
     if (socket.hello < 0) {
       return;
     }
-    int from = (int) socket.hello;
-    int to = socket.isOpen() ? tape.size() : from + socket.marks.size();
     require(
-        from <= to && to <= tape.size() && socket.marks.equals(tape.subList(from, to)),
-        () -> "events: after %d came %s, but the tape is %s".formatted(from, socket.marks, tape));
+        socket.isOpen() ? socket.position == tape.size() : socket.position <= tape.size(),
+        () -> "events: a socket got to %d, but the tape is %s".formatted(socket.position, tape));
+    socket.marks.forEach(
+        (number, mark) ->
+            require(
+                tape.get(number.intValue() - 1).equals(mark),
+                () -> "events: there came %s, but the tape is %s".formatted(socket.marks, tape)));
+    for (long skipped : socket.skips) {
+      require(
+          skipped <= tape.size() - weather.eventsKept(),
+          () -> "events: a reset to %d, though that event is still kept".formatted(skipped));
+    }
     require(
-        socket.after.isPresent()
+        (socket.after.isPresent() && !socket.wasAhead())
             || !weather.clocksAreSound()
-            || from >= lengthSeenBefore(socket.startStep),
-        () -> "P2: a hello with the stale number " + from);
+            || socket.start >= lengthSeenBefore(socket.startStep),
+        () -> "P2: a socket was given the stale number " + socket.start);
   }
 
   private List<Attempt> succeeded() {

@@ -12,6 +12,9 @@ final class World {
   final SplittableRandom random;
   final List<String> diary = new ArrayList<>();
 
+  /** When the latest fault began. */
+  long faultNanos;
+
   private final ManualLoop time = new ManualLoop();
   private long steps;
   private long serial;
@@ -48,6 +51,10 @@ final class World {
 
   <T> T pick(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  void faultBegins() {
+    faultNanos = nowNanos();
   }
 
   void note(String what) {

@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /** What the leading coordinator has heard from each node since it began to lead. */
 public final class Census {
-  private static final long ALIVE_NANOS = Duration.ofSeconds(3).toNanos();
+  /** For so long a node's last report is believed. */
+  static final Duration REPORT_LIFETIME = Duration.ofSeconds(3);
 
   private final Map<String, Report> reports = new TreeMap<>();
   private final Map<String, Long> heardNanos = new TreeMap<>();
@@ -79,7 +80,7 @@ public final class Census {
   }
 
   public boolean isAlive(String node) {
-    return heardNanos.containsKey(node) && silenceNanos(node) < ALIVE_NANOS;
+    return heardNanos.containsKey(node) && silenceNanos(node) < REPORT_LIFETIME.toNanos();
   }
 
   public boolean isSilentFor(String node, Duration silence) {

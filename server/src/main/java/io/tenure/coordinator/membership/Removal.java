@@ -2,6 +2,8 @@ package io.tenure.coordinator.membership;
 
 import io.tenure.cluster.Duties;
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Member;
+import io.tenure.raft.api.Leadership;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
@@ -16,8 +18,19 @@ import java.util.Optional;
  * left with two replicas for good.
  */
 record Removal(Layout layout, Census census, NodeInfo node) {
-  /** Longer than a leader lasts without a quorum, so one that still leads does not rely on it. */
-  private static final Duration DEAD_AFTER = Duration.ofSeconds(5);
+  /** For the ticks of timers, and a report's way through the relays. */
+  private static final Duration MARGIN = Duration.ofMillis(500);
+
+  /**
+   * After so much silence, a report that a group is led proves that the leader has a quorum without
+   * the silent node. That node may have lived until its next report was due, a leader that needed
+   * it takes a while to step down, and the last report that it leads is believed for a while more.
+   */
+  private static final Duration DEAD_AFTER =
+      Member.REPORT_INTERVAL
+          .plus(Leadership.LONGEST_WITHOUT_QUORUM)
+          .plus(Census.REPORT_LIFETIME)
+          .plus(MARGIN);
 
   private static final int COPIES_NEEDED = 2;
 

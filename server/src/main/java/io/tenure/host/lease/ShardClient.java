@@ -214,7 +214,7 @@ public final class ShardClient {
     Activation activation = tenancy == null ? null : tenancy.activations.get(object);
     if (activation != null
         && activation.isGranted()
-        && nanoTime() - activation.lastUsedNanos() > UNREACHABLE_NANOS) {
+        && nanoTime() - activation.lastCalledNanos() > UNREACHABLE_NANOS) {
       activation.retire();
     }
   }

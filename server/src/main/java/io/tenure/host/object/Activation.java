@@ -43,6 +43,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
+  private long lastCalledNanos;
   private int longestPauseMillis;
   private int chargedBytes;
 
@@ -52,6 +53,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     this.hash = tenancy.activations.hashOf(object);
     this.claimedNanos = tenancy.nanoTime();
     this.lastUsedNanos = claimedNanos;
+    this.lastCalledNanos = claimedNanos;
     account();
   }
 
@@ -111,6 +113,11 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return lastUsedNanos;
   }
 
+  /** When an edge last reached it. Having subscribers counts as use, but does not count here. */
+  public long lastCalledNanos() {
+    return lastCalledNanos;
+  }
+
   public void markUsed() {
     lastUsedNanos = tenancy.nanoTime();
   }
@@ -129,6 +136,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     called = true;
     long beforeNanos = lastUsedNanos;
     markUsed();
+    lastCalledNanos = lastUsedNanos;
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
     if (request.type.hasPresenceHook()) {
       hostPresence =

@@ -5,9 +5,13 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Question;
+import java.time.Duration;
 
 /** What a replica knows of who leads its group, and how it says so to those who ask. */
 public final class Leadership {
+  /** A leader that hears from no quorum has stepped down, and says so, within this time. */
+  public static final Duration LONGEST_WITHOUT_QUORUM = Duration.ofMillis(3500);
+
   private final String node;
   private final Outbox outbox;
   private final Watchers watchers;

@@ -20,9 +20,11 @@ final class Contents {
   private static final int PAGE_BYTES = 1 << 20;
 
   private final Table table;
+  private final int eventsKept;
   private final StateRows state;
 
-  Contents(Table table) {
+  Contents(Table table, int eventsKept) {
+    this.eventsKept = eventsKept;
     this.table = table;
     this.state = new StateRows(table);
   }
@@ -35,8 +37,8 @@ final class Contents {
     for (ByteString event : commit.getEventsList()) {
       byte[] events = Rows.events(object);
       table.putIn(events, Rows.event(++number), event.toByteArray());
-      if (number > EVENTS_KEPT) {
-        table.putIn(events, Rows.event(number - EVENTS_KEPT), null);
+      if (number > eventsKept) {
+        table.putIn(events, Rows.event(number - eventsKept), null);
       }
     }
   }
@@ -88,7 +90,7 @@ final class Contents {
     long after = read.getAfter();
     long upTo = read.getUpTo();
     int mostBytes = read.getMostBytes() > 0 ? read.getMostBytes() : PAGE_BYTES;
-    long first = Math.max(after, lastEvent - EVENTS_KEPT) + 1;
+    long first = Math.max(after, lastEvent - eventsKept) + 1;
     Events.Builder page = Events.newBuilder().setFirst(first);
     long[] bytes = {0};
     if (first <= upTo) {

@@ -26,10 +26,10 @@ final class Ledger {
   private final Table table;
   private final Leases leases;
 
-  Ledger(Table table, LongSupplier leaseCacheBytes) {
+  Ledger(Table table, int eventsKept, LongSupplier leaseCacheBytes) {
     this.table = table;
     this.tenancies = new Tenancies(table);
-    this.contents = new Contents(table);
+    this.contents = new Contents(table, eventsKept);
     this.keys = new KeyRecords(table);
     this.leases = new Leases(table, leaseCacheBytes);
   }

@@ -46,9 +46,14 @@ public final class Shard implements Machine {
 
   /** The key window is how long the result of a call is kept under its idempotency key. */
   public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes) {
+    this(parts, keyWindow, Contents.EVENTS_KEPT, leaseCacheBytes);
+  }
+
+  /** For the simulation, which keeps fewer events. Every replica must keep the same number. */
+  public Shard(Parts parts, Duration keyWindow, int eventsKept, LongSupplier leaseCacheBytes) {
     this.parts = parts;
     this.loop = parts.loop();
-    this.ledger = new Ledger(parts.table(), leaseCacheBytes);
+    this.ledger = new Ledger(parts.table(), eventsKept, leaseCacheBytes);
     this.queries = new Queries(parts.table(), ledger, it -> expiry.isSteady(it, loop.nanoTime()));
     this.leadership = new Leadership(parts);
     this.keyClock = new KeyClockKeeper(loop, keyWindow);

@@ -3,10 +3,13 @@ package io.tenure.coordinator.membership;
 import static io.tenure.wire.NodeInfo.State.DRAINING;
 import static io.tenure.wire.NodeInfo.State.REMOVED;
 import static io.tenure.wire.NodeInfo.State.SERVING;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Member;
+import io.tenure.raft.api.Leadership;
 import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
@@ -79,6 +82,26 @@ class OperatorRequestsTest {
     census.note(Report.newBuilder().setNode(store("a2")).build());
 
     assertThat(wish("a1", REMOVED)).contains("it has no leader");
+  }
+
+  /** Its other follower waits at the gate, or is cut off from it, so that it needed a1. */
+  @Test
+  void theLeaderHasYetToNoticeThatItLostItsQuorum_theDeadNodeIsKeptAtEveryMoment() {
+    census.note(Report.newBuilder().setNode(store("a1")).build());
+    long stepsDownMillis =
+        Member.REPORT_INTERVAL.plus(Leadership.LONGEST_WITHOUT_QUORUM).toMillis();
+
+    for (long millis = 0; millis < 20_000; millis += 100) {
+      census.advanceTo(MILLISECONDS.toNanos(millis));
+      Stream.of("a2", "c1")
+          .forEach(id -> census.note(Report.newBuilder().setNode(store(id)).build()));
+      // At worst, the reports that it no longer leads are lost.
+      if (millis <= stepsDownMillis) {
+        census.note(
+            Report.newBuilder().setNode(store("b1")).addLed(Report.Led.newBuilder()).build());
+      }
+      assertThat(wish("a1", REMOVED)).as("after %d ms", millis).isNotEqualTo(GRANTED);
+    }
   }
 
   /** Then b1 and the dead node may have the only copies of what was acknowledged. */

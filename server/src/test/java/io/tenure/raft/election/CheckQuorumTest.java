@@ -2,6 +2,7 @@ package io.tenure.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.raft.api.Leadership;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,15 @@ class CheckQuorumTest {
     assertThat(checkQuorum.hasLost(VOTERS, 13 * SECOND)).isFalse();
     assertThat(checkQuorum.hasLost(VOTERS, 13 * SECOND + 1)).isTrue();
     assertThat(checkQuorum.hasLost(List.of(), 20 * SECOND)).isFalse();
+  }
+
+  /** The coordinator relies on this when it removes a dead node. */
+  @Test
+  void nobodyAnswers_theLeaderGivesUpInTheTimeThatOthersArePromised() {
+    long oneTickToNoticeAndOneToSaySo = SECOND / 2;
+    long waitNanos = Leadership.LONGEST_WITHOUT_QUORUM.toNanos() - oneTickToNoticeAndOneToSaySo;
+
+    assertThat(checkQuorum.hasLost(VOTERS, 10 * SECOND + waitNanos + 1)).isTrue();
   }
 
   @Test

@@ -24,7 +24,7 @@ class ContentsTest {
       Load.newBuilder().setTo(StateKeys.END).setLimit(Integer.MAX_VALUE).build();
 
   private final MemoryTable table = new MemoryTable();
-  private final Contents contents = new Contents(table);
+  private final Contents contents = new Contents(table, Contents.EVENTS_KEPT);
   private final Lease.Builder lease = Lease.newBuilder();
 
   @Test

@@ -11,7 +11,7 @@ public final class StoredObject {
   private static final String OBJECT = "test/object";
 
   private final MemoryTable table = new MemoryTable();
-  private final Contents contents = new Contents(table);
+  private final Contents contents = new Contents(table, Contents.EVENTS_KEPT);
   private final Lease.Builder lease = Lease.newBuilder();
 
   public void write(Commit commit) {

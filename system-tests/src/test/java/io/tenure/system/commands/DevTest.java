@@ -64,6 +64,7 @@ class DevTest {
           .isEqualTo("http://127.0.0.1:" + ports.first());
       assertThat(cluster.findValuesAsString("region")).containsExactly("a", "b", "c");
       assertThat(cluster.findValuesAsString("data"))
+          .hasSize(3)
           .allMatch(data -> data.startsWith(folder + "/"));
       assertThat(cluster.findValues("pid"))
           .map(JsonNode::longValue)
@@ -83,7 +84,7 @@ class DevTest {
       Signals.send("INT", dev);
 
       assertThat(shell.awaitExit()).isZero();
-      assertThat(jvms).noneMatch(Signals::isRunning);
+      assertThat(jvms).isNotEmpty().noneMatch(Signals::isRunning);
     }
   }
 }

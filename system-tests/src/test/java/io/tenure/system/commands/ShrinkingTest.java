@@ -74,7 +74,7 @@ class ShrinkingTest {
     Patience.await("its silence noticed")
         .until(
             () -> status().get("problems").toString(),
-            it -> it.matches(".*silent for (?![0-6] )\\d+ s.*"));
+            it -> it.matches(".*silent for \\d\\d+ s.*"));
 
     tenure(0, "remove", node.id());
 

@@ -31,7 +31,9 @@ class OperationsTest extends OnSharedCluster {
     Reply metrics = edge.get("/metrics");
 
     assertThat(metrics.header("Content-Type").orElseThrow()).startsWith("text/plain");
-    assertThat(metrics.body().lines()).allMatch(line -> line.matches("# .*|" + SAMPLE));
+    assertThat(metrics.body().lines())
+        .isNotEmpty()
+        .allMatch(line -> line.matches("# .*|" + SAMPLE));
   }
 
   @ParameterizedTest

@@ -23,6 +23,7 @@ import io.tenure.testkit.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -108,8 +109,13 @@ class NodeLossTest extends FaultTest {
         long endSeq = end.value().get("seq").longValue();
         List<Integer> heard = numbersBefore(endSeq, listener);
         assertThat(numbersBefore(endSeq, writer)).isEqualTo(heard);
-        assertThat(heard).isSorted().doesNotHaveDuplicates();
-        answers.forEach(answer -> assertAgrees(answer, heard));
+        // The edge holds a call for as long as P5 lets a failover take, so none may fail.
+        assertThat(answers).allMatch(answer -> answer.has("value"));
+        assertThat(heard).isEqualTo(IntStream.rangeClosed(1, posts).boxed().toList());
+        assertThat(answers)
+            .map(answer -> answer.at("/value/seq").intValue())
+            .containsExactlyInAnyOrderElementsOf(heard);
+        assertThat(answers).allMatch(answer -> answer.at("/value/seq").equals(answer.get("id")));
       }
     }
   }
@@ -121,18 +127,5 @@ class NodeLossTest extends FaultTest {
     }
     assertThat(assertEvent(socket, endSeq).get("text").stringValue()).isEqualTo("end");
     return numbers;
-  }
-
-  /** A call may fail during a failover, but whatever its answer says must be true. */
-  private static void assertAgrees(JsonNode answer, List<Integer> heard) {
-    int number = answer.get("id").intValue();
-    if (answer.has("value")) {
-      assertThat(heard.get(answer.at("/value/seq").intValue() - 1)).isEqualTo(number);
-    } else {
-      assertThat(answer.at("/error/retryable").booleanValue()).as("%s", answer).isTrue();
-      if (answer.at("/error/applied").stringValue().equals("no")) {
-        assertThat(heard).doesNotContain(number);
-      }
-    }
   }
 }

@@ -66,6 +66,7 @@ class RollingRestartTest {
 
       assertThat(leaving.awaitCloseCode()).isEqualTo(SERVICE_RESTART);
       assertThat(cluster.admin().shards())
+          .isNotEmpty()
           .allSatisfy(shard -> assertThat(shard.leader()).isPresent());
       assertThat(other.send(post(chat, "still here")).isOk()).isTrue();
       assertEvent(staying, 1);

@@ -39,6 +39,7 @@ public final class Checker {
                 checker.checkObject(name, calls, frames.getOrDefault(name, List.of())));
     SocketCheck.check(history, verdict);
     RecoveryCheck.check(history, verdict);
+    ProgressCheck.check(history, verdict);
     for (Observation seen : history.all(Observation.class)) {
       verdict.require(seen.promise(), seen.held(), "seen while the cluster ran", seen);
     }

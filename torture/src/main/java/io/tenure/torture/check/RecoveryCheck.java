@@ -27,6 +27,13 @@ final class RecoveryCheck {
             .filter(call -> call.purpose() == Call.Purpose.PROBE)
             .collect(groupingBy(call -> new Path(call.request().object(), call.edge())));
     for (Watch watch : history.all(Watch.class)) {
+      for (String edge : watch.promised() ? watch.edges() : List.<String>of()) {
+        verdict.require(
+            BACK_IN_TIME,
+            probes.keySet().stream().anyMatch(path -> path.edge().equals(edge)),
+            "nothing was probed through " + edge,
+            watch);
+      }
       probes.forEach(
           (path, calls) -> {
             if (watch.edges().contains(path.edge())) {

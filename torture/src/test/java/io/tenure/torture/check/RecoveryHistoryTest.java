@@ -2,6 +2,7 @@ package io.tenure.torture.check;
 
 import static io.tenure.torture.check.Story.SECOND;
 import static io.tenure.torture.history.Promise.BACK_IN_TIME;
+import static io.tenure.torture.history.Promise.CONTRACT;
 import static io.tenure.torture.history.Promise.NO_AMNESIA;
 import static io.tenure.torture.history.Promise.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,9 +49,24 @@ class RecoveryHistoryTest {
   @Test
   void outageWhereNothingIsPromised_passes() {
     watch(10, 25, false, "a");
-    watch(10, 25, true, "b");
     probe(11, 21).timesOut();
     assertThat(story.broken()).isEmpty();
+  }
+
+  @Test
+  void serviceIsPromisedAtAnEdgeThatNobodyProbed_isNotTakenForKept() {
+    watch(10, 25, true, "b");
+    probe(11, 19).returns("1");
+    assertThat(story.broken()).containsOnly(BACK_IN_TIME);
+  }
+
+  @Test
+  void probesPassButEveryOrdinaryWriteIsRefused_isNotTakenForAPass() {
+    probe(1, 2).returns("1");
+    for (int i = 0; i < ProgressCheck.ENOUGH_CALLS; i++) {
+      story.call(3 + i, 4 + i, "add", "{'by':1}").timesOut();
+    }
+    assertThat(story.broken()).containsOnly(CONTRACT);
   }
 
   @Test
