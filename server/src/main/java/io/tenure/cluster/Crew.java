@@ -22,7 +22,10 @@ public final class Crew {
   /** The hosts at each place in the line of succession, which begins at home. */
   private final List<List<Hand>> rings = new ArrayList<>();
 
+  private final String home;
+
   Crew(Layout layout, Group shard) {
+    home = shard.getHome();
     List<Hand> hands = new ArrayList<>();
     for (int i = 0; i < shard.getHostsCount(); i++) {
       String host = shard.getHosts(i);
@@ -51,10 +54,9 @@ public final class Crew {
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
     long shareHash = Hashes.mix(Shares.of(object) + 1L);
-    long hash = Hashes.of(object);
     for (List<Hand> ring : rings) {
-      Hand chosen = byWeight(ring, hash);
-      hash = shareHash;
+      boolean isHome = ring.getFirst().region.equals(home);
+      Hand chosen = byWeight(ring, isHome ? Hashes.of(object) : shareHash);
       if (chosen == null || !isUsable.test(chosen.host)) {
         chosen = evenly(ring, Hashes.mix(shareHash), isUsable);
       }
@@ -75,7 +77,7 @@ public final class Crew {
   }
 
   public boolean choosesLike(Crew other) {
-    return rings.equals(other.rings);
+    return rings.equals(other.rings) && home.equals(other.home);
   }
 
   private int ringOf(String host) {

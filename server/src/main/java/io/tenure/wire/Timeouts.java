@@ -66,6 +66,11 @@ public record Timeouts(long tenancyNanos) {
     return 2 * electionNanos();
   }
 
+  /** A leader that hears from no quorum has stepped down, and says so, within this time. */
+  public long leaderWithoutQuorumNanos() {
+    return 3 * electionNanos() + Duration.ofMillis(500).toNanos();
+  }
+
   /** An edge pings a host that owes it an answer, and has been quiet for this long. */
   public long quietNanos() {
     return tenancyNanos * 4 / 15;

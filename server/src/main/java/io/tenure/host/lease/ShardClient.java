@@ -217,7 +217,7 @@ public final class ShardClient {
       tenancy.inheritance.contest(contested.getObject());
     } else if (activation != null
         && activation.isGranted()
-        && nanoTime() - activation.lastUsedNanos() > timeouts().shardUnreachableNanos()) {
+        && nanoTime() - activation.lastCalledNanos() > timeouts().shardUnreachableNanos()) {
       activation.retire();
     }
   }

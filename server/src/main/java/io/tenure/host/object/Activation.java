@@ -44,6 +44,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
+  private long lastCalledNanos;
   private int longestPauseMillis;
   private int chargedBytes;
 
@@ -53,6 +54,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     this.hash = tenancy.activations.hashOf(object);
     this.claimedNanos = tenancy.nanoTime();
     this.lastUsedNanos = claimedNanos;
+    this.lastCalledNanos = claimedNanos;
     account();
   }
 
@@ -112,6 +114,11 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return lastUsedNanos;
   }
 
+  /** When an edge last reached it. Having subscribers counts as use, but does not count here. */
+  public long lastCalledNanos() {
+    return lastCalledNanos;
+  }
+
   public void markUsed() {
     lastUsedNanos = tenancy.nanoTime();
   }
@@ -130,6 +137,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     called = true;
     long beforeNanos = lastUsedNanos;
     markUsed();
+    lastCalledNanos = lastUsedNanos;
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
     if (request.type.hasPresenceHook()) {
       hostPresence =

@@ -8,6 +8,7 @@ import io.tenure.wire.Question;
 
 /** What a replica knows of who leads its group, and how it says so to those who ask. */
 public final class Leadership {
+
   private final String node;
   private final Outbox outbox;
   private final Watchers watchers;

@@ -33,11 +33,11 @@ final class Ledger {
   private final Leases leases;
   private final Heirs heirs;
 
-  Ledger(Table table, LongSupplier leaseCacheBytes) {
+  Ledger(Table table, int eventsKept, LongSupplier leaseCacheBytes) {
     this.table = table;
     this.tenancies = new Tenancies(table);
     this.heirs = new Heirs(tenancies);
-    this.contents = new Contents(table);
+    this.contents = new Contents(table, eventsKept);
     this.keys = new KeyRecords(table);
     this.leases = new Leases(table, leaseCacheBytes);
   }

@@ -20,6 +20,15 @@ class CheckQuorumTest {
     assertThat(checkQuorum.hasLost(List.of(), 20 * SECOND)).isFalse();
   }
 
+  /** The coordinator relies on this when it removes a dead node. */
+  @Test
+  void nobodyAnswers_theLeaderGivesUpInTheTimeThatOthersArePromised() {
+    long oneTickToNoticeAndOneToSaySo = SECOND / 2;
+    long waitNanos = Timeouts.DEFAULT.leaderWithoutQuorumNanos() - oneTickToNoticeAndOneToSaySo;
+
+    assertThat(checkQuorum.hasLost(VOTERS, 10 * SECOND + waitNanos + 1)).isTrue();
+  }
+
   @Test
   void oneFollowerAnswers_thatIsAQuorumOnlyOfVotersThatIncludeBoth() {
     checkQuorum.heard("b", 20 * SECOND);

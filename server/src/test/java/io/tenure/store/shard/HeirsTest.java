@@ -30,7 +30,7 @@ class HeirsTest {
   private static final String HELD = NAMES.get(3);
 
   private final MemoryTable table = new MemoryTable();
-  private Ledger ledger = new Ledger(table, () -> 1 << 20);
+  private Ledger ledger = new Ledger(table, Contents.EVENTS_KEPT, () -> 1 << 20);
   private final long heir = open("heir");
   private final long rival = open("rival");
 
@@ -55,7 +55,7 @@ class HeirsTest {
 
   @Test
   void rivalClaims_itGetsNoOrphan_evenAfterARestart_butWhatWasReleased() {
-    ledger = new Ledger(table, () -> 1 << 20);
+    ledger = new Ledger(table, Contents.EVENTS_KEPT, () -> 1 << 20);
 
     assertThat(grantedEarly(rival, claim(ORPHAN))).isEmpty();
     apply(rival, claim(ORPHAN), claim(RELEASED));
