@@ -51,6 +51,10 @@ Acknowledged MB/s. Each figure is one run, on a machine that was busy with other
 The check alone would have been passed by either half. The harder variants are why we keep both. Each half was taken out by changing one
 line, in `TrafficClass.of` or in `DelayWindow.hasRoom`.
 
+**The cost to a warm write** did not show in one side-by-side run of `counters` at 1,000 writes a second, on three nodes of a busy machine: 1,494 µs
+of CPU per request before and 1,496 after, and 5.6 and 5.7 ms above the floor at p50. We have not measured it at peak load. Replies no longer
+share packets with appends, which may matter on machines where packets are dear.
+
 **A wrong guess.** We first thought that a window at the host would be enough to bound its commits. But a host checked for room when it
 scheduled a turn, so hundreds of turns could pass before the first had committed. In that state the three variants gave 0.0, 5.8 and 1.3 MB/s,
 tenancies ended, and once a leader changed. The check [just before a turn's code runs](bytes-per-process.md) closed that gap. We do not know
