@@ -77,5 +77,6 @@ a leader dies in mid-change while the other staying replica is behind.
 
 ## Not covered
 
-If two stores that have given up a group are both restored from backups, and the third replica of that time is still stale, and none of the three can reach a node with a newer map, then
-they form the old group again. Nothing on their disks tells that from an honest restart. The guarantees count this as two disks forgetting one write.
+The schedules' author showed that two stores which have given up a group, and are both restored from backups, can form the old group again with a stale third replica.
+A replica now ignores any peer that its map has retired, which stops that as long as the third replica has a current map. If none of the three can reach a node with
+a newer map, it still happens, and nothing on their disks tells it from an honest restart. The guarantees name this as an assumption.

@@ -79,6 +79,7 @@ final class ReplicaRoles {
                 group.getRevision(),
                 group.getLearnersList(),
                 ReplicaNumbers.of(group),
+                group.getLastReplicaNumber(),
                 timeouts);
         transport.register(
             Address.replica(options.id, id), replicas.ensure(placement, machinesFor(group, map)));

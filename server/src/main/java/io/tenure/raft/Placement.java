@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param learners are sent the log too, but are not voters and count for nothing
  * @param numbers by node, the number of its replica, which is part of its {@link ReplicaId}. A
  *     founder may be left out.
+ * @param lastNumber the highest that any replica of the group has had
  * @param timeouts a replica goes by those that it started with
  */
 public record Placement(
@@ -24,6 +25,7 @@ public record Placement(
     long revision,
     List<String> learners,
     Map<String, Integer> numbers,
+    int lastNumber,
     Timeouts timeouts) {
   public Placement {
     members = List.copyOf(members);
@@ -33,7 +35,7 @@ public record Placement(
 
   /** A group that still has its founders, and no learners. */
   public Placement(int group, List<String> members, boolean founded, long revision) {
-    this(group, members, founded, revision, List.of(), Map.of(), Timeouts.DEFAULT);
+    this(group, members, founded, revision, List.of(), Map.of(), 0, Timeouts.DEFAULT);
   }
 
   ReplicaId replicaOn(String node) {
@@ -47,6 +49,15 @@ public record Placement(
   /** Every replica that the map knows of, including any that is on its way out. */
   public List<ReplicaId> replicas() {
     return Stream.concat(members.stream(), numbers.keySet().stream()).map(this::replicaOn).toList();
+  }
+
+  boolean hasRetired(ReplicaId replica) {
+    return replica.number() <= lastNumber && !isListed(replica);
+  }
+
+  private boolean isListed(ReplicaId replica) {
+    String node = replica.node();
+    return (numbers.containsKey(node) || members.contains(node)) && replicaOn(node).equals(replica);
   }
 
   /** Lower goes first. A node that is on its way out comes last. */
@@ -64,6 +75,7 @@ public record Placement(
         newer.revision,
         newer.learners,
         newer.numbers,
+        newer.lastNumber,
         other.timeouts);
   }
 }

@@ -24,6 +24,8 @@ public record ReplicaContext(
     AtomicLong checkpointsInstalled) {
 
   public void send(String peer, RaftMessage.Builder message) {
-    shared.outbox().send(Address.raft(peer), message.setGroup(group).build());
+    shared
+        .outbox()
+        .send(Address.raft(peer), message.setGroup(group).setFromReplica(self.number()).build());
   }
 }

@@ -44,9 +44,14 @@ final class RunningReplica {
   }
 
   void receive(String peer, RaftMessage message) {
+    var sender = new ReplicaId(peer, message.getFromReplica());
+    if (placement.get().hasRetired(sender)) {
+      // It has not heard yet, or a backup has brought it back. With us it could form an old quorum.
+      return;
+    }
     switch (message.getContentCase()) {
       case PROBE -> answer(peer, message.getProbe());
-      case ANSWER -> heard(message.getAnswer());
+      case ANSWER -> heard(sender, message.getAnswer());
       case CALL -> {
         Responder responder = new Responder(context, engine.latch, peer, message.getCall().getId());
         if (voter == null) {
@@ -145,7 +150,6 @@ final class RunningReplica {
             .setTerm(own.term())
             .setLastLogTerm(own.log().term())
             .setLastLogIndex(own.log().index())
-            .setReplica(context.self().toString())
             .addAllVoters(own.voters().stream().map(ReplicaId::toString).toList())
             .addAllOldVoters(own.oldVoters().stream().map(ReplicaId::toString).toList())
             .setAdmitted(voter != null)
@@ -157,8 +161,7 @@ final class RunningReplica {
     }
   }
 
-  private void heard(Answer answer) {
-    ReplicaId peer = ReplicaId.parse(answer.getReplica());
+  private void heard(ReplicaId peer, Answer answer) {
     Position log = new Position(answer.getLastLogTerm(), answer.getLastLogIndex());
     updateGate();
     gate.heard(

@@ -69,7 +69,10 @@ class DivergentLogTest extends GroupTestBase {
     CompletableFuture<Message> reply = new CompletableFuture<>();
     group.network.listen(Address.raft("echo"), (_, message) -> reply.complete(message));
 
-    group.network.outbox(Address.raft("echo")).send(Address.raft("c"), append.get());
+    group
+        .network
+        .outbox(Address.raft("echo"))
+        .send(Address.raft("c"), append.get().toBuilder().setFromReplica(1).build());
 
     await().until(reply::isDone);
     assertThat(response(reply.join()).getSuccess()).isTrue();

@@ -103,7 +103,8 @@ final class Group implements AutoCloseable {
   private Placement numbered(List<String> members, long revision, List<String> learners) {
     Stream.concat(members.stream(), learners.stream())
         .forEach(node -> numbers.computeIfAbsent(node, _ -> ++lastNumber));
-    return new Placement(id, members, true, revision, learners, numbers, Timeouts.DEFAULT);
+    return new Placement(
+        id, members, true, revision, learners, numbers, lastNumber, Timeouts.DEFAULT);
   }
 
   void tell(String... names) {

@@ -130,6 +130,38 @@ class MembershipTest extends GroupTestBase {
   }
 
   @Test
+  void twoRetiredReplicasComeBackFromBackups_aStaleThirdWithTheNewMapIgnoresThem()
+      throws IOException {
+    group.write("a", 1);
+    group.stop("a", "b", "c");
+    group.backUp("a");
+    group.backUp("b");
+    group.start("a", "b", "c");
+    await().until(() -> group.status("a").admitted() && group.status("b").admitted());
+    group.network.isolate("c");
+    replaceAByD();
+    group.retire("a");
+    group.remap("d", "e", "c");
+    group.start("e");
+    group.tell("b", "d");
+    awaitVoters("d", "d", "e", "c");
+    group.retire("b");
+    group.remap("d", "e", "c");
+    group.tell("c");
+
+    group.stop("a", "b", "d", "e");
+    group.rollBack("a");
+    group.rollBack("b");
+    group.start(new Placement(group.id, List.of("a", "b", "c"), true, 1), "a", "b");
+    group.network.rejoin("c");
+
+    await()
+        .during(Duration.ofSeconds(4))
+        .failFast(() -> Stream.of("a", "b", "c").anyMatch(group::leads))
+        .until(() -> true);
+  }
+
+  @Test
   void replicaMissedAMove_andTheLeaderDies_itVotesForTheNewcomer() {
     group.network.isolate("c");
     replaceAByD();
