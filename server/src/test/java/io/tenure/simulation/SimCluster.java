@@ -100,6 +100,11 @@ final class SimCluster {
     network.nodes.values().forEach(SimNode::start);
   }
 
+  /** The map as this node knows it. */
+  Layout layoutAt(SimNode node) {
+    return laterLayouts.getOrDefault(node.id(), layout);
+  }
+
   Lane laneOf(SimNode edge) {
     int lane = lanesPerEdge == 1 ? 0 : world.random.nextInt(lanesPerEdge);
     return (Lane) edge.mailboxes.get(Address.edgeLane(edge.id(), lane).mailbox());
@@ -145,10 +150,7 @@ final class SimCluster {
             members,
             parts ->
                 new Shard(
-                    parts,
-                    weather.keyWindow(),
-                    () -> ROOM_FOR_A_FEW_LEASES,
-                    (object, isUsable) -> layoutOf(parts.node()).crew(id).choose(object, isUsable)),
+parts, weather.keyWindow(), weather.eventsKept(), () -> ROOM_FOR_A_FEW_LEASES, (object, isUsable) -> layoutAt(network.nodes.get(parts.node())).crew(id).choose(object, isUsable)),
             oracle::committed));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }
@@ -225,10 +227,6 @@ final class SimCluster {
     }
   }
 
-  private Layout layoutOf(String node) {
-    return laterLayouts.getOrDefault(node, layout);
-  }
-
   private Context context(SimNode node, Address address) {
     return new Context(
         node.info,
@@ -236,7 +234,7 @@ final class SimCluster {
         node.loop(),
         network.outbox(address),
         world.random.split(),
-        () -> layoutOf(node.id()),
+        () -> layoutAt(node),
         meters);
   }
 }

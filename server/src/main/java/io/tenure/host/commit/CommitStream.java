@@ -2,6 +2,7 @@ package io.tenure.host.commit;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
+import io.tenure.flow.DelayWindow;
 import io.tenure.flow.ExtraDelay;
 import io.tenure.host.HostContext;
 import io.tenure.loop.Pacer;
@@ -19,7 +20,6 @@ public final class CommitStream {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
   static final int WINDOW_BYTES = 8 << 20;
-  private static final long RENEW_NANOS = Duration.ofMillis(350).toNanos();
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
@@ -33,11 +33,17 @@ public final class CommitStream {
   private final Pacer pacer;
   private final BatchClock batchClock;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
+
+  /**
+   * Every batch renews the tenancy, so batches must not wait long behind each other. Commits beyond
+   * what the shard takes in that time wait at the host as calls, where they can still be refused.
+   */
+  private final DelayWindow window;
+
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
   private int openBytes;
   private boolean openIsAwaited;
-  private long inFlightBytes;
   private long lastSealedNanos;
   private long lastProgressNanos;
   private long lastResentNanos;
@@ -48,10 +54,12 @@ public final class CommitStream {
     this.context = shared.context();
     this.leaders = shared.asker().leaders();
     this.shard = shard;
+    Duration targetDelay = Duration.ofNanos(context.layout().timeouts().commitNanos());
+    this.window = new DelayWindow(BATCH_BYTES, WINDOW_BYTES, targetDelay);
     this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
     this.batchClock = new BatchClock(context.nanoTime());
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
-    this.lastSealedNanos = context.nanoTime() - RENEW_NANOS;
+    this.lastSealedNanos = context.nanoTime() - context.layout().timeouts().renewalNanos();
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
   }
 
@@ -74,11 +82,11 @@ public final class CommitStream {
   }
 
   public boolean hasRoom() {
-    // Renewals travel behind these commits, so a slow shard must not be given a long queue of them.
+    // The window learns only from answers, and a shard that has stalled gives none.
     boolean isSlow =
         !inFlight.isEmpty()
             && context.nanoTime() - inFlight.element().firstSentNanos() > RESEND_NANOS / 2;
-    return inFlightBytes < (isSlow ? BATCH_BYTES : WINDOW_BYTES);
+    return isSlow ? window.unansweredBytes() < BATCH_BYTES : window.hasRoom();
   }
 
   public boolean isEmpty() {
@@ -97,9 +105,9 @@ public final class CommitStream {
   /** The oldest batch in flight has been applied. Returns when it was first sent. */
   public long applied(long leaderNanos) {
     Sent sent = inFlight.remove();
-    inFlightBytes -= sent.batch().getSerializedSize();
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSentNanos();
+    window.answered(sent.batch().getSerializedSize(), tookNanos);
     delay.add(tookNanos, lastProgressNanos);
     batchClock.heardClock(leaderNanos, lastProgressNanos);
     batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
@@ -119,7 +127,9 @@ public final class CommitStream {
   public void tick(boolean renew) {
     long nowNanos = context.nanoTime();
     // Renewals that queue behind an unanswered one would be stale by the time they were applied.
-    if (renew && nowNanos - lastSealedNanos >= RENEW_NANOS && unansweredNanos() < RESEND_NANOS) {
+    if (renew
+        && nowNanos - lastSealedNanos >= context.layout().timeouts().renewalNanos()
+        && unansweredNanos() < RESEND_NANOS) {
       seal();
     }
     if (inFlight.isEmpty()) {
@@ -166,7 +176,7 @@ public final class CommitStream {
       lastProgressNanos = lastSealedNanos;
     }
     inFlight.add(new Sent(batch, lastSealedNanos));
-    inFlightBytes += batch.getSerializedSize();
+    window.sent(batch.getSerializedSize());
     send(batch);
   }
 

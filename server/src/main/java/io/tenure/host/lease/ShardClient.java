@@ -8,11 +8,13 @@ import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Contested;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Suspended;
+import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardClient {
   private static final Logger log = LoggerFactory.getLogger(ShardClient.class);
-
-  /**
-   * Longer than most elections, so that one does not scatter new objects over standbys, and short
-   * enough to have passed by the time the shard ends the tenancy and edges look for a new host.
-   */
-  private static final long UNREACHABLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
   private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -148,8 +144,8 @@ public final class ShardClient {
 
   private boolean isUnreachable() {
     return tenancy != null
-        ? tenancy.stream.unansweredNanos() > UNREACHABLE_NANOS
-        : opening && nanoTime() - openingSinceNanos > UNREACHABLE_NANOS;
+        ? tenancy.stream.unansweredNanos() > timeouts().shardUnreachableNanos()
+        : opening && nanoTime() - openingSinceNanos > timeouts().shardUnreachableNanos();
   }
 
   private void open() {
@@ -162,15 +158,15 @@ public final class ShardClient {
       // A standby is mostly called on because home has gone, and the leader that it knew with it.
       shared.asker().leaders().doubt(shard);
     }
-    OpenTenancy.Builder terms =
-        OpenTenancy.newBuilder().setLengthMillis((int) TenancyClock.LENGTH.toMillis());
+    long lengthMillis = Duration.ofNanos(timeouts().tenancyNanos()).toMillis();
+    OpenTenancy terms = OpenTenancy.newBuilder().setLengthMillis((int) lengthMillis).build();
     Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
-    shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy()));
+    shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy(), terms));
   }
 
-  private void opened(long id) {
+  private void opened(long id, OpenTenancy terms) {
     opening = false;
-    tenancy = new Tenancy(shared, shard, id);
+    tenancy = new Tenancy(shared, shard, id, terms);
     sweep = new IdleSweep(tenancy);
     rebalancer = new Rebalancer(tenancy, crew());
     tenancy.nextBatch();
@@ -187,6 +183,7 @@ public final class ShardClient {
     long next = tenancy.lastAppliedBatch() + 1;
     switch (result.getVerdict()) {
       case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
+      case INHERITED -> tenancy.inherited(result);
       case APPLIED -> {
         if (result.getNumber() == next) {
           tenancy.applied(result);
@@ -210,11 +207,17 @@ public final class ShardClient {
   }
 
   /** If no edge has called the object lately, then perhaps none can, and another host should. */
-  public void contested(String object) {
-    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
-    if (activation != null
+  public void contested(Contested contested) {
+    if (tenancy == null) {
+      return;
+    }
+    Activation activation = tenancy.activations.get(contested.getObject());
+    if (contested.getIsShare()) {
+      shared.sharesContested().increment();
+      tenancy.inheritance.contest(contested.getObject());
+    } else if (activation != null
         && activation.isGranted()
-        && nanoTime() - activation.lastUsedNanos() > UNREACHABLE_NANOS) {
+        && nanoTime() - activation.lastCalledNanos() > timeouts().shardUnreachableNanos()) {
       activation.retire();
     }
   }
@@ -294,6 +297,10 @@ public final class ShardClient {
         shared.context().outbox().send(edge, warning);
       }
     }
+  }
+
+  private Timeouts timeouts() {
+    return shared.context().layout().timeouts();
   }
 
   private long nanoTime() {

@@ -20,9 +20,11 @@ final class Contents {
   private static final int PAGE_BYTES = 1 << 20;
 
   private final Table table;
+  private final int eventsKept;
   private final StateRows state;
 
-  Contents(Table table) {
+  Contents(Table table, int eventsKept) {
+    this.eventsKept = eventsKept;
     this.table = table;
     this.state = new StateRows(table);
   }
@@ -41,8 +43,8 @@ final class Contents {
     for (ByteString event : commit.getEventsList()) {
       byte[] events = Rows.events(object);
       table.putIn(events, Rows.event(++number), event.toByteArray());
-      if (number > EVENTS_KEPT) {
-        table.putIn(events, Rows.event(number - EVENTS_KEPT), null);
+      if (number > eventsKept) {
+        table.putIn(events, Rows.event(number - eventsKept), null);
       }
     }
   }
@@ -103,7 +105,7 @@ final class Contents {
     long after = read.getAfter();
     long upTo = read.getUpTo();
     int mostBytes = read.getMostBytes() > 0 ? read.getMostBytes() : PAGE_BYTES;
-    long lastDropped = Math.max(lease.getLastEvent() - EVENTS_KEPT, lease.getLastDeletedEvent());
+    long lastDropped = Math.max(lease.getLastEvent() - eventsKept, lease.getLastDeletedEvent());
     long first = Math.max(after, lastDropped) + 1;
     Events.Builder page = Events.newBuilder().setFirst(first);
     long[] bytes = {0};
