@@ -29,3 +29,9 @@ keeps an index of names, which costs one row at an object's first write and noth
 answers, so a page costs a question for each shard. The directory would spread names just as widely, and does not know of deletions.
 
 An object from before this index is listed only from its next write.
+
+## Old events
+
+The first `torture` run failed: a socket that resumed from before a deletion got a `reset`, and the check demanded the last 1,000 events.
+Keeping them would let anybody read a deleted chat back with `?after=0`, so we kept the behaviour. The check now allows a reset
+exactly at a deletion, for the one type that deletes itself.

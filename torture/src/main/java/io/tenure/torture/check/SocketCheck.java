@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Each socket by itself: a hello, then every event in order, for as long as its edge lives and can
@@ -36,7 +37,10 @@ final class SocketCheck {
             .filter(call -> call.socket() == 0 && Answer.DISCONNECTED.equals(call.answer().code()))
             .toList();
     for (Call call : calls) {
-      lastEvents.merge(call.request().object(), Room.versionOf(call.answer().value()), Math::max);
+      Name object = call.request().object();
+      JsonNode value = call.answer().value();
+      lastEvents.merge(
+          object, object.is(Name.SCRATCHPAD) ? value.asLong(0) : Room.versionOf(value), Math::max);
     }
   }
 
@@ -46,6 +50,14 @@ final class SocketCheck {
         .collect(groupingBy(Frame::socket))
         .values()
         .forEach(check::follow);
+  }
+
+  /** A scratchpad deletes itself at every tenth event, and with that exactly the earlier ones. */
+  private boolean mayBeDropped(Frame reset) {
+    long lastEvent = lastEvents.getOrDefault(reset.object(), 0L);
+    return reset.object().is(Name.SCRATCHPAD)
+        ? (reset.seq() + 1) % 10 == 0 && reset.seq() < lastEvent
+        : reset.seq() <= lastEvent - EVENTS_KEPT;
   }
 
   private void follow(List<Frame> frames) {
@@ -70,9 +82,7 @@ final class SocketCheck {
         case RESET ->
             verdict.require(
                 EVENTS,
-                greeted
-                    && frame.seq() > last.seq()
-                    && frame.seq() <= lastEvents.getOrDefault(frame.object(), 0L) - EVENTS_KEPT,
+                greeted && frame.seq() > last.seq() && mayBeDropped(frame),
                 "a reset skipped events that should have been kept",
                 last,
                 frame);
