@@ -251,6 +251,12 @@ components:
               detail: {type: string}
               retryable: {type: boolean}
               applied: {enum: ["no", unknown]}
+              rejection:
+                description: Only if the object refused the call, and gave a code of its own.
+                type: object
+                properties:
+                  code: {type: string}
+                  data: {}
               code:
                 enum: [bad_request, forbidden, not_found, unknown_type, unknown_method, not_read_only, rejected,
                   too_large, key_reused, key_expired, overloaded, object_failed, unavailable, timeout]

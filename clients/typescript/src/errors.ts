@@ -6,6 +6,8 @@ export interface Problem {
   applied: "no" | "unknown";
   /** The HTTP status. It is absent if no edge answered. */
   status?: number;
+  /** What the object said of its refusal, if the code is `rejected` and it gave a code of its own. */
+  rejection?: { code: string; data: unknown };
   [member: string]: unknown;
 }
 

@@ -144,7 +144,8 @@ public final class TestObject<T extends DurableObject> {
   private ByteString run(String method, Map<String, ?> arguments) {
     return switch (owner.call(method, JsonMapping.VALUES.writeValueAsString(arguments))) {
       case Outcome.Returned returned -> returned.json();
-      case Outcome.Rejected rejected -> throw new Rejected(rejected.detail());
+      case Outcome.Rejected(String detail, String code, String data) ->
+          throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
       case Outcome.BadArguments bad -> throw new IllegalArgumentException(bad.detail());
       case Outcome.Failed failed -> throw new ObjectFailedException(failed.detail());
       case Outcome.Harmed harmed -> throw new ObjectFailedException(harmed.detail());

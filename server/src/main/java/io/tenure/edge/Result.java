@@ -1,11 +1,13 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
+import io.tenure.wire.Rejection;
+import io.tenure.wire.Rejections;
 
 /**
  * A call's answer.
  *
- * @param value the result as JSON if the code is OK, and otherwise what went wrong, as text
+ * @param value the result as JSON if the code is OK, and otherwise see {@link #explanation}
  * @param owner the host that answered; empty, with an epoch of 0, if no activation did
  * @param mayHaveApplied false is a guarantee that the call had and will have no effect
  */
@@ -19,6 +21,20 @@ public record Result(
   public Result undeliverable() {
     ByteString detail = ByteString.copyFromUtf8("this edge has too many large results to send");
     return new Result(Code.OVERLOADED, detail, owner, epoch, mayHaveApplied);
+  }
+
+  /**
+   * What went wrong.
+   *
+   * @param objectsCode the object's own code for a rejection, or empty
+   * @param data JSON that came with that code
+   */
+  public record Explanation(String detail, String objectsCode, String data) {}
+
+  /** Only for a result whose code is not OK. */
+  public Explanation explanation() {
+    Rejection rejection = Rejections.decode(value);
+    return new Explanation(rejection.getDetail(), rejection.getCode(), rejection.getData());
   }
 
   public static Result refusal(Code code, String detail) {

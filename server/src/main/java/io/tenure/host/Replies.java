@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
+import io.tenure.wire.Rejection;
+import io.tenure.wire.Rejections;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
@@ -27,10 +29,20 @@ public final class Replies {
     return switch (outcome) {
       case Outcome.Returned(var json) -> Reply.newBuilder().setStatus(Status.OK).setValue(json);
       case Outcome.BadArguments(var detail) -> error(Status.BAD_REQUEST, detail);
-      case Outcome.Rejected(var detail) -> error(Status.REJECTED, detail);
+      case Outcome.Rejected rejected -> rejection(rejected);
       case Outcome.Failed(var detail) -> error(Status.OBJECT_FAILED, detail);
       case Outcome.Harmed(var detail, _) -> error(Status.OBJECT_FAILED, detail);
     };
+  }
+
+  private static Reply.Builder rejection(Outcome.Rejected rejected) {
+    Rejection rejection =
+        Rejection.newBuilder()
+            .setDetail(rejected.detail())
+            .setCode(rejected.code())
+            .setData(rejected.data())
+            .build();
+    return Reply.newBuilder().setStatus(Status.REJECTED).setValue(Rejections.encode(rejection));
   }
 
   public static Reply.Builder error(Status status, String detail) {

@@ -1,5 +1,8 @@
 package io.tenure.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.sandbox.HeapMonitor;
@@ -39,14 +42,22 @@ public final class Failures {
     return switch (cause) {
       case TurnState.NotLoaded _ -> NOT_LOADED;
       case ArgumentMismatch misfit -> new Outcome.BadArguments(misfit.getMessage());
-      case Rejected rejected ->
-          new Outcome.Rejected(
-              Limits.shorten(Objects.requireNonNullElse(rejected.getMessage(), "rejected")));
+      case Rejected rejected -> reject(rejected, objectName);
       case Violation violation -> fail(" failed: " + violation.getMessage(), thrown, objectName);
       case OutOfMemoryError _ when HeapMonitor.hasRoomAgain() ->
           new Outcome.Harmed(fail(" ran out of memory", thrown, objectName).detail(), false);
       default -> fail(" threw " + shortName(cause.getClass()), thrown, objectName);
     };
+  }
+
+  private Outcome reject(Rejected rejected, String objectName) {
+    String data = rejected.data().map(Json::toString).orElse("null");
+    if (data.getBytes(UTF_8).length > Limits.REJECTION_BYTES) {
+      String limit = (Limits.REJECTION_BYTES >> 10) + " KiB";
+      return fail(" failed: a rejection's data is larger than " + limit, rejected, objectName);
+    }
+    String detail = Limits.shorten(Objects.requireNonNullElse(rejected.getMessage(), "rejected"));
+    return new Outcome.Rejected(detail, rejected.code().orElse(""), data);
   }
 
   private Outcome.Failed fail(String what, Throwable thrown, String objectName) {

@@ -10,6 +10,9 @@ public final class Limits {
   /** For a stored value or an event: twice a request's body, so that a whole one can be wrapped. */
   public static final int VALUE_BYTES = 2 << 20;
 
+  /** For the data that comes with a rejection. */
+  public static final int REJECTION_BYTES = 64 << 10;
+
   public static final int RESULT_BYTES = 16 << 20;
 
   /** For a turn's keys, values and events together. */

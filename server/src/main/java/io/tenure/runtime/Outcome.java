@@ -9,8 +9,17 @@ public sealed interface Outcome {
   /** The arguments do not fit the method, which therefore did not run. */
   record BadArguments(String detail) implements Outcome {}
 
-  /** The object refused the call. */
-  record Rejected(String detail) implements Outcome {}
+  /**
+   * The object refused the call.
+   *
+   * @param code empty if it gave none
+   * @param data JSON
+   */
+  record Rejected(String detail, String code, String data) implements Outcome {
+    public Rejected(String detail) {
+      this(detail, "", "null");
+    }
+  }
 
   /** The object's code threw unexpectedly, or could not be run. */
   record Failed(String detail) implements Outcome {}

@@ -10,6 +10,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -94,6 +95,14 @@ class FailureTest {
       emit("x".repeat(Limits.VALUE_BYTES));
     }
 
+    public void bigRejection() {
+      throw new Rejected("big", "reason", "x".repeat(Limits.REJECTION_BYTES));
+    }
+
+    public void codeAndReasonSwapped() {
+      throw new Rejected("the seat is taken", "taken");
+    }
+
     public void bigKey() {
       map.put("x".repeat(Limits.MAP_KEY_BYTES + 1), "");
     }
@@ -168,6 +177,8 @@ class FailureTest {
       declareLate       | failed: cells, maps and logs must be declared while the object is constructed
       bigValue          | failed: the cell 'cell' cannot store this String: it is larger than 2 MiB
       bigEvent          | failed: an event is larger than 2 MiB
+      bigRejection      | failed: a rejection's data is larger than 64 KiB
+      codeAndReasonSwapped | threw IllegalArgumentException
       bigKey            | failed: a map's key is longer than 4096 bytes
       bigResult         | failed: the result is larger than 16 MiB
       bigTurn           | failed: the turn wrote more than 16 MiB

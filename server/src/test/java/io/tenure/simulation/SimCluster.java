@@ -150,7 +150,14 @@ final class SimCluster {
             members,
             parts ->
                 new Shard(
-parts, weather.keyWindow(), weather.eventsKept(), () -> ROOM_FOR_A_FEW_LEASES, (object, isUsable) -> layoutAt(network.nodes.get(parts.node())).crew(id).choose(object, isUsable)),
+                    parts,
+                    weather.keyWindow(),
+                    weather.eventsKept(),
+                    () -> ROOM_FOR_A_FEW_LEASES,
+                    (object, isUsable) ->
+                        layoutAt(network.nodes.get(parts.node()))
+                            .crew(id)
+                            .choose(object, isUsable)),
             oracle::committed));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }

@@ -3,6 +3,7 @@ package io.tenure.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.api.Json;
+import io.tenure.api.spi.JsonMapping;
 import java.lang.reflect.Type;
 import java.net.URLEncoder;
 import java.util.LinkedHashMap;
@@ -10,19 +11,18 @@ import java.util.StringJoiner;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** How names, arguments and results are written in requests and answers. */
 final class Encoding {
-  /** It ignores unknown members, so that an object can gain some before its callers do. */
+  /**
+   * It maps as a host does, but ignores unknown members, so that an object can gain some before its
+   * callers do.
+   */
   static final JsonMapper JSON =
-      JsonMapper.builder()
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+      JsonMapping.VALUES
+          .rebuild()
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-          .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
           .build();
 
   private Encoding() {}

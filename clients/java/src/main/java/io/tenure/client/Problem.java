@@ -1,6 +1,8 @@
 package io.tenure.client;
 
+import io.tenure.api.Json;
 import java.io.Serializable;
+import java.util.Optional;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -20,6 +22,20 @@ public record Problem(
     implements Serializable {
   static final Problem ABORTED =
       new Problem("aborted", "the caller stopped waiting", 0, true, false, null);
+
+  /**
+   * What an object said of its refusal, for the caller's program.
+   *
+   * @param data null if there is none
+   */
+  public record Rejection(String code, Json data) {}
+
+  /** Empty unless the object refused the call, and gave a code. */
+  public Optional<Rejection> rejection() {
+    record Body(Rejection rejection) {}
+    return Optional.ofNullable(body)
+        .map(json -> Encoding.JSON.readValue(json, Body.class).rejection());
+  }
 
   static Problem unreachable(String detail, boolean mayHaveApplied) {
     return new Problem("unreachable", detail, 0, true, mayHaveApplied, null);

@@ -56,6 +56,36 @@ class CallsTest {
   }
 
   @Test
+  void objectRejectsWithACode_theProblemHasItAndItsData() throws IOException {
+    String body =
+        "{\"code\":\"rejected\",\"applied\":\"no\",\"rejection\":{\"code\":\"low\",\"data\":[1.10]}}";
+    ScriptedEdge edge = edge(answer(409, body, 0));
+
+    var refused =
+        (RefusedException) catchThrowable(() -> objectAt(edge.url()).as(Ledger.class).add(1));
+
+    assertThat(refused.problem().rejection())
+        .hasToString("Optional[Rejection[code=low, data=[1.10]]]");
+  }
+
+  sealed interface Move {}
+
+  record Step(Secretive where) implements Move {}
+
+  static final class Secretive {
+    private long square = 1;
+  }
+
+  @Test
+  void sealedTypesAndPrivateFields_travelAsAHostMapsThem() {
+    String json = "{\"@type\":\"Step\",\"where\":{\"square\":7}}";
+    Step step = Encoding.decode(json, Move.class);
+
+    assertThat(step.where().square).isEqualTo(7);
+    assertThat(Encoding.asBody(step)).isEqualTo(json);
+  }
+
+  @Test
   void attemptsFail_theCallIsRetriedUnderOneKeyAndTheNextGetsAnother() throws IOException {
     ScriptedEdge edge = edge(HANG_UP, problem(504, "timeout", "unknown", 0), ok("7"));
     Ledger ledger = objectAt(edge.url()).as(Ledger.class);

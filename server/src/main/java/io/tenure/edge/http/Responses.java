@@ -2,6 +2,8 @@ package io.tenure.edge.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -40,7 +42,7 @@ final class Responses {
               + "access-control-max-age: 7200\r\n",
           new byte[0]);
 
-  /** RFC 9457, with three more members. */
+  /** RFC 9457, with some more members. */
   record Problem(
       String type,
       String title,
@@ -48,7 +50,11 @@ final class Responses {
       String detail,
       String code,
       boolean retryable,
-      String applied) {}
+      String applied,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Rejection rejection) {}
+
+  /** What an object says of its refusal, for the caller's program. */
+  record Rejection(String code, @JsonRawValue String data) {}
 
   private Responses() {}
 
@@ -86,15 +92,17 @@ final class Responses {
 
   private static byte[] encode(Result result) {
     Code code = result.code();
+    Result.Explanation why = result.explanation();
     return JSON.writeValueAsBytes(
         new Problem(
             "about:blank",
             HttpResponseStatus.valueOf(code.httpStatus).reasonPhrase(),
             code.httpStatus,
-            result.value().toStringUtf8(),
+            why.detail(),
             code.word,
             code.isRetryable(),
-            result.mayHaveApplied() ? "unknown" : "no"));
+            result.mayHaveApplied() ? "unknown" : "no",
+            why.objectsCode().isEmpty() ? null : new Rejection(why.objectsCode(), why.data())));
   }
 
   static EncodedResponse json(Object value) {

@@ -59,7 +59,12 @@ public final class Shard implements Machine {
   }
 
   /** For the simulation, which keeps fewer events. Every replica must keep the same number. */
-  public Shard(Parts parts, Duration keyWindow, int eventsKept, LongSupplier leaseCacheBytes, HostChooser hosts) {
+  public Shard(
+      Parts parts,
+      Duration keyWindow,
+      int eventsKept,
+      LongSupplier leaseCacheBytes,
+      HostChooser hosts) {
     this.parts = parts;
     this.loop = parts.loop();
     this.ledger = new Ledger(parts.table(), eventsKept, leaseCacheBytes);

@@ -4,6 +4,8 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Presence;
 import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import java.util.Map;
 import java.util.Set;
 
 /** Keeps a list of who is here. */
@@ -23,6 +25,10 @@ public final class Lounge extends DurableObject {
   @ReadOnly
   public Set<String> who() {
     return here.all().keySet();
+  }
+
+  public void book(int seat) {
+    throw new Rejected("taken", "that seat is taken", Map.of("free", seat + 1));
   }
 
   /** Returns how many times this instance has been asked to. */

@@ -60,6 +60,22 @@ class PresenceTest {
   }
 
   @Test
+  void objectRejectsWithACodeAndData_theyReachCallersAndRepeatsAndSockets() {
+    Name lounge = Name.fresh("lounge");
+    String expected = "{\"code\": \"taken\", \"data\": {\"free\": 8}}";
+    for (int attempt = 0; attempt < 2; attempt++) {
+      JsonNode problem = edge.insist(lounge.post("book", "{\"seat\": 7}").withKey("k")).json();
+      assertJson(problem.path("code"), "\"rejected\"");
+      assertJson(problem.path("detail"), "\"that seat is taken\"");
+      assertJson(problem.path("rejection"), expected);
+    }
+    try (Socket socket = edge.open(lounge)) {
+      socket.call(1, "book", "{\"seat\": 7}");
+      assertJson(socket.nextAnswer().at("/error/rejection"), expected);
+    }
+  }
+
+  @Test
   @Order(1)
   void roomIsQuiet_itsInstanceGoesButItsLeaseAndSocketsStay() {
     Name lounge = Name.fresh("lounge");
