@@ -31,10 +31,10 @@ class ArchitectureTest {
           Map.entry("store.directory", "wire loop store.kv raft.api"),
           Map.entry("store.shard", "wire loop store.kv raft.api"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
-          Map.entry("host", "wire loop cluster flow runtime"),
+          Map.entry("host", "wire loop cluster flow runtime api"),
           Map.entry("edge", "wire loop cluster flow"),
-          Map.entry("admin", "wire loop cluster"),
-          Map.entry("edge.http", "edge net loop admin"));
+          Map.entry("admin", "wire loop cluster security"),
+          Map.entry("edge.http", "edge net loop admin security wire"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",
@@ -69,6 +69,7 @@ class ArchitectureTest {
   void eachLibrary_staysBehindItsPackage() {
     confine("com.alipay..", "io.tenure.raft..");
     confine("org.bouncycastle..", "io.tenure.security..");
+    confine("com.nimbusds..", "io.tenure.security.tokens");
     confine("org.rocksdb..", "io.tenure.store.kv", "io.tenure.raft..");
     confine("io.netty..", "io.tenure.net", "io.tenure.edge.http", "io.tenure.node");
   }

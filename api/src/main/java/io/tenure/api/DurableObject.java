@@ -2,6 +2,7 @@ package io.tenure.api;
 
 import io.tenure.api.spi.ObjectContext;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * A named object with durable state, of which exactly one copy is live.
@@ -44,6 +45,14 @@ public abstract class DurableObject {
   /** This object's name, as callers give it. */
   protected final String name() {
     return context.name();
+  }
+
+  /**
+   * Who made the present call. It is empty if the edge asks for no tokens, and in {@link
+   * #onPresence}. The constructor may not ask, because it runs for whoever happens to come first.
+   */
+  protected final Optional<Caller> caller() {
+    return context.caller();
   }
 
   /**

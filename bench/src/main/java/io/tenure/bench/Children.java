@@ -1,5 +1,6 @@
 package io.tenure.bench;
 
+import io.tenure.bench.drive.Credentials;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.bench.check.WrongAnswer;
@@ -36,7 +37,7 @@ final class Children implements Generator {
       command.add("--child=" + new Part(number, count));
       command.add("--child-report=" + report);
       Process process =
-          new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+          Credentials.current().passTo(new ProcessBuilder(command)).redirectError(ProcessBuilder.Redirect.INHERIT).start();
       processes.add(process);
       Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
     }

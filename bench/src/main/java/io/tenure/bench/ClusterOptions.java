@@ -1,5 +1,6 @@
 package io.tenure.bench;
 
+import io.tenure.bench.drive.Credentials;
 import io.tenure.bench.workload.Geography;
 import java.net.URI;
 import java.nio.file.Files;
@@ -62,6 +63,7 @@ final class ClusterOptions {
   /** {@code description} is a cluster.json, or null if the edges are named one by one. */
   Cluster resolve(Path description) {
     JsonNode json = description == null ? JsonMapper.shared().missingNode() : read(description);
+    json.optional("security").ifPresentOrElse(ClusterOptions::useCredentials, Credentials::current);
     Set<String> regions = new TreeSet<>();
     Map<String, List<URI>> urls = new TreeMap<>();
     List<Cluster.Node> nodes = json.path("nodes").valueStream().map(ClusterOptions::node).toList();
@@ -81,10 +83,17 @@ final class ClusterOptions {
     return new Cluster(urls, clientRegions, Geography.of(regions, trips), trips, nodes);
   }
 
+  private static void useCredentials(JsonNode security) {
+    Credentials.use(
+        security.required("ca").asString(),
+        security.required("token").asString(),
+        security.required("adminToken").asString());
+  }
+
   private static Cluster.Node node(JsonNode json) {
     String url = json.required("url").asString();
     // A process id means something only on its own machine.
-    boolean local = url.matches("http://(127\\.|localhost|\\[::1]).*");
+    boolean local = url.matches("https?://(127\\.|localhost|\\[::1]).*");
     return new Cluster.Node(
         json.required("id").asString(),
         json.required("region").asString(),
@@ -103,7 +112,7 @@ final class ClusterOptions {
 
   private static void addEdge(Map<String, List<URI>> urls, String edge) {
     String[] halves = edge.split("=", 2);
-    if (!edge.matches("[^=]+=http://.+") || URI.create(halves[1]).getHost() == null) {
+    if (!edge.matches("[^=]+=https?://.+") || URI.create(halves[1]).getHost() == null) {
       throw new IllegalArgumentException("'%s' is not like a=http://HOST:PORT".formatted(edge));
     }
     urls.computeIfAbsent(halves[0], _ -> new ArrayList<>()).add(URI.create(halves[1]));

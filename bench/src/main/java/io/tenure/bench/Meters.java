@@ -1,5 +1,6 @@
 package io.tenure.bench;
 
+import io.tenure.bench.drive.Credentials;
 import io.tenure.bench.report.Figure;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -39,7 +40,7 @@ final class Meters {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       for (Cluster.Node node : nodes) {
         HttpRequest request =
-            HttpRequest.newBuilder(node.url().resolve("/metrics"))
+            Credentials.current().authorize(HttpRequest.newBuilder(node.url().resolve("/metrics")), "/metrics")
                 .timeout(Duration.ofSeconds(10))
                 .build();
         HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());

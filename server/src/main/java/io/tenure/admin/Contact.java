@@ -1,5 +1,10 @@
 package io.tenure.admin;
 
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import java.security.GeneralSecurityException;
+import io.tenure.security.Reloading;
+import javax.net.ssl.SSLHandshakeException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -36,11 +41,15 @@ final class Contact {
       description = "Shows this help.")
   boolean help;
 
-  private HttpClient client;
+  @Mixin private AdminCredentials credentials;
 
-  static Contact at(URI url) {
+  private HttpClient client;
+  private Optional<String> token;
+
+  static Contact at(URI url, AdminCredentials credentials) {
     var contact = new Contact();
     contact.url = url;
+    contact.credentials = credentials;
     return contact;
   }
 
@@ -65,22 +74,33 @@ final class Contact {
     send(verb, "nodes/" + node + suffix);
   }
 
+  private void readCredentials() throws Failure {
+    try {
+      token = credentials.token();
+      client = credentials.newClient();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new Failure(Reloading.reasonOf(e));
+    }
+  }
+
   private String send(String verb, String path) throws Failure, InterruptedException {
     if (client == null) {
-      client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+      readCredentials();
     }
     try {
-      HttpRequest request =
+      HttpRequest.Builder request =
           HttpRequest.newBuilder(url.resolve("/v1/admin/" + path))
               .timeout(TIMEOUT)
-              .method(verb, HttpRequest.BodyPublishers.noBody())
-              .build();
-      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+              .method(verb, HttpRequest.BodyPublishers.noBody());
+      token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
+      HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() != 200) {
         throw new Failure(
             JsonMapper.shared().readTree(response.body()).required("detail").asString());
       }
       return response.body();
+    } catch (SSLHandshakeException e) {
+      throw new Failure("cannot trust the certificate at %s (%s); give --ca-file".formatted(url, e.getMessage()));
     } catch (IOException | IllegalArgumentException | JacksonException e) {
       throw new Failure("no node answers at %s (%s); give --url".formatted(url, e));
     }

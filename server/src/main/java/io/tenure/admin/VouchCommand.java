@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import picocli.CommandLine.Mixin;
 import java.net.URI;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -22,6 +23,8 @@ public final class VouchCommand implements Callable<Integer> {
       description = "The waiting store's HTTP address, like http://127.0.0.1:7401.")
   private URI node;
 
+  @Mixin private AdminCredentials credentials;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -31,7 +34,7 @@ public final class VouchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try {
-      JsonNode groups = Contact.at(node).vouch();
+      JsonNode groups = Contact.at(node, credentials).vouch();
       System.out.println(
           groups.isEmpty()
               ? "No replica on that node was waiting, so nothing has changed."

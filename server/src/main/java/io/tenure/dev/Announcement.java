@@ -1,5 +1,6 @@
 package io.tenure.dev;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -10,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Describes the running cluster: as {@code cluster.json} for programs, and as text for people. */
 record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips roundTrips) {
 
-  String json() {
+  String json() throws IOException {
     ObjectNode cluster = JsonMapper.shared().createObjectNode();
     ArrayNode nodes = cluster.putArray("nodes");
     for (NodeProcess each : processes) {
@@ -24,10 +25,29 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
       each.command().forEach(entry.putArray("command")::add);
     }
     roundTrips.millisByPair().forEach(cluster.putObject("rtt")::put);
+    if (isSecure()) {
+      DevCredentials credentials = folder.credentials();
+      cluster
+          .putObject("security")
+          .put("ca", credentials.authorityFile().toString())
+          .put("token", credentials.clientToken())
+          .put("adminToken", credentials.adminToken());
+    }
     return cluster.toPrettyString();
   }
 
-  String text(Duration startUp) {
+  private boolean isSecure() {
+    return processes.getFirst().node().isSecure();
+  }
+
+  private String curlOptions() throws IOException {
+    return isSecure()
+        ? " --cacert %s -H 'Authorization: Bearer %s'"
+            .formatted(folder.credentials().authorityFile(), folder.credentials().clientToken())
+        : "";
+  }
+
+  String text(Duration startUp) throws IOException {
     var table = new StringBuilder();
     for (NodeProcess each : processes) {
       DevNode node = each.node();
@@ -47,13 +67,14 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
         %s
         Try it:
 
-          curl %s/v1/objects/counter/visits/add -d '{"by": 1}'
+          curl %s/v1/objects/counter/visits/add -d '{"by": 1}'%s
 
         State, logs and cluster.json are in %s. Ctrl-C stops the cluster.\
         """,
         startUp.toMillis() / 1000.0,
         table,
         processes.getFirst().node().url(),
+        curlOptions(),
         folder.path());
   }
 }

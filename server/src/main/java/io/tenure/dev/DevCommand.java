@@ -122,12 +122,11 @@ public final class DevCommand implements Callable<Integer> {
     return new NodeCommands(
         root,
         new DevFolder(data == null ? root.resolve(".tenure/dev") : data),
-        layout.nodes(port),
+        layout.nodes(port).stream().map(node -> isSecure ? node.secured() : node).toList(),
         RoundTrips.parse(rtt),
         jars.stream().distinct().toList(),
         jvmOptions,
-        Stream.concat(nodeOptions.stream(), trailingNodeOptions.stream()).toList(),
-        isSecure);
+        Stream.concat(nodeOptions.stream(), trailingNodeOptions.stream()).toList());
   }
 
   /** Ends only by failing to start, or with the whole process on a signal. */

@@ -1,5 +1,12 @@
 package io.tenure.dev;
 
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import javax.net.ssl.HttpsURLConnection;
+import io.tenure.security.certificates.TrustedAuthorities;
+import io.tenure.security.tokens.TokenIssuer;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.security.certificates.CertificateAuthority;
@@ -16,8 +23,12 @@ import java.util.Set;
 /** What {@code dev --secure} makes for its nodes, all within one folder. */
 record DevCredentials(Path folder) {
   private static final Duration LIFETIME = Duration.ofDays(3650);
+  private static final int SECRET_BYTES = 32;
 
-  /** The authority lasts as long as the folder, and each start issues new certificates. */
+  /**
+   * The authority and the secrets last as long as the folder, and each start issues new
+   * certificates. This process trusts the authority from then on, so that it can probe its nodes.
+   */
   void prepare(List<DevNode> nodes) throws CannotStart, IOException {
     try {
       CertificateAuthority authority =
@@ -28,13 +39,56 @@ record DevCredentials(Path folder) {
         authority.issue(
             identityOf(node), List.of(DevNode.LOOPBACK, "localhost"), LIFETIME, folderOf(node));
       }
+      writeSecretIfMissing(secretFile());
+      writeSecretIfMissing(adminTokenFile());
+      HttpsURLConnection.setDefaultSSLSocketFactory(
+          TrustedAuthorities.clientContext(authorityFile()).getSocketFactory());
     } catch (GeneralSecurityException e) {
       throw new CannotStart("cannot make certificates in " + folder + ": " + e.getMessage());
     }
   }
 
   List<String> flagsFor(DevNode node) {
-    return List.of("--tls-dir", folderOf(node).toString());
+    return List.of(
+        "--tls-dir", folderOf(node).toString(),
+        "--https-dir", folderOf(node).toString(),
+        "--admin-token-file", adminTokenFile().toString(),
+        "--jwt-secret-file", secretFile().toString());
+  }
+
+  Path authorityFile() {
+    return authorityFolder().resolve("ca.crt");
+  }
+
+  String adminToken() throws IOException {
+    return Files.readAllLines(adminTokenFile()).getFirst();
+  }
+
+  /** It may write every object. */
+  String clientToken() throws IOException {
+    try {
+      return new TokenIssuer(secretFile(), null, null).issue("dev", List.of("write:*/*"), LIFETIME);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private Path secretFile() {
+    return folder.resolve("jwt.secret");
+  }
+
+  private Path adminTokenFile() {
+    return folder.resolve("admin.token");
+  }
+
+  private static void writeSecretIfMissing(Path file) throws IOException {
+    if (Files.notExists(file)) {
+      byte[] secret = new byte[SECRET_BYTES];
+      new SecureRandom().nextBytes(secret);
+      Files.createFile(
+          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.writeString(file, HexFormat.of().formatHex(secret) + "\n");
+    }
   }
 
   private Path authorityFolder() {

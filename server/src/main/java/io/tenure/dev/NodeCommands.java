@@ -21,8 +21,7 @@ record NodeCommands(
     RoundTrips roundTrips,
     List<Path> apps,
     List<String> jvmOptions,
-    List<String> nodeOptions,
-    boolean isSecure) {
+    List<String> nodeOptions) {
 
   private static final long SMALLEST_HEAP_MIB = 256;
   private static final long LARGEST_HEAP_MIB = 10 << 10;
@@ -64,7 +63,7 @@ record NodeCommands(
       long share = Math.ceilDiv(coresSeenBy(node), Layout.REGIONS.size());
       Collections.addAll(flags, "--cores", Long.toString(share));
     }
-    if (isSecure) {
+    if (node.isSecure()) {
       flags.addAll(folder.credentials().flagsFor(node));
     }
     if (roundTrips.any()) {
@@ -90,7 +89,7 @@ record NodeCommands(
   private String edgeOrigins() {
     return nodes.stream()
         .filter(node -> node.has("edge"))
-        .map(node -> "http://" + node.httpAddress())
+        .map(DevNode::url)
         .flatMap(origin -> Stream.of(origin, origin.replace("127.0.0.1", "localhost")))
         .collect(joining(","));
   }

@@ -7,6 +7,7 @@ import java.util.Locale;
 public enum Code {
   OK(200),
   BAD_REQUEST(400),
+  UNAUTHENTICATED(401),
   FORBIDDEN(403),
   NOT_FOUND(404),
   UNKNOWN_TYPE(404),
@@ -45,6 +46,7 @@ public enum Code {
       case KEY_REUSED -> KEY_REUSED;
       case KEY_EXPIRED -> KEY_EXPIRED;
       case OVERLOADED -> OVERLOADED;
+      case FORBIDDEN -> FORBIDDEN;
       default -> null;
     };
   }

@@ -1,6 +1,7 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
+import io.tenure.wire.CallerInfo;
 
 /**
  * What a client asks of an object.
@@ -10,6 +11,8 @@ import com.google.protobuf.ByteString;
  * @param key the client's idempotency key, or empty
  * @param home the region for the object if it is new, or empty for the edge's own
  * @param quorum a read is to be confirmed by storage instead of by the lease
+ * @param caller the default instance if the edge asks for no tokens. Reads share one call only if
+ *     they are equal in this too, because an object may answer each caller differently
  */
 public record Invocation(
     String object,
@@ -18,7 +21,19 @@ public record Invocation(
     boolean fromQuery,
     String key,
     String home,
-    boolean quorum) {
+    boolean quorum,
+    CallerInfo caller) {
+
+  public Invocation(
+      String object,
+      String method,
+      ByteString arguments,
+      boolean fromQuery,
+      String key,
+      String home,
+      boolean quorum) {
+    this(object, method, arguments, fromQuery, key, home, quorum, CallerInfo.getDefaultInstance());
+  }
 
   /** Runs no code: it creates the object if need be, and learns the number of its last event. */
   public static Invocation join(String object, String home) {

@@ -173,6 +173,11 @@ public final class Host implements Receiver {
       return Replies.error(
           Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
     }
+    if (call.getCaller().getReadOnly() && !type.readOnlyMethods().contains(method)) {
+      return Replies.error(
+          Status.FORBIDDEN,
+          "%s.%s writes, and the token may only read this object".formatted(typeName, method));
+    }
     return null;
   }
 

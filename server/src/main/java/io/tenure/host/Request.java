@@ -1,13 +1,17 @@
 package io.tenure.host;
 
+import io.tenure.api.Caller;
+import io.tenure.api.Json;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallerInfo;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.Optional;
 
 /** A call that the host has taken on, and owes exactly one reply. */
 public final class Request {
@@ -64,7 +68,14 @@ public final class Request {
   }
 
   public Arguments arguments() {
-    return new Arguments(call.getArguments(), call.getFromQuery());
+    return new Arguments(call.getArguments(), call.getFromQuery(), this::caller);
+  }
+
+  private Optional<Caller> caller() {
+    CallerInfo info = call.getCaller();
+    return call.hasCaller()
+        ? Optional.of(new Caller(info.getSubject(), Json.parse(info.getClaims().toStringUtf8())))
+        : Optional.empty();
   }
 
   public void reply(Reply.Builder reply) {

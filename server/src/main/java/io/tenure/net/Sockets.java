@@ -24,6 +24,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.ToLongFunction;
 
@@ -31,6 +32,8 @@ import java.util.function.ToLongFunction;
 public final class Sockets {
   private static final int BACKLOG = 4096;
   private static final int ACCEPTS_PER_PASS = 512;
+  private static final int PROBE_INTERVAL_SECONDS = 15;
+  private static final int PROBES = 4;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
@@ -78,6 +81,20 @@ public final class Sockets {
       return channel.config().setOption(option, US_ASCII.encode(name));
     } catch (ChannelException _) {
       return false;
+    }
+  }
+
+  /**
+   * Has the kernel close the connection once its other end has vanished, at no cost to the node.
+   */
+  public static void probeWhenSilent(Channel channel, Duration silence) {
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (channel instanceof EpollSocketChannel epoll) {
+      epoll
+          .config()
+          .setTcpKeepIdle(Math.clamp(silence.toSeconds(), 1, Short.MAX_VALUE))
+          .setTcpKeepIntvl(PROBE_INTERVAL_SECONDS)
+          .setTcpKeepCnt(PROBES);
     }
   }
 

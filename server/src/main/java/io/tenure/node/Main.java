@@ -7,6 +7,7 @@ import io.tenure.admin.VouchCommand;
 import io.tenure.dev.DevCommand;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.security.certificates.CertCommand;
+import io.tenure.security.tokens.TokenCommand;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,7 +21,8 @@ import picocli.CommandLine.Command;
       DrainCommand.class,
       RemoveCommand.class,
       VouchCommand.class,
-      CertCommand.class
+      CertCommand.class,
+      TokenCommand.class
     })
 public final class Main {
   private Main() {}

@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.http.HttpSecurity;
 import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.http.OriginPolicy;
@@ -54,7 +55,7 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
-    security = new NodeSecurity(options.security, self, meters);
+    security = new NodeSecurity(options, self, meters);
     application =
         options.has(Role.HOST)
             ? Optional.of(Application.load(options.host.apps))
@@ -129,6 +130,7 @@ final class Node implements NodeControls {
     }
     List<String> obstacles = new ArrayList<>();
     membership.obstacle().ifPresent(obstacles::add);
+    edge.flatMap(_ -> security.obstacle()).ifPresent(obstacles::add);
     replicas.map(ReplicaRoles::obstacles).ifPresent(obstacles::addAll);
     host.flatMap(HostRole::obstacle).ifPresent(obstacles::add);
     return obstacles;
@@ -137,6 +139,11 @@ final class Node implements NodeControls {
   @Override
   public OriginPolicy originPolicy() {
     return options.originPolicy();
+  }
+
+  @Override
+  public HttpSecurity httpSecurity() {
+    return security.http;
   }
 
   @Override

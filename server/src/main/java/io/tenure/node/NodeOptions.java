@@ -81,6 +81,7 @@ final class NodeOptions {
   int cores = Runtime.getRuntime().availableProcessors();
 
   @Mixin SecurityOptions security;
+  @Mixin LimitOptions limits;
   @Mixin BrowserOptions browsers;
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
@@ -139,6 +140,7 @@ final class NodeOptions {
     store.check();
     coordinator.check();
     security.check(this);
+    limits.check();
   }
 
   static void require(boolean condition, String otherwise) {

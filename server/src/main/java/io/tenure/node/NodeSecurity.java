@@ -2,29 +2,80 @@ package io.tenure.node;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.edge.http.AccessControl;
+import io.tenure.edge.http.ClientLimits;
+import io.tenure.edge.http.HttpSecurity;
+import io.tenure.edge.http.ServerCertificate;
 import io.tenure.net.NodeCredentials;
 import io.tenure.net.Transport;
 import io.tenure.security.Reloading;
+import io.tenure.security.tokens.AdminTokens;
+import io.tenure.security.tokens.KeySource;
+import io.tenure.security.tokens.RemoteKeySet;
+import io.tenure.security.tokens.SigningKeys;
+import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.NodeInfo;
+import java.net.URI;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A node's credentials. They are read before it touches its folder, and watched from then on. */
 final class NodeSecurity {
+  final HttpSecurity http;
+
   private final MeterRegistry meters;
   private final Optional<Reloading<NodeCredentials>> links;
+  private final Optional<TokenVerifier> tokens;
 
-  NodeSecurity(SecurityOptions options, NodeInfo self, MeterRegistry meters) {
+  NodeSecurity(NodeOptions node, NodeInfo self, MeterRegistry meters) {
     this.meters = meters;
+    SecurityOptions options = node.security;
     links =
         Optional.ofNullable(options.tlsFolder)
             .map(folder -> NodeCredentials.in(folder, self).watched());
+    Optional<Supplier<ServerCertificate>> https =
+        Optional.ofNullable(options.httpsFolder)
+            .map(folder -> ServerCertificate.in(folder).watched());
+    Optional<Supplier<AdminTokens>> admin =
+        Optional.ofNullable(options.adminTokenFile)
+            .map(file -> watch("the admin tokens", file, () -> AdminTokens.in(file)));
+    tokens =
+        signingKeys(options)
+            .map(keys -> new TokenVerifier(keys, options.jwtIssuer, options.jwtAudience));
+    ClientLimits limits = node.limits.limits();
+    http = new HttpSecurity(https, new AccessControl(tokens, admin, limits), limits);
     links.ifPresent(credentials -> measureExpiry("links", () -> credentials.get().expiry()));
+    https.ifPresent(certificate -> measureExpiry("http", () -> certificate.get().expiry()));
   }
 
   void protect(Transport transport) {
     links.ifPresent(transport::requireTls);
+  }
+
+  /** Why an edge could not serve any client yet. */
+  Optional<String> obstacle() {
+    return tokens
+        .filter(verifier -> !verifier.hasKeys())
+        .map(_ -> "the keys at --jwt-keys have not been fetched yet");
+  }
+
+  private static Optional<KeySource> signingKeys(SecurityOptions options) {
+    if (options.hasRemoteKeys()) {
+      return Optional.of(new RemoteKeySet(URI.create(options.jwtKeys)));
+    }
+    if (options.jwtKeys != null) {
+      Path file = Path.of(options.jwtKeys);
+      return Optional.of(watch("the JWT keys", file, () -> SigningKeys.inKeyFile(file))::get);
+    }
+    return Optional.ofNullable(options.jwtSecretFile)
+        .map(file -> watch("the JWT secret", file, () -> SigningKeys.inSecretFile(file))::get);
+  }
+
+  private static <T> Reloading<T> watch(String what, Path file, Reloading.Loader<T> loader) {
+    return new Reloading<>(what + " in " + file, List.of(file), loader).watched();
   }
 
   private void measureExpiry(String port, Supplier<Instant> expiry) {

@@ -1,7 +1,10 @@
 package io.tenure.runtime;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.Caller;
 import io.tenure.api.spi.JsonMapping;
+import java.util.Optional;
+import java.util.function.Supplier;
 import tools.jackson.core.JsonParser;
 
 /**
@@ -9,8 +12,13 @@ import tools.jackson.core.JsonParser;
  *
  * @param fromQuery whether they came from a URL's query, where every value is a string that still
  *     has to be read as its parameter's type
+ * @param caller is asked only if the object's code wants to know, since that parses the claims
  */
-public record Arguments(ByteString json, boolean fromQuery) {
+public record Arguments(ByteString json, boolean fromQuery, Supplier<Optional<Caller>> caller) {
+  public Arguments(ByteString json, boolean fromQuery) {
+    this(json, fromQuery, Optional::empty);
+  }
+
   /** Whoever reads arguments needs the same limits, or would take sound ones for malformed. */
   public JsonParser parser() {
     return JsonMapping.ARGUMENTS.createParser(json.toByteArray());

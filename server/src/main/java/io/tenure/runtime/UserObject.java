@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
@@ -16,6 +17,7 @@ import io.tenure.runtime.loading.JarLoader;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /** One of the user's objects in memory. There are millions, so it has few fields. */
@@ -28,6 +30,9 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   /** Null between turns. */
   private GuardedState state;
+
+  /** The running turn's, and null between turns. */
+  private Arguments running;
 
   /** The names of the fields so far; null except during construction. */
   private Set<String> declared;
@@ -48,6 +53,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
       thread.setContextClassLoader(type.loader());
       Object[] values = method.bind(arguments);
       state = guarded;
+      running = arguments;
       if (target == null) {
         construct();
       }
@@ -62,6 +68,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
       thrown = e;
     } finally {
       state = null;
+      running = null;
       thread.setContextClassLoader(hostLoader);
       if (type.loader() instanceof JarLoader loader && loader.isRetired()) {
         // It may have put its classes back into the caches that the reload cleared.
@@ -130,6 +137,16 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   @Override
   public long emit(Object data) {
     return state().emit(Codec.EVENTS.encode(data));
+  }
+
+  @Override
+  public Optional<Caller> caller() {
+    state();
+    if (declared != null) {
+      throw new Violation(
+          "a constructor may not ask for the caller, since later calls have others");
+    }
+    return running.caller().get();
   }
 
   @Override

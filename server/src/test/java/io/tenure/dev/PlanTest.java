@@ -63,8 +63,7 @@ class PlanTest {
             RoundTrips.parse("30,80,150"),
             List.of(),
             List.of("-Xmx1g"),
-            List.of("--partitions=5"),
-            /* isSecure= */ false);
+            List.of("--partitions=5"));
 
     assertThat(commands.of(nodes.get(6)))
         .containsSequence("-Xmx1g", "-jar")

@@ -1,5 +1,6 @@
 package io.tenure.testkit;
 
+import java.net.http.WebSocket;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -13,11 +14,13 @@ import java.util.concurrent.CompletableFuture;
 /** Talks to one node, with no cleverness that could hide what the node does. */
 public record Client(URI url) {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private static final HttpClient HTTP = httpClient().build();
+
+  static HttpClient.Builder httpClient() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY);
+  }
 
   /** Throws {@link UncheckedIOException} if there is no answer. */
   public Reply send(Call call) {
@@ -25,11 +28,11 @@ public record Client(URI url) {
   }
 
   public Reply send(Call call, Duration timeout) {
-    return reply(Unchecked.get(() -> HTTP.send(request(call, timeout), BodyHandlers.ofString())));
+    return reply(Unchecked.get(() -> http().send(request(call, timeout), BodyHandlers.ofString())));
   }
 
   public CompletableFuture<Reply> sendAsync(Call call) {
-    return HTTP.sendAsync(request(call, Patience.LIMIT), BodyHandlers.ofString())
+    return http().sendAsync(request(call, Patience.LIMIT), BodyHandlers.ofString())
         .thenApply(Client::reply);
   }
 
@@ -73,19 +76,35 @@ public record Client(URI url) {
   }
 
   public Socket open(Name object) {
-    return Socket.open(HTTP, socketUrl(object.path()));
+    return openAt(object.path());
   }
 
   public Socket openAfter(Name object, long seq) {
-    return Socket.open(HTTP, socketUrl(object.path() + "?after=" + seq));
+    return openAt(object.path() + "?after=" + seq);
   }
 
   public Socket openWithPresence(Name object) {
-    return Socket.open(HTTP, socketUrl(object.path() + "?presence"));
+    return openAt(object.path() + "?presence");
   }
 
-  private URI socketUrl(String path) {
-    return URI.create("ws://" + url.getAuthority() + path);
+  private Socket openAt(String path) {
+    return Socket.open(socketBuilder(), socketUrl(path));
+  }
+
+  /** It has the cluster's token, if the cluster has security on. */
+  public WebSocket.Builder socketBuilder() {
+    WebSocket.Builder builder = http().newWebSocketBuilder();
+    Credentials.at(url)
+        .ifPresent(known -> builder.header("Authorization", known.authorizationFor("/v1/objects/")));
+    return builder;
+  }
+
+  public URI socketUrl(String path) {
+    return URI.create(url.getScheme().replace("http", "ws") + "://" + url.getAuthority() + path);
+  }
+
+  private HttpClient http() {
+    return Credentials.at(url).map(Credentials::http).orElse(HTTP);
   }
 
   private HttpRequest request(Call call, Duration timeout) {
@@ -95,7 +114,9 @@ public record Client(URI url) {
         HttpRequest.newBuilder(URI.create(url + call.path()))
             .timeout(timeout)
             .method(call.verb(), body);
-    call.headers().forEach(request::header);
+    Credentials.at(url)
+        .ifPresent(known -> request.header("Authorization", known.authorizationFor(call.path())));
+    call.headers().forEach(request::setHeader);
     return request.build();
   }
 

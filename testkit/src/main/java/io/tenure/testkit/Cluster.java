@@ -1,5 +1,6 @@
 package io.tenure.testkit;
 
+import tools.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,13 +35,24 @@ public final class Cluster implements AutoCloseable {
     Program dev = Program.tenure(folder.resolve("dev.log"), arguments);
     try {
       Patience.await("cluster.json").until(() -> Files.exists(clusterFile) || !dev.isAlive());
-      var entries = Json.parse(Unchecked.get(() -> Files.readString(clusterFile))).get("nodes");
-      return new Cluster(folder, ports, dev, entries.valueStream().map(Node::new).toList());
+      JsonNode description = Json.parse(Unchecked.get(() -> Files.readString(clusterFile)));
+      List<Node> nodes = description.get("nodes").valueStream().map(Node::new).toList();
+      description.optional("security").ifPresent(security -> useCredentials(security, nodes));
+      return new Cluster(folder, ports, dev, nodes);
     } catch (RuntimeException e) {
       dev.close();
       ports.close();
       throw new IllegalStateException("no cluster started in " + folder + ":\n" + dev.output(), e);
     }
+  }
+
+  private static void useCredentials(JsonNode security, List<Node> nodes) {
+    var credentials =
+        new Credentials(
+            Path.of(security.get("ca").asString()),
+            security.get("token").asString(),
+            security.get("adminToken").asString());
+    nodes.forEach(node -> credentials.useAt(node.client().url()));
   }
 
   public Path folder() {

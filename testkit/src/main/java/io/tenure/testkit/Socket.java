@@ -29,9 +29,9 @@ public final class Socket implements AutoCloseable {
     this.webSocket = webSocket;
   }
 
-  static Socket open(HttpClient http, URI url) {
+  public static Socket open(WebSocket.Builder builder, URI url) {
     var inbox = new Inbox();
-    var builder = http.newWebSocketBuilder().connectTimeout(Patience.LIMIT);
+    builder.connectTimeout(Patience.LIMIT);
     return new Socket(inbox, builder.buildAsync(url, inbox).join());
   }
 
@@ -80,6 +80,10 @@ public final class Socket implements AutoCloseable {
       throw new AssertionError("expected a frame, but the socket closed with " + awaitCloseCode());
     }
     return frame;
+  }
+
+  public String subprotocol() {
+    return webSocket.getSubprotocol();
   }
 
   public boolean isOpen() {

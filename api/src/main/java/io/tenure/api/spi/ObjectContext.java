@@ -1,9 +1,11 @@
 package io.tenure.api.spi;
 
+import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import java.lang.reflect.Type;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The host's side of one {@link io.tenure.api.DurableObject}, which documents these methods. */
@@ -21,6 +23,8 @@ public interface ObjectContext {
   }
 
   String name();
+
+  Optional<Caller> caller();
 
   <T> Cell<T> cell(String name, Type type, T initial);
 

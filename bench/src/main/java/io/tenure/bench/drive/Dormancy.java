@@ -35,8 +35,9 @@ final class Dormancy implements AutoCloseable {
 
   private boolean isReleased(int object) throws InterruptedException {
     URI edge = plan.edges().get(plan.population().client(object, 1)).getFirst();
+    String path = "/v1/admin/objects/" + plan.population().path(object);
     HttpRequest request =
-        HttpRequest.newBuilder(edge.resolve("/v1/admin/objects/" + plan.population().path(object)))
+        Credentials.current().authorize(HttpRequest.newBuilder(edge.resolve(path)), path)
             .timeout(Duration.ofSeconds(5))
             .build();
     try {

@@ -44,7 +44,7 @@ final class Encoder {
     if (!write && call.type == Type.CHAT) {
       text("?limit=").number(plan.workload().content().historyLimit());
     }
-    text(" HTTP/1.1\r\nHost: ").text(host);
+    text(" HTTP/1.1\r\nHost: ").text(host).text(Credentials.current().headerLine());
     if (call.request.target() == Target.NEW) {
       text("\r\nTenure-Home: ").text(plan.geography().name(plan.population().home(object)));
     }

@@ -1,5 +1,7 @@
 package io.tenure.bench.drive;
 
+import java.io.IOException;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -42,10 +44,12 @@ public final class Transport {
   /** Opens a WebSocket, whose messages go to {@code receiver}. */
   public static ChannelFuture connectSocket(
       EventLoop loop, URI edge, String path, String home, ChannelHandler receiver) {
+    HttpHeaders headers = new DefaultHttpHeaders().set("Tenure-Home", home);
+    Credentials.current().socketAuthorization().ifPresent(value -> headers.set("Authorization", value));
     WebSocketClientProtocolConfig config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri("ws://" + edge.getAuthority() + path)
-            .customHeaders(new DefaultHttpHeaders().set("Tenure-Home", home))
+            .customHeaders(headers)
             .generateOriginHeader(false)
             .maxFramePayloadLength(LARGEST_ANSWER_BYTES)
             .withUTF8Validator(false)
@@ -75,6 +79,8 @@ public final class Transport {
   }
 
   public static ChannelFuture connect(EventLoop loop, URI edge, ChannelHandler... handlers) {
+    boolean usesTls = edge.getScheme().equals("https");
+    int port = edge.getPort() >= 0 ? edge.getPort() : usesTls ? 443 : 80;
     return new Bootstrap()
         .group(loop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -85,10 +91,13 @@ public final class Transport {
         .handler(
             new ChannelInitializer<>() {
               @Override
-              protected void initChannel(Channel channel) {
+              protected void initChannel(Channel channel) throws IOException {
+                if (usesTls) {
+                  channel.pipeline().addLast(Credentials.current().newTlsHandler(channel.alloc(), edge, port));
+                }
                 channel.pipeline().addLast(handlers);
               }
             })
-        .connect(edge.getHost(), edge.getPort() < 0 ? 80 : edge.getPort());
+        .connect(edge.getHost(), port);
   }
 }

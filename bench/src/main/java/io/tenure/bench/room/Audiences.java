@@ -1,5 +1,6 @@
 package io.tenure.bench.room;
 
+import io.tenure.bench.drive.Credentials;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.bench.drive.Processes;
@@ -19,7 +20,7 @@ final class Audiences implements AutoCloseable {
   Audiences(Path root, List<Order> orders) throws IOException {
     for (Order order : orders) {
       Process process =
-          new ProcessBuilder(Processes.command(Audience.class, root))
+          Credentials.current().passTo(new ProcessBuilder(Processes.command(Audience.class, root)))
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
       processes.add(process);

@@ -1,5 +1,6 @@
 package io.tenure.bench.scenario;
 
+import io.tenure.bench.drive.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -54,6 +55,7 @@ public final class Errands implements AutoCloseable {
   }
 
   private JsonNode send(List<URI> edges, String path, HttpRequest.Builder request) {
+    Credentials.current().authorize(request, path);
     String trouble = "";
     try {
       for (int attempt = 0; attempt < ATTEMPTS; attempt++) {

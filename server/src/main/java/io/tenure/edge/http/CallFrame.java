@@ -38,6 +38,7 @@ final class CallFrame {
   String method;
   ByteString arguments = ByteString.EMPTY;
   String key;
+  String newToken;
 
   /** Null unless this is no call, but a presence frame. */
   ByteString presence;
@@ -90,6 +91,7 @@ final class CallFrame {
       case "t" -> kind = string(name, parser);
       case "method" -> method = string(name, parser);
       case "key" -> key = string(name, parser);
+      case "token" -> newToken = token == JsonToken.VALUE_STRING ? parser.getString() : null;
       case "id" -> id = id(parser);
       case "data" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();
@@ -136,11 +138,16 @@ final class CallFrame {
     return "ping".equals(kind);
   }
 
+  /** Whether it brings a {@link #newToken} for the socket. */
+  boolean isAuth() {
+    return "auth".equals(kind);
+  }
+
   private void check() throws Refusal {
     if (mistake != null) {
       throw Refusal.badRequest(mistake);
     }
-    if (isPing()) {
+    if (isPing() || isAuth()) {
       return;
     }
     if ("presence".equals(kind)) {

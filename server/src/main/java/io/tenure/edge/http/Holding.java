@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.ReferenceCountUtil;
 
 /** Counts one connection's part of the {@link Holdings}. It comes before any decoder. */
 final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
@@ -34,14 +35,18 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    var read = (ByteBuf) message;
     if (isShed) {
-      read.release();
+      ReferenceCountUtil.release(message);
       return;
     }
-    readBytes = Math.min(readBytes + read.readableBytes() + READ_OVERHEAD_BYTES, MOST_KEPT_BYTES);
-    context.fireChannelRead(read);
+    readBytes = Math.min(readBytes + sizeOf(message) + READ_OVERHEAD_BYTES, MOST_KEPT_BYTES);
+    context.fireChannelRead(message);
     report();
+  }
+
+  /** A connection reads bytes, and a stream of HTTP/2 reads frames. */
+  static int sizeOf(Object read) {
+    return read instanceof ByteBuf bytes ? bytes.readableBytes() : Http2Connection.sizeOf(read);
   }
 
   /**

@@ -39,7 +39,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
    */
   private static final int BELLS_BEFORE_CLOSING = 500 / ConnectionDrainer.BELL_MILLIS;
 
-  final Client share = new Client();
+  final Client share;
   final Holding holding;
 
   private final Supplier<Routes> wanted;
@@ -57,7 +57,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private int bells;
 
   HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
+    this(routes, wanted, holding, new Client());
+  }
+
+  HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding, Client share) {
     super(false);
+    this.share = share;
     this.holding = holding;
     this.routes = routes;
     this.wanted = wanted;
@@ -198,6 +203,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         && isIdle()) {
       context.close();
     }
+  }
+
+  /** Whether a request has been taken, and its response is not yet known. */
+  boolean awaitsAnswer() {
+    return busy && !closing;
   }
 
   private boolean isIdle() {

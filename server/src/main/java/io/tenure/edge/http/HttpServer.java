@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -14,26 +13,18 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.net.Sockets;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** A node's HTTP port. */
 public final class HttpServer {
-  private static final int MAX_LINE_BYTES = 64 << 10;
-  private static final int MAX_HEADER_BYTES = 32 << 10;
-
-  /** Left for links and storage, which must not fail because clients have taken every one. */
-  private static final int SPARE_DESCRIPTORS = 1000;
-
-  /** Connections bound rooms and seats too, so this bounds all three. */
-  private static final int HEAP_BYTES_PER_CONNECTION = 12 << 10;
+  static final int MAX_LINE_BYTES = 64 << 10;
+  static final int MAX_HEADER_BYTES = 32 << 10;
 
   private HttpServer() {}
 
@@ -55,17 +46,18 @@ public final class HttpServer {
       LoopUsage.watch(all, spreader::observe);
     }
     var drainer = new ConnectionDrainer();
-    var room = new Semaphore(maxConnections());
+    var guard = new PortGuard(node.httpSecurity());
+    guard.start(all.getLast(), meters);
     var initializer =
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            if (room.tryAcquire()) {
-              channel.closeFuture().addListener(_ -> room.release());
+            if (guard.admits(channel)) {
               drainer.watch(channel);
               int home = all.indexOf(channel.eventLoop());
               int lot = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
               install(channel, routes.get(home), () -> routes.get(spreader.loopFor(home, lot)));
+guard.protect(channel, routes.get(home));
             } else {
               channel.close();
             }
@@ -87,16 +79,6 @@ public final class HttpServer {
     Gauge.builder(
             "tenure.edge.connections.shed", () -> all.stream().mapToLong(Holdings::shedCount).sum())
         .register(meters);
-  }
-
-  private static int maxConnections() {
-    long limit =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : Integer.MAX_VALUE;
-    long byDescriptors = limit - Math.min(SPARE_DESCRIPTORS, limit / 2);
-    long byHeap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
-    return Math.clamp(Math.min(byDescriptors, byHeap), 1, Integer.MAX_VALUE);
   }
 
   /** {@code wanted} gives the routes of the loop on which the connection should now be. */

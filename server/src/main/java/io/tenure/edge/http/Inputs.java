@@ -84,6 +84,11 @@ final class Inputs {
     return after == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(after));
   }
 
+  /** Null if none was given. */
+  static String accessToken(String query) throws Refusal {
+    return parameters(query).get("access_token");
+  }
+
   static boolean wantsPresence(String query) throws Refusal {
     String presence = parameters(query).getOrDefault("presence", "false");
     if (!Set.of("", "1", "true", "0", "false").contains(presence)) {

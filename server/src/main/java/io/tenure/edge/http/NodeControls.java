@@ -12,6 +12,10 @@ public interface NodeControls {
   /** Which web pages may use this node. */
   OriginPolicy originPolicy();
 
+  default HttpSecurity httpSecurity() {
+    return HttpSecurity.OPEN;
+  }
+
   /** In Prometheus's text format. */
   String metrics();
 

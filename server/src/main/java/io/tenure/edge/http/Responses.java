@@ -21,6 +21,7 @@ final class Responses {
           code,
           EncodedResponse.firstLines(code.httpStatus, type)
               + (code.isRetryable() ? "retry-after: 1\r\n" : "")
+              + (code == Code.UNAUTHENTICATED ? "www-authenticate: Bearer\r\n" : "")
               + (code == Code.NOT_READ_ONLY ? "allow: POST\r\n" : ""));
     }
   }

@@ -18,9 +18,11 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.wire.CallerInfo;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Says what each path means, for the connections of one event loop. */
@@ -36,6 +38,7 @@ final class Routes {
   final OriginPolicy origins;
 
   private final NodeControls node;
+  private final AccessControl access;
   private final Lane lane;
   private final Flusher flusher;
 
@@ -43,6 +46,7 @@ final class Routes {
   Routes(NodeControls node, Lane lane, EventLoop loop, Budgets budgets) {
     this.node = node;
     this.origins = node.originPolicy();
+    this.access = node.httpSecurity().access();
     this.lane = lane;
     this.loop = loop;
     this.holdings = new Holdings(budgets.holdings(), System::nanoTime);
@@ -63,6 +67,7 @@ final class Routes {
       serveObject(request, path.substring(OBJECTS.length()).split("/", -1), query, client);
       return;
     }
+    access.admitOther(request, path);
     if (ClusterRoutes.has(path)) {
       ClusterControls cluster =
           node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
@@ -112,10 +117,13 @@ final class Routes {
     String home = headers.get(HOME, "");
     Lane edge = edge();
     if (segments.length == 2) {
+      OptionalLong after = Inputs.after(query);
       var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
-      socket.seated(edge.join(object, home, Inputs.after(query), socket));
+      socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
+      socket.seated(edge.join(object, home, after, socket));
       return;
     }
+    CallerInfo caller = access.admitCall(request, object, client.context().channel());
     allow(request, POST, GET, HEAD);
     boolean isPost = request.method().equals(POST);
     String key = Inputs.key(headers.get(KEY));
@@ -125,9 +133,10 @@ final class Routes {
             Inputs.method(Inputs.decode(segments[2])),
             isPost ? bodyOf(request) : Inputs.argumentsIn(query),
             !isPost,
-            isPost ? key : "",
+            isPost ? AccessControl.keyFor(caller, key) : "",
             home,
-            Inputs.isQuorumRead(headers.get(READ)));
+            Inputs.isQuorumRead(headers.get(READ)),
+            caller);
     edge.call(client.share, invocation, result -> client.respond(Responses.of(result)));
   }
 

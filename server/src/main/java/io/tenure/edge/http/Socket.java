@@ -71,6 +71,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private FullHttpRequest upgrade;
   private HttpConnection connection;
   private SocketWriter writer;
+  private SocketSession session;
   private RoomMember seat;
   private int unanswered;
   private long restNanos;
@@ -101,6 +102,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
   }
 
+  void admitted(SocketSession session) {
+    this.session = session;
+  }
+
   void seated(RoomMember seat) {
     this.seat = seat;
     channel.closeFuture().addListener(leaveOnClose);
@@ -120,7 +125,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
       pipeline.remove(HttpRequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), null, DECODING).handshake(channel, upgrade);
+      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, DECODING)
+          .handshake(channel, upgrade);
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
@@ -129,6 +135,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       writer =
           new SocketWriter(pipeline.context(WebSocketFrameEncoder.class), flusher, seat::resume);
       write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number));
+      session.begin(() -> dismiss(SocketSession.EXPIRED));
     }
     upgrade = null;
     connection = null;
@@ -137,11 +144,15 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   @Override
   public void refused(Result why) {
     channel.closeFuture().removeListener(leaveOnClose);
+    session.end();
     channel.eventLoop().execute(() -> connection.respond(Responses.of(why)));
   }
 
   @Override
   public void event(Event event) {
+    if (session.hasExpired()) {
+      return;
+    }
     write(event.encodedBy(Frames::event));
   }
 
@@ -152,6 +163,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void view(View view) {
+    if (session.hasExpired()) {
+      return;
+    }
     write(view.encodedBy(Frames::view));
   }
 
@@ -211,6 +225,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     var frame = new CallFrame();
     try {
       frame.read(text);
+      if (!frame.isPing()) {
+        session.takeFromRate();
+      }
+      if (frame.isAuth()) {
+        answer(frame.id, session.refresh(frame.newToken));
+        return;
+      }
     } catch (Refusal refusal) {
       answer(frame.id, refusal.result());
       return;
@@ -234,7 +255,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     seat.call(
         frame.method,
         frame.arguments,
-        frame.key,
+        AccessControl.keyFor(session.caller(), frame.key),
+        session.caller(),
         result -> {
           answer(id, result);
           holding.wrote(result.value().size());

@@ -5,6 +5,7 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
+import io.tenure.wire.CallerInfo;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -48,8 +49,13 @@ public final class RoomMember {
 
   /** Of the calls made here, those that apply do so in the order made. */
   public void call(String method, ByteString arguments, String key, Consumer<Result> then) {
+    call(method, arguments, key, CallerInfo.getDefaultInstance(), then);
+  }
+
+  public void call(
+      String method, ByteString arguments, String key, CallerInfo caller, Consumer<Result> then) {
     room.calls.call(
-        this, new Invocation(room.object, method, arguments, false, key, "", false), then);
+        this, new Invocation(room.object, method, arguments, false, key, "", false, caller), then);
   }
 
   /** The subscriber, which is about to {@link Subscriber#rest rest}, refused a call by itself. */

@@ -40,8 +40,11 @@ public abstract class PendingCall {
   }
 
   public Call.Builder toCall(int shard) {
-    return Call.newBuilder()
-        .setObject(invocation.object())
+    Call.Builder call = Call.newBuilder();
+    if (!invocation.caller().getSubject().isEmpty()) {
+      call.setCaller(invocation.caller());
+    }
+    return call.setObject(invocation.object())
         .setShard(shard)
         .setMethod(invocation.method())
         .setArguments(invocation.arguments())

@@ -1,5 +1,6 @@
 package io.tenure.security.certificates;
 
+import javax.net.ssl.SSLContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -46,10 +47,13 @@ public final class TrustedAuthorities {
         PemFiles.revocationLists(folder.resolve(REVOCATIONS_FILE)));
   }
 
-  /** For a client, which checks only who signed a server's certificate. */
-  public static TrustManagerFactory trustIn(Path file)
+  /** For a client of HTTPS that trusts only the authorities in this file. */
+  public static SSLContext clientContext(Path file)
       throws IOException, GeneralSecurityException {
-    return new TrustedAuthorities(PemFiles.certificates(file), List.of()).trust;
+    var authorities = new TrustedAuthorities(PemFiles.certificates(file), List.of());
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, authorities.trust.getTrustManagers(), null);
+    return context;
   }
 
   public TrustManagerFactory trust() {

@@ -38,7 +38,7 @@ public final class Cluster implements AutoCloseable {
   private final Path logs;
   private final Path shim;
   private final Set<Node> lost = ConcurrentHashMap.newKeySet();
-  private volatile Optional<Credentials> credentials = Optional.empty();
+  private volatile Optional<Security> security = Optional.empty();
 
   public Cluster(Path folder, Layout layout, Tuning tuning) throws IOException {
     this(folder, layout, tuning, Server.AS_BUILT);
@@ -67,7 +67,7 @@ public final class Cluster implements AutoCloseable {
   public Node add(String region, List<Role> roles) throws IOException {
     Node node = create(region + "-new-" + everyNode.size(), region, roles);
     node.addFlags(flags);
-    credentials.ifPresent(secure -> node.addFlags(secure.issueTo(node)));
+    security.ifPresent(secure -> secure.protect(node));
     return node;
   }
 
@@ -103,10 +103,10 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Turns security on. Call it before any node starts. */
-  public void secure() {
-    var secure = new Credentials(Folders.emptied(homes.resolve("security")), server);
-    credentials = Optional.of(secure);
-    everyNode.forEach(node -> node.addFlags(secure.issueTo(node)));
+  public void secure() throws IOException {
+    var secure = new Security(Folders.emptied(homes.resolve("security")), server);
+    security = Optional.of(secure);
+    everyNode.forEach(secure::protect);
   }
 
   /** The nodes that are not lost for good. */

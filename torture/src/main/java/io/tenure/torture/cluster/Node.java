@@ -31,6 +31,8 @@ public final class Node {
   private final Shim shim;
   private final Proxy proxy;
   private final List<String> flags = new ArrayList<>();
+  private volatile String scheme = "http";
+  private volatile List<String> operatorFlags = List.of();
   private volatile Program program;
 
   Node(Identity identity, Server server, Path folder, Path log, Path shimLibrary, Network network)
@@ -75,7 +77,7 @@ public final class Node {
   }
 
   public URI url() {
-    return URI.create("http://127.0.0.1:" + (identity.port() + 1));
+    return URI.create(scheme + "://127.0.0.1:" + (identity.port() + 1));
   }
 
   public Disk disk() {
@@ -135,6 +137,7 @@ public final class Node {
   private boolean succeeds(List<String> arguments) {
     var command = new ArrayList<>(server.command());
     command.addAll(arguments);
+    command.addAll(operatorFlags);
     try (Program program = Program.start(log, command)) {
       return program.awaitExit() == 0;
     }
@@ -164,6 +167,12 @@ public final class Node {
 
   void addFlags(List<String> more) {
     flags.addAll(more);
+  }
+
+  /** An operator's commands need these flags from now on. */
+  void useHttps(List<String> credentialFlags) {
+    scheme = "https";
+    operatorFlags = credentialFlags;
   }
 
   Proxy proxy() {

@@ -1,5 +1,7 @@
 package io.tenure.torture.load;
 
+import javax.net.SocketFactory;
+import io.tenure.testkit.Credentials;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.testkit.Call;
@@ -35,7 +37,11 @@ final class Connection implements AutoCloseable {
   Reply send(Call call) {
     try {
       if (socket == null) {
-        socket = new Socket(url.getHost(), url.getPort());
+        socket =
+            Credentials.at(url)
+                .<SocketFactory>map(known -> known.tls().getSocketFactory())
+                .orElse(SocketFactory.getDefault())
+                .createSocket(url.getHost(), url.getPort());
         socket.setSoTimeout((int) timeout.toMillis());
         in = new BufferedInputStream(socket.getInputStream(), 1024);
       }
@@ -50,6 +56,8 @@ final class Connection implements AutoCloseable {
   private byte[] encode(Call call) {
     var text = new StringBuilder(call.verb() + " " + call.path() + " HTTP/1.1\r\n");
     text.append("Host: " + url.getAuthority() + "\r\n");
+    Credentials.at(url)
+        .ifPresent(known -> text.append("Authorization: " + known.authorizationFor(call.path()) + "\r\n"));
     call.headers().forEach((name, value) -> text.append(name + ": " + value + "\r\n"));
     text.append("Content-Length: " + call.body().getBytes(UTF_8).length + "\r\n\r\n");
     return text.append(call.body()).toString().getBytes(UTF_8);

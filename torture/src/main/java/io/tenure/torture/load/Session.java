@@ -1,5 +1,6 @@
 package io.tenure.torture.load;
 
+import io.tenure.testkit.Client;
 import io.tenure.torture.history.Answer;
 import io.tenure.torture.history.Entry.Call;
 import io.tenure.torture.history.Entry.Frame;
@@ -29,8 +30,6 @@ final class Session implements WebSocket.Listener {
 
   private static final Duration PATIENCE = Duration.ofSeconds(12);
   private static final AtomicInteger NUMBERS = new AtomicInteger();
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
 
   private final int number = NUMBERS.incrementAndGet();
   private final Recorder recorder;
@@ -53,11 +52,12 @@ final class Session implements WebSocket.Listener {
   static Session open(Recorder recorder, Edge edge, Name object, long after) {
     var session = new Session(recorder, edge, object);
     String query = after == FROM_NOW ? "" : "?after=" + after;
-    URI url = URI.create("ws://" + edge.url().getAuthority() + Caller.pathOf(object) + query);
+    var client = new Client(edge.url());
+    URI url = client.socketUrl(Caller.pathOf(object) + query);
     session.advance(Kind.OPEN, after, null);
     try {
       session.socket =
-          HTTP.newWebSocketBuilder().connectTimeout(PATIENCE).buildAsync(url, session).join();
+          client.socketBuilder().connectTimeout(PATIENCE).buildAsync(url, session).join();
     } catch (CompletionException e) {
       session.broke(e.getCause().toString());
     }

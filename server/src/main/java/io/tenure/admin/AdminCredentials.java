@@ -1,0 +1,41 @@
+package io.tenure.admin;
+
+import io.tenure.security.certificates.TrustedAuthorities;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** What an operator's command needs to reach a node that has security on. */
+final class AdminCredentials {
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:TENURE_CA_FILE}",
+      description = "Who signed the node's HTTPS certificate. Default: TENURE_CA_FILE, or the system's list.")
+  private Path authorityFile;
+
+  /** There is no option for the token itself, since other users can see a command's arguments. */
+  @Option(
+      names = "--admin-token-file",
+      paramLabel = "FILE",
+      description = "Send the first token in this file. Default: the value of TENURE_ADMIN_TOKEN.")
+  private Path tokenFile;
+
+  HttpClient newClient() throws IOException, GeneralSecurityException {
+    HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (authorityFile != null) {
+      client.sslContext(TrustedAuthorities.clientContext(authorityFile));
+    }
+    return client.build();
+  }
+
+  Optional<String> token() throws IOException {
+    return tokenFile == null
+        ? Optional.ofNullable(System.getenv("TENURE_ADMIN_TOKEN"))
+        : Optional.of(Files.readString(tokenFile).strip().split("\\s", 2)[0]);
+  }
+}

@@ -1,0 +1,157 @@
+package io.tenure.edge.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.tenure.edge.Code;
+import io.tenure.security.Quota;
+import io.tenure.security.RateLimiter;
+import io.tenure.security.tokens.AccessToken;
+import io.tenure.security.tokens.AdminTokens;
+import io.tenure.security.tokens.CallerKeys;
+import io.tenure.security.tokens.InvalidTokenException;
+import io.tenure.security.tokens.Scopes.Access;
+import io.tenure.security.tokens.TokenVerifier;
+import io.tenure.wire.CallerInfo;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Authenticates and authorises each request before it is served, and holds each caller to its
+ * limits. Objects need a client's token. Every other path needs an admin token unless it is listed
+ * here as public, so a path that somebody adds is closed until they decide otherwise. All of a
+ * node's loops share one instance.
+ */
+public final class AccessControl {
+  /** A browser cannot give a WebSocket headers, so it offers this and its token as subprotocols. */
+  static final String SUBPROTOCOL = "tenure";
+
+  private static final String SUBPROTOCOL_BEARER = "bearer.";
+  private static final String BEARER = "Bearer ";
+  private static final Set<String> PUBLIC_PATHS = Set.of("/healthz", "/readyz");
+
+  /** Each of these four is null if the node does without it. */
+  private final TokenVerifier tokens;
+
+  private final Supplier<AdminTokens> adminTokens;
+  private final RateLimiter rates;
+  private final Quota sockets;
+
+  public AccessControl(
+      Optional<TokenVerifier> tokens,
+      Optional<Supplier<AdminTokens>> adminTokens,
+      ClientLimits limits) {
+    this.tokens = tokens.orElse(null);
+    // A port that asks clients for tokens is reached by strangers, so its admin paths cannot be
+    // open.
+    this.adminTokens = adminTokens.orElse(tokens.isPresent() ? () -> AdminTokens.NONE : null);
+    int rate = limits.callsPerSecondPerCaller();
+    this.rates = rate == ClientLimits.UNLIMITED ? null : new RateLimiter(rate, System::nanoTime);
+    int most = limits.socketsPerCaller();
+    this.sockets = most == ClientLimits.UNLIMITED ? null : new Quota(most);
+  }
+
+  /** Returns the caller, who is the default instance on a node that asks for no tokens. */
+  CallerInfo admitCall(HttpRequest request, String object, Channel channel) throws Refusal {
+    CallerInfo caller = callerOf(tokens == null ? null : verify(bearerIn(request)), object);
+    takeFromRate(caller, channel);
+    return caller;
+  }
+
+  /** The session counts among its caller's sockets until it is ended. */
+  SocketSession admitSocket(HttpRequest request, String query, String object, Channel channel)
+      throws Refusal {
+    AccessToken token = tokens == null ? null : verify(socketTokenIn(request, query));
+    CallerInfo caller = callerOf(token, object);
+    takeFromRate(caller, channel);
+    Object holder = keyOf(caller, channel);
+    if (sockets != null && !sockets.tryAcquire(holder)) {
+      throw new Refusal(Code.OVERLOADED, "this caller has too many sockets open at this edge");
+    }
+    Runnable release = sockets == null ? () -> {} : () -> sockets.release(holder);
+    return new SocketSession(this, channel, object, token, caller, release);
+  }
+
+  /** For every path that is not an object's. */
+  void admitOther(HttpRequest request, String path) throws Refusal {
+    if (adminTokens == null || PUBLIC_PATHS.contains(path)) {
+      return;
+    }
+    String presented = bearerIn(request);
+    Access access = presented == null ? Access.NONE : adminTokens.get().accessOf(presented);
+    if (access == Access.NONE) {
+      throw new Refusal(
+          Code.UNAUTHENTICATED, "this path needs a token from the node's --admin-token-file");
+    }
+    boolean onlyReads =
+        request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+    if (access == Access.READ && !onlyReads) {
+      throw new Refusal(Code.FORBIDDEN, "this admin token is read-only");
+    }
+  }
+
+  /** The key under which a call's result is kept. It is empty if the client gave none. */
+  static String keyFor(CallerInfo caller, String clientKey) {
+    return clientKey.isEmpty() || caller.getSubject().isEmpty()
+        ? clientKey
+        : CallerKeys.scoped(caller.getSubject(), clientKey);
+  }
+
+  AccessToken verify(String token) throws Refusal {
+    if (token == null) {
+      throw new Refusal(Code.UNAUTHENTICATED, "send a token, as in 'Authorization: Bearer TOKEN'");
+    }
+    try {
+      return tokens.verify(token);
+    } catch (InvalidTokenException e) {
+      throw new Refusal(e.isTemporary() ? Code.UNAVAILABLE : Code.UNAUTHENTICATED, e.getMessage());
+    }
+  }
+
+  static CallerInfo callerOf(AccessToken token, String object) throws Refusal {
+    return token == null
+        ? CallerInfo.getDefaultInstance()
+        : token
+            .callerOf(object)
+            .orElseThrow(
+                () -> new Refusal(Code.FORBIDDEN, "the token has no scope for this object"));
+  }
+
+  void takeFromRate(CallerInfo caller, Channel channel) throws Refusal {
+    if (rates != null && !rates.tryAcquire(keyOf(caller, channel))) {
+      throw new Refusal(Code.OVERLOADED, "this caller is over its rate at this edge");
+    }
+  }
+
+  private static Object keyOf(CallerInfo caller, Channel channel) {
+    return caller.getSubject().isEmpty() ? addressOf(channel) : caller.getSubject();
+  }
+
+  static Object addressOf(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress inet ? inet.getAddress() : "";
+  }
+
+  private static String bearerIn(HttpRequest request) {
+    String header = request.headers().get(AUTHORIZATION);
+    return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? header.substring(BEARER.length()).strip()
+        : null;
+  }
+
+  private static String socketTokenIn(HttpRequest request, String query) throws Refusal {
+    for (String header : request.headers().getAll(SEC_WEBSOCKET_PROTOCOL)) {
+      for (String offered : header.split(",", -1)) {
+        if (offered.strip().startsWith(SUBPROTOCOL_BEARER)) {
+          return offered.strip().substring(SUBPROTOCOL_BEARER.length());
+        }
+      }
+    }
+    String inHeader = bearerIn(request);
+    return inHeader != null ? inHeader : Inputs.accessToken(query);
+  }
+}

@@ -1,0 +1,89 @@
+package io.tenure.edge.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.util.Locale;
+
+/**
+ * Turns one stream's response into frames. Responses are prepared as the bytes of HTTP/1.1, which
+ * keeps that protocol fast, so this reads a head that the node itself has just written. A head
+ * always comes whole in one write, and the body may follow in others.
+ */
+final class Http2ResponseEncoder extends ChannelDuplexHandler {
+  private static final ByteBuf END_OF_HEAD =
+      Unpooled.unreleasableBuffer(Unpooled.copiedBuffer("\r\n\r\n", ISO_8859_1));
+  private static final int STATUS_START = "HTTP/1.1 ".length();
+  private static final int STATUS_DIGITS = 3;
+
+  private boolean wantsBody = true;
+  private boolean isInBody;
+  private long bodyBytesLeft;
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpRequest request) {
+      wantsBody = !request.method().equals(HttpMethod.HEAD);
+    }
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    var bytes = (ByteBuf) message;
+    if (!isInBody) {
+      Http2Headers head = readHead(bytes);
+      isInBody = head.status().charAt(0) != '1';
+      bodyBytesLeft = wantsBody ? head.getLong(HttpHeaderNames.CONTENT_LENGTH, 0) : 0;
+      var frame = new DefaultHttp2HeadersFrame(head, isInBody && bodyBytesLeft == 0);
+      if (!bytes.isReadable()) {
+        bytes.release();
+        context.write(frame, promise.unvoid());
+        return;
+      }
+      context.write(frame);
+    }
+    bodyBytesLeft -= bytes.readableBytes();
+    context.write(new DefaultHttp2DataFrame(bytes, bodyBytesLeft == 0), promise.unvoid());
+  }
+
+  private static Http2Headers readHead(ByteBuf bytes) {
+    int length = ByteBufUtil.indexOf(END_OF_HEAD, bytes) - bytes.readerIndex();
+    String[] lines = bytes.readString(length, ISO_8859_1).split("\r\n", -1);
+    bytes.skipBytes(END_OF_HEAD.readableBytes());
+    Http2Headers head =
+        new DefaultHttp2Headers()
+            .status(lines[0].substring(STATUS_START, STATUS_START + STATUS_DIGITS));
+    for (int i = 1; i < lines.length; i++) {
+      int colon = lines[i].indexOf(':');
+      String name = lines[i].substring(0, colon).toLowerCase(Locale.ROOT);
+      if (!HttpHeaderNames.CONNECTION.contentEquals(name)) {
+        head.add(name, lines[i].substring(colon + 1).strip());
+      }
+    }
+    return head;
+  }
+
+  /** A client that breaks the protocol or resets its stream is not news. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Http2Exception) {
+      context.close();
+    } else {
+      context.fireExceptionCaught(cause);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.tenure.edge.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.tenure.net.Sockets;
+import io.tenure.security.Quota;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Decides whether the HTTP port takes a new connection, and gives each one that it takes its
+ * timeouts, its TLS and the choice of HTTP/2. Any loop may call it.
+ */
+final class PortGuard {
+  /** Left for links and storage, which must not fail because clients have taken every one. */
+  private static final int SPARE_DESCRIPTORS = 1000;
+
+  /** Connections bound rooms and seats too, so this bounds all three. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 12 << 10;
+
+  final ConnectionTimeouts timeouts;
+
+  private final HttpSecurity security;
+  private final Semaphore room;
+  private final Quota perAddress;
+  private final AtomicLong refused = new AtomicLong();
+
+  PortGuard(HttpSecurity security) {
+    this.security = security;
+    this.timeouts = new ConnectionTimeouts(security.limits());
+    this.room = new Semaphore(Math.min(security.limits().connections(), mostThatFit()));
+    this.perAddress = new Quota(security.limits().connectionsPerAddress());
+  }
+
+  void start(EventLoop loop, MeterRegistry meters) {
+    long millis = ConnectionTimeouts.SWEEP_INTERVAL.toMillis();
+    loop.scheduleWithFixedDelay(timeouts::sweep, millis, millis, MILLISECONDS);
+    count(meters, "limit", refused);
+    count(meters, "idle", timeouts.closedIdle);
+    count(meters, "slow", timeouts.closedSlow);
+  }
+
+  /** If so, the connection counts against the limits until it closes. */
+  boolean admits(Channel channel) {
+    Object address = AccessControl.addressOf(channel);
+    if (room.tryAcquire()) {
+      channel.closeFuture().addListener(_ -> room.release());
+      if (perAddress.tryAcquire(address)) {
+        channel.closeFuture().addListener(_ -> perAddress.release(address));
+        return true;
+      }
+    }
+    refused.incrementAndGet();
+    return false;
+  }
+
+  /** The channel has its handlers for HTTP/1.1 already, and these go in front of them. */
+  void protect(Channel channel, Routes routes) {
+    Sockets.probeWhenSilent(channel, security.limits().idleTimeout());
+    timeouts.watch(channel);
+    channel
+        .pipeline()
+        .addFirst(new Http2Detector(() -> Http2Connection.install(channel, routes, timeouts)));
+    security
+        .certificate()
+        .ifPresent(
+            current -> channel.pipeline().addFirst(current.get().newHandler(channel.alloc())));
+  }
+
+  private static void count(MeterRegistry meters, String reason, AtomicLong count) {
+    FunctionCounter.builder("tenure.edge.connections.closed", count, AtomicLong::get)
+        .tag("reason", reason)
+        .register(meters);
+  }
+
+  private static int mostThatFit() {
+    long limit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    long byDescriptors = limit - Math.min(SPARE_DESCRIPTORS, limit / 2);
+    long byHeap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+    return Math.clamp(Math.min(byDescriptors, byHeap), 1, Integer.MAX_VALUE);
+  }
+}

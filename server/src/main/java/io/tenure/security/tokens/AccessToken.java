@@ -1,0 +1,38 @@
+package io.tenure.security.tokens;
+
+import com.google.protobuf.ByteString;
+import io.tenure.wire.CallerInfo;
+import java.util.Optional;
+
+/** A token whose signature and claims have been verified. It may have expired since. */
+public final class AccessToken {
+  private final long expiryMillis;
+  private final Scopes scopes;
+  private final CallerInfo asWriter;
+  private final CallerInfo asReader;
+
+  AccessToken(String subject, long expiryMillis, Scopes scopes, ByteString claims) {
+    this.expiryMillis = expiryMillis;
+    this.scopes = scopes;
+    this.asWriter = CallerInfo.newBuilder().setSubject(subject).setClaims(claims).build();
+    this.asReader = asWriter.toBuilder().setReadOnly(true).build();
+  }
+
+  public String subject() {
+    return asWriter.getSubject();
+  }
+
+  /** Since 1970. */
+  public long expiryMillis() {
+    return expiryMillis;
+  }
+
+  /** What the object's host is told of the caller, or nothing if the object is out of scope. */
+  public Optional<CallerInfo> callerOf(String object) {
+    return switch (scopes.accessTo(object)) {
+      case NONE -> Optional.empty();
+      case READ -> Optional.of(asReader);
+      case WRITE -> Optional.of(asWriter);
+    };
+  }
+}

@@ -1,0 +1,61 @@
+package io.tenure.security.tokens;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.security.tokens.Scopes.Access;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The operators' credentials. They are separate from clients' tokens, so that no mistake at the
+ * identity provider can open the admin paths, and no outage there can close them.
+ */
+public final class AdminTokens {
+  public static final AdminTokens NONE = new AdminTokens(List.of());
+
+  private static final Pattern LINE = Pattern.compile("([!-~]{32,})(\\s+read-only)?");
+
+  private record Entry(String token, Access access) {}
+
+  private final List<Entry> entries;
+
+  private AdminTokens(List<Entry> entries) {
+    this.entries = entries;
+  }
+
+  /** Each line is a token, perhaps followed by "read-only". */
+  public static AdminTokens in(Path file) throws IOException, GeneralSecurityException {
+    List<Entry> entries = new ArrayList<>();
+    for (String line : Files.readAllLines(file)) {
+      Matcher parts = LINE.matcher(line.strip());
+      if (parts.matches()) {
+        entries.add(new Entry(parts.group(1), parts.group(2) == null ? Access.WRITE : Access.READ));
+      } else if (!line.isBlank()) {
+        throw new GeneralSecurityException(
+            "each line is a token of at least 32 characters, perhaps followed by 'read-only'");
+      }
+    }
+    if (entries.isEmpty()) {
+      throw new GeneralSecurityException("it holds no token");
+    }
+    return new AdminTokens(entries);
+  }
+
+  /** How long this takes does not depend on how much of a token was guessed right. */
+  public Access accessOf(String presented) {
+    byte[] bytes = presented.getBytes(UTF_8);
+    for (Entry entry : entries) {
+      if (MessageDigest.isEqual(bytes, entry.token().getBytes(UTF_8))) {
+        return entry.access();
+      }
+    }
+    return Access.NONE;
+  }
+}

@@ -1,0 +1,98 @@
+package io.tenure.security.tokens;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An identity provider's published keys. They are fetched in the background, so no request ever
+ * waits for the provider, and the last good set stays in use while it is down.
+ */
+public final class RemoteKeySet implements KeySource {
+  private static final Logger log = LoggerFactory.getLogger(RemoteKeySet.class);
+
+  /** A key that the provider has withdrawn is accepted for so much longer. */
+  private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(5);
+
+  /** However many tokens name unknown keys, the provider is asked no more often. */
+  private static final Duration SHORTEST_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int LARGEST_SET_BYTES = 1 << 20;
+
+  private final URI address;
+  private final HttpClient http = HttpClient.newBuilder().connectTimeout(TIMEOUT).build();
+  private volatile SigningKeys keys = SigningKeys.NONE;
+  private volatile boolean isFetchWanted = true;
+  private String fetchedText = "";
+  private String lastFailure = "";
+  private long fetchedNanos;
+
+  public RemoteKeySet(URI address) {
+    this.address = address;
+    Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("jwks").daemon().factory())
+        .scheduleWithFixedDelay(this::fetchIfDue, 0, SHORTEST_INTERVAL.toNanos(), NANOSECONDS);
+  }
+
+  @Override
+  public SigningKeys current() {
+    return keys;
+  }
+
+  @Override
+  public void keyWasMissing() {
+    isFetchWanted = true;
+  }
+
+  private void fetchIfDue() {
+    if (!isFetchWanted && System.nanoTime() - fetchedNanos < REFRESH_INTERVAL.toNanos()) {
+      return;
+    }
+    try {
+      isFetchWanted = false;
+      String text = fetch();
+      if (!text.equals(fetchedText)) {
+        keys = SigningKeys.ofKeySet(text);
+        fetchedText = text;
+        log.info("Fetched the signing keys from {}", address);
+      }
+      fetchedNanos = System.nanoTime();
+      lastFailure = "";
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      isFetchWanted = true;
+      if (!lastFailure.equals(e.toString())) {
+        lastFailure = e.toString();
+        log.warn("Cannot fetch the signing keys from {}: {}", address, lastFailure);
+      }
+    }
+  }
+
+  private String fetch() throws IOException {
+    var pending =
+        http.sendAsync(
+            HttpRequest.newBuilder(address).build(),
+            BodyHandlers.limiting(BodyHandlers.ofString(), LARGEST_SET_BYTES));
+    try {
+      HttpResponse<String> response = pending.get(TIMEOUT.toNanos(), NANOSECONDS);
+      if (response.statusCode() != 200) {
+        throw new IOException("status " + response.statusCode());
+      }
+      return response.body();
+    } catch (ExecutionException | TimeoutException | InterruptedException e) {
+      pending.cancel(true);
+      throw new IOException(e);
+    }
+  }
+}

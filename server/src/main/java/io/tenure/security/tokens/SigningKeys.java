@@ -1,0 +1,108 @@
+package io.tenure.security.tokens;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyConverter;
+import com.nimbusds.jose.jwk.OctetSequenceKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.Key;
+import java.text.ParseException;
+import java.util.HashMap;
+import java.util.List;
+
+/** The keys with which an edge checks tokens' signatures. */
+public final class SigningKeys {
+  /** RFC 7518 requires as much for HS256, and a shorter secret could be found by trial. */
+  private static final int SHORTEST_SECRET_BYTES = 32;
+
+  static final SigningKeys NONE = new SigningKeys(List.of());
+
+  private final List<JWK> keys;
+
+  private SigningKeys(List<JWK> keys) {
+    this.keys = keys;
+  }
+
+  /** The file holds a JSON Web Key Set, or one public key or certificate in PEM form. */
+  public static SigningKeys inKeyFile(Path file) throws IOException, GeneralSecurityException {
+    String text = Files.readString(file).strip();
+    if (text.startsWith("{")) {
+      return ofKeySet(text);
+    }
+    try {
+      JWK key =
+          text.contains("BEGIN CERTIFICATE")
+              ? JWK.parseFromPEMEncodedX509Cert(text)
+              : JWK.parseFromPEMEncodedObjects(text);
+      // A certificate's serial number would become the key's id, which no token would name.
+      var withoutId = key.toPublicJWK().getRequiredParams();
+      return new SigningKeys(List.of(JWK.parse(new HashMap<String, Object>(withoutId))));
+    } catch (JOSEException | ParseException e) {
+      throw new GeneralSecurityException(
+          "it holds neither a JWKS nor a PEM key: " + e.getMessage(), e);
+    }
+  }
+
+  /** The file holds a shared secret on each line. There are two while one replaces the other. */
+  public static SigningKeys inSecretFile(Path file) throws IOException, GeneralSecurityException {
+    return new SigningKeys(
+        secretsIn(file).stream()
+            .<JWK>map(secret -> new OctetSequenceKey.Builder(secret).build())
+            .toList());
+  }
+
+  static List<byte[]> secretsIn(Path file) throws IOException, GeneralSecurityException {
+    List<byte[]> secrets =
+        Files.readAllLines(file).stream()
+            .filter(line -> !line.isBlank())
+            .map(line -> line.strip().getBytes(UTF_8))
+            .toList();
+    if (secrets.isEmpty()
+        || secrets.stream().anyMatch(secret -> secret.length < SHORTEST_SECRET_BYTES)) {
+      throw new GeneralSecurityException(
+          "a secret is one line of at least " + SHORTEST_SECRET_BYTES + " characters");
+    }
+    return secrets;
+  }
+
+  /** A set is meant to be published, so any shared secret in it is left out. */
+  static SigningKeys ofKeySet(String json) throws GeneralSecurityException {
+    try {
+      List<JWK> keys = JWKSet.parse(json).toPublicJWKSet().getKeys();
+      if (keys.isEmpty()) {
+        throw new GeneralSecurityException("the key set holds no public key");
+      }
+      return new SigningKeys(keys);
+    } catch (ParseException e) {
+      throw new GeneralSecurityException("it is not a JWKS: " + e.getMessage(), e);
+    }
+  }
+
+  boolean isEmpty() {
+    return keys.isEmpty();
+  }
+
+  /**
+   * The keys that may have signed a token with this header. The kind of key must suit the
+   * algorithm, so a public key can never be taken for a shared secret. Keys and key addresses in
+   * the header itself are ignored.
+   */
+  List<Key> candidatesFor(JWSHeader header) {
+    JWKMatcher suitable = JWKMatcher.forJWSHeader(new JWSHeader(header.getAlgorithm()));
+    String id = header.getKeyID();
+    List<JWK> candidates =
+        keys.stream()
+            .filter(key -> suitable != null && suitable.matches(key))
+            .filter(key -> id == null || key.getKeyID() == null || id.equals(key.getKeyID()))
+            .toList();
+    return KeyConverter.toJavaKeys(candidates);
+  }
+}

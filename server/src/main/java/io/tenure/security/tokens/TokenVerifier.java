@@ -1,0 +1,133 @@
+package io.tenure.security.tokens;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import java.security.Key;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Verifies JSON Web Tokens. Checking a signature can cost many times as much as serving a call, so
+ * each token is checked once and then remembered, until it expires or the keys change.
+ */
+public final class TokenVerifier {
+  private static final int LONGEST_TOKEN = 8 << 10;
+  private static final int LONGEST_SUBJECT = 256;
+
+  /** A remembered token takes about this many bytes for each of its characters. */
+  private static final int BYTES_PER_CHARACTER = 4;
+
+  private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  private record Verified(AccessToken token, SigningKeys keys) {}
+
+  private record Keys(SigningKeys keys) implements SecurityContext {}
+
+  private final KeySource source;
+  private final DefaultJWTProcessor<Keys> processor = new DefaultJWTProcessor<>();
+  private final Cache<String, Verified> cache =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHE_BYTES)
+          .<String, Verified>weigher((text, _) -> BYTES_PER_CHARACTER * text.length())
+          .build();
+
+  /** An issuer or an audience that is null is not checked. */
+  public TokenVerifier(KeySource source, String issuer, String audience) {
+    this.source = source;
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSKeySelector(
+        (header, context) -> {
+          List<Key> candidates = context.keys().candidatesFor(header);
+          if (candidates.isEmpty()) {
+            source.keyWasMissing();
+          }
+          return candidates;
+        });
+    JWTClaimsSet exact = issuer == null ? null : new JWTClaimsSet.Builder().issuer(issuer).build();
+    processor.setJWTClaimsSetVerifier(
+        new DefaultJWTClaimsVerifier<>(audience, exact, Set.of("sub", "exp")));
+  }
+
+  public boolean hasKeys() {
+    return !source.current().isEmpty();
+  }
+
+  public AccessToken verify(String text) throws InvalidTokenException {
+    SigningKeys keys = source.current();
+    Verified known = cache.getIfPresent(text);
+    if (known == null || !known.keys().equals(keys)) {
+      known = new Verified(verifyAfresh(text, keys), keys);
+      cache.put(text, known);
+    }
+    // The library allows a minute for clocks that differ. That is kept only for "not before".
+    long expiryMillis = known.token().expiryMillis();
+    if (System.currentTimeMillis() >= expiryMillis) {
+      throw new InvalidTokenException("the token expired at " + Instant.ofEpochMilli(expiryMillis));
+    }
+    return known.token();
+  }
+
+  private AccessToken verifyAfresh(String text, SigningKeys keys) throws InvalidTokenException {
+    if (keys.isEmpty()) {
+      throw new InvalidTokenException(
+          "this edge has not fetched the signing keys yet", /* isTemporary= */ true);
+    }
+    if (text.length() > LONGEST_TOKEN) {
+      throw new InvalidTokenException("a token is at most " + LONGEST_TOKEN + " characters");
+    }
+    try {
+      SignedJWT token = SignedJWT.parse(text);
+      JWTClaimsSet claims = processor.process(token, new Keys(keys));
+      return new AccessToken(
+          subjectOf(claims),
+          claims.getExpirationTime().toInstant().toEpochMilli(),
+          new Scopes(
+              Stream.of("scope", "scp").flatMap(name -> words(claims.getClaim(name))).toList()),
+          ByteString.copyFromUtf8(claims.toString()));
+    } catch (BadJOSEException e) {
+      throw new InvalidTokenException("the token is not accepted: " + e.getMessage());
+    } catch (ParseException | JOSEException | RuntimeException _) {
+      // The library throws unchecked exceptions too, for some headers that only a forger sends.
+      throw new InvalidTokenException("the token is not a signed JWT that this edge can check");
+    }
+  }
+
+  /** A subject that UTF-8 cannot carry would reach the host as some other subject. */
+  private static String subjectOf(JWTClaimsSet claims) throws InvalidTokenException {
+    String subject = claims.getSubject();
+    if (subject == null
+        || subject.isEmpty()
+        || subject.length() > LONGEST_SUBJECT
+        || !UTF_8.newEncoder().canEncode(subject)) {
+      throw new InvalidTokenException("a token's 'sub' is 1 to " + LONGEST_SUBJECT + " characters");
+    }
+    return subject;
+  }
+
+  /** Providers differ: some give one string with spaces, and some a list. */
+  private static Stream<String> words(Object claim) {
+    return switch (claim) {
+      case String text -> Stream.of(text.split(" ", -1));
+      case List<?> list -> list.stream().filter(String.class::isInstance).map(String.class::cast);
+      case null, default -> Stream.empty();
+    };
+  }
+}
