@@ -1,9 +1,9 @@
 package io.tenure.bench;
 
-import io.tenure.bench.drive.Credentials;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.bench.check.WrongAnswer;
+import io.tenure.bench.drive.Credentials;
 import io.tenure.bench.drive.Processes;
 import io.tenure.bench.report.Report;
 import java.io.BufferedReader;
@@ -37,7 +37,10 @@ final class Children implements Generator {
       command.add("--child=" + new Part(number, count));
       command.add("--child-report=" + report);
       Process process =
-          Credentials.current().passTo(new ProcessBuilder(command)).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+          Credentials.current()
+              .passTo(new ProcessBuilder(command))
+              .redirectError(ProcessBuilder.Redirect.INHERIT)
+              .start();
       processes.add(process);
       Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
     }

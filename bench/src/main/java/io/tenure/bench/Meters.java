@@ -40,7 +40,8 @@ final class Meters {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       for (Cluster.Node node : nodes) {
         HttpRequest request =
-            Credentials.current().authorize(HttpRequest.newBuilder(node.url().resolve("/metrics")), "/metrics")
+            Credentials.current()
+                .authorize(HttpRequest.newBuilder(node.url().resolve("/metrics")), "/metrics")
                 .timeout(Duration.ofSeconds(10))
                 .build();
         HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());

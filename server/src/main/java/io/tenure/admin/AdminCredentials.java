@@ -12,10 +12,11 @@ import picocli.CommandLine.Option;
 /** What an operator's command needs to reach a node that has security on. */
 final class AdminCredentials {
   @Option(
-      names = "--ca-file",
+      names = "--ca",
       paramLabel = "FILE",
-      defaultValue = "${env:TENURE_CA_FILE}",
-      description = "Who signed the node's HTTPS certificate. Default: TENURE_CA_FILE, or the system's list.")
+      defaultValue = "${env:TENURE_CA}",
+      description =
+          "Who signed the node's HTTPS certificate. Default: TENURE_CA, or the system's list.")
   private Path authorityFile;
 
   /** There is no option for the token itself, since other users can see a command's arguments. */

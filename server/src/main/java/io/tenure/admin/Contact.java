@@ -1,16 +1,16 @@
 package io.tenure.admin;
 
-import java.util.Optional;
-import picocli.CommandLine.Mixin;
-import java.security.GeneralSecurityException;
 import io.tenure.security.Reloading;
-import javax.net.ssl.SSLHandshakeException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Optional;
+import javax.net.ssl.SSLHandshakeException;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -93,14 +93,16 @@ final class Contact {
               .timeout(TIMEOUT)
               .method(verb, HttpRequest.BodyPublishers.noBody());
       token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
-      HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response =
+          client.send(request.build(), HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() != 200) {
         throw new Failure(
             JsonMapper.shared().readTree(response.body()).required("detail").asString());
       }
       return response.body();
     } catch (SSLHandshakeException e) {
-      throw new Failure("cannot trust the certificate at %s (%s); give --ca-file".formatted(url, e.getMessage()));
+      throw new Failure(
+          "cannot trust the certificate at %s (%s); give --ca".formatted(url, e.getMessage()));
     } catch (IOException | IllegalArgumentException | JacksonException e) {
       throw new Failure("no node answers at %s (%s); give --url".formatted(url, e));
     }

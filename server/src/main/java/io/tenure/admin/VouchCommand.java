@@ -1,9 +1,9 @@
 package io.tenure.admin;
 
-import picocli.CommandLine.Mixin;
 import java.net.URI;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 

@@ -1,24 +1,24 @@
 package io.tenure.dev;
 
-import java.nio.file.Files;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
-import java.util.HexFormat;
-import javax.net.ssl.HttpsURLConnection;
-import io.tenure.security.certificates.TrustedAuthorities;
-import io.tenure.security.tokens.TokenIssuer;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.security.certificates.CertificateAuthority;
 import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.security.certificates.TrustedAuthorities;
+import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.wire.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import javax.net.ssl.HttpsURLConnection;
 
 /** What {@code dev --secure} makes for its nodes, all within one folder. */
 record DevCredentials(Path folder) {
@@ -36,9 +36,11 @@ record DevCredentials(Path folder) {
               ? CertificateAuthority.open(authorityFolder())
               : CertificateAuthority.create(authorityFolder(), LIFETIME);
       for (DevNode node : nodes) {
-        authority.issue(
-            identityOf(node), List.of(DevNode.LOOPBACK, "localhost"), LIFETIME, folderOf(node));
+        authority.issue(identityOf(node), List.of(), LIFETIME, folderOf(node));
       }
+      // Like a public authority's certificate, this one allows nothing between nodes.
+      var server = new NodeIdentity("https", "none", Set.of());
+      authority.issue(server, List.of(DevNode.LOOPBACK, "localhost"), LIFETIME, httpsFolder());
       writeSecretIfMissing(secretFile());
       writeSecretIfMissing(adminTokenFile());
       HttpsURLConnection.setDefaultSSLSocketFactory(
@@ -51,7 +53,7 @@ record DevCredentials(Path folder) {
   List<String> flagsFor(DevNode node) {
     return List.of(
         "--tls-dir", folderOf(node).toString(),
-        "--https-dir", folderOf(node).toString(),
+        "--https-dir", httpsFolder().toString(),
         "--admin-token-file", adminTokenFile().toString(),
         "--jwt-secret-file", secretFile().toString());
   }
@@ -71,6 +73,10 @@ record DevCredentials(Path folder) {
     } catch (GeneralSecurityException e) {
       throw new IOException(e);
     }
+  }
+
+  private Path httpsFolder() {
+    return folder.resolve("https");
   }
 
   private Path secretFile() {

@@ -3,7 +3,8 @@ package io.tenure.dev;
 import java.util.List;
 
 /** One node of the local cluster, and where it listens. */
-record DevNode(String id, String region, List<String> roles, int httpPort, int peerPort, boolean isSecure) {
+record DevNode(
+    String id, String region, List<String> roles, int httpPort, int peerPort, boolean isSecure) {
   static final String LOOPBACK = "127.0.0.1";
 
   DevNode(String id, String region, List<String> roles, int httpPort, int peerPort) {

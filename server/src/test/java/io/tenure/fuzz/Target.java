@@ -3,11 +3,13 @@ package io.tenure.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tenure.edge.http.CallFrameFuzzer;
+import io.tenure.edge.http.Http2Fuzzer;
 import io.tenure.edge.http.HttpFuzzer;
 import io.tenure.edge.http.SocketFuzzer;
 import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
+import io.tenure.security.tokens.TokenFuzzer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,6 +23,8 @@ import java.util.regex.Pattern;
 /** A fuzzer and its corpus. The corpus is text, with an input on each line, so it can be read. */
 enum Target {
   HTTP(HttpFuzzer.class, HttpFuzzer::fuzzerTestOneInput),
+  HTTP2(Http2Fuzzer.class, Http2Fuzzer::fuzzerTestOneInput),
+  TOKEN(TokenFuzzer.class, TokenFuzzer::fuzzerTestOneInput),
   SOCKET(SocketFuzzer.class, SocketFuzzer::fuzzerTestOneInput),
   FRAME(CallFrameFuzzer.class, CallFrameFuzzer::fuzzerTestOneInput),
   ARGUMENTS(ArgumentsFuzzer.class, ArgumentsFuzzer::fuzzerTestOneInput),

@@ -1,6 +1,7 @@
 package io.tenure.system;
 
 import io.tenure.testkit.Client;
+import io.tenure.testkit.Credentials;
 import io.tenure.testkit.Folders;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Ports;
@@ -15,10 +16,12 @@ import java.util.List;
 public final class Newcomer implements AutoCloseable {
   private final Ports ports = Ports.reserve();
   private final Path folder;
+  private final URI modelUrl;
   private final List<String> command;
 
   public Newcomer(String name, Node model) {
     folder = Clusters.emptyFolder(name);
+    modelUrl = model.client().url();
     command = new ArrayList<>(model.command());
     with("--data", folder.resolve("data").toString());
     with("--listen", address(0));
@@ -45,7 +48,9 @@ public final class Newcomer implements AutoCloseable {
   }
 
   public Client client() {
-    return new Client(URI.create("http://" + address(1)));
+    URI url = URI.create(modelUrl.getScheme() + "://" + address(1));
+    Credentials.at(modelUrl).ifPresent(known -> known.useAt(url));
+    return new Client(url);
   }
 
   private String address(int offset) {

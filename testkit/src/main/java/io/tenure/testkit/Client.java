@@ -1,6 +1,5 @@
 package io.tenure.testkit;
 
-import java.net.http.WebSocket;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -8,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,7 +32,8 @@ public record Client(URI url) {
   }
 
   public CompletableFuture<Reply> sendAsync(Call call) {
-    return http().sendAsync(request(call, Patience.LIMIT), BodyHandlers.ofString())
+    return http()
+        .sendAsync(request(call, Patience.LIMIT), BodyHandlers.ofString())
         .thenApply(Client::reply);
   }
 
@@ -95,7 +96,8 @@ public record Client(URI url) {
   public WebSocket.Builder socketBuilder() {
     WebSocket.Builder builder = http().newWebSocketBuilder();
     Credentials.at(url)
-        .ifPresent(known -> builder.header("Authorization", known.authorizationFor("/v1/objects/")));
+        .ifPresent(
+            known -> builder.header("Authorization", known.authorizationFor("/v1/objects/")));
     return builder;
   }
 

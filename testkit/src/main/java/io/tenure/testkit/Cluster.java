@@ -1,11 +1,11 @@
 package io.tenure.testkit;
 
-import tools.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
 
 /** A cluster that {@code ./tenure dev} started. Closing it ends every process that it ever had. */
 public final class Cluster implements AutoCloseable {

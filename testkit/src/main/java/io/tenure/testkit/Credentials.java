@@ -14,8 +14,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
- * How to reach a cluster that has security on. Whoever starts one enters its nodes here, so all that
- * takes a node's URL works the same with security and without.
+ * How to reach a cluster that has security on. Whoever starts one enters its nodes here, so all
+ * that takes a node's URL works the same with security and without.
  */
 public final class Credentials {
   private static final Map<String, Credentials> BY_ADDRESS = new ConcurrentHashMap<>();
@@ -59,7 +59,8 @@ public final class Credentials {
     KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
     anchors.load(null, null);
     try (InputStream in = Files.newInputStream(authority)) {
-      anchors.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      anchors.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
     }
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(anchors);

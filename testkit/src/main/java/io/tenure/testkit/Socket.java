@@ -3,7 +3,6 @@ package io.tenure.testkit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;

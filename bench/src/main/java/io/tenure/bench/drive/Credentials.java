@@ -22,11 +22,11 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
- * How this process reaches a cluster that has security on. A process drives one cluster, so there is
- * one set: from the cluster.json if that has any, and otherwise from the environment.
+ * How this process reaches a cluster that has security on. A process drives one cluster, so there
+ * is one set: from the cluster.json if that has any, and otherwise from the environment.
  */
 public final class Credentials {
-  private static final String AUTHORITY = "TENURE_CA_FILE";
+  private static final String AUTHORITY = "TENURE_CA";
   private static final String TOKEN = "TENURE_TOKEN";
   private static final String ADMIN_TOKEN = "TENURE_ADMIN_TOKEN";
 
@@ -53,7 +53,8 @@ public final class Credentials {
   }
 
   public static void use(String authorityFile, String token, String adminToken) {
-    current = new Credentials(Map.of(AUTHORITY, authorityFile, TOKEN, token, ADMIN_TOKEN, adminToken));
+    current =
+        new Credentials(Map.of(AUTHORITY, authorityFile, TOKEN, token, ADMIN_TOKEN, adminToken));
   }
 
   /** Hands them on to a child process. */
@@ -106,7 +107,8 @@ public final class Credentials {
       SSLContext.setDefault(context);
       return trust;
     } catch (IOException | GeneralSecurityException e) {
-      throw new IllegalArgumentException("cannot read the authority in " + authorities + ": " + e, e);
+      throw new IllegalArgumentException(
+          "cannot read the authority in " + authorities + ": " + e, e);
     }
   }
 }

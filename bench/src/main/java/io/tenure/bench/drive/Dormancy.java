@@ -37,7 +37,8 @@ final class Dormancy implements AutoCloseable {
     URI edge = plan.edges().get(plan.population().client(object, 1)).getFirst();
     String path = "/v1/admin/objects/" + plan.population().path(object);
     HttpRequest request =
-        Credentials.current().authorize(HttpRequest.newBuilder(edge.resolve(path)), path)
+        Credentials.current()
+            .authorize(HttpRequest.newBuilder(edge.resolve(path)), path)
             .timeout(Duration.ofSeconds(5))
             .build();
     try {

@@ -1,7 +1,5 @@
 package io.tenure.bench.drive;
 
-import java.io.IOException;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -18,11 +16,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.URI;
 
 /** Netty's set-up: epoll where there is one, whose timers are finer than a millisecond. */
@@ -45,7 +45,9 @@ public final class Transport {
   public static ChannelFuture connectSocket(
       EventLoop loop, URI edge, String path, String home, ChannelHandler receiver) {
     HttpHeaders headers = new DefaultHttpHeaders().set("Tenure-Home", home);
-    Credentials.current().socketAuthorization().ifPresent(value -> headers.set("Authorization", value));
+    Credentials.current()
+        .socketAuthorization()
+        .ifPresent(value -> headers.set("Authorization", value));
     WebSocketClientProtocolConfig config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri("ws://" + edge.getAuthority() + path)
@@ -93,7 +95,9 @@ public final class Transport {
               @Override
               protected void initChannel(Channel channel) throws IOException {
                 if (usesTls) {
-                  channel.pipeline().addLast(Credentials.current().newTlsHandler(channel.alloc(), edge, port));
+                  channel
+                      .pipeline()
+                      .addLast(Credentials.current().newTlsHandler(channel.alloc(), edge, port));
                 }
                 channel.pipeline().addLast(handlers);
               }

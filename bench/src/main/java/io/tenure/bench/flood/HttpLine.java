@@ -1,11 +1,11 @@
 package io.tenure.bench.flood;
 
-import io.tenure.bench.drive.Credentials;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.tenure.bench.check.WrongAnswer;
+import io.tenure.bench.drive.Credentials;
 import io.tenure.bench.drive.Transport;
 import java.net.URI;
 import java.util.List;
@@ -42,7 +42,12 @@ final class HttpLine extends Line {
     unanswered = write;
     String body = write.target.arguments;
     String start = "POST /v1/objects/" + write.target.path + "/add HTTP/1.1\r\n";
-    String headers = "Host: " + edge.getAuthority() + Credentials.current().headerLine() + "\r\nIdempotency-Key: " + write.key;
+    String headers =
+        "Host: "
+            + edge.getAuthority()
+            + Credentials.current().headerLine()
+            + "\r\nIdempotency-Key: "
+            + write.key;
     channel.writeAndFlush(
         ascii(start + headers + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body));
   }

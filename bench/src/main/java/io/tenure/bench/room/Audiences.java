@@ -1,8 +1,8 @@
 package io.tenure.bench.room;
 
-import io.tenure.bench.drive.Credentials;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.bench.drive.Credentials;
 import io.tenure.bench.drive.Processes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +20,8 @@ final class Audiences implements AutoCloseable {
   Audiences(Path root, List<Order> orders) throws IOException {
     for (Order order : orders) {
       Process process =
-          Credentials.current().passTo(new ProcessBuilder(Processes.command(Audience.class, root)))
+          Credentials.current()
+              .passTo(new ProcessBuilder(Processes.command(Audience.class, root)))
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
       processes.add(process);

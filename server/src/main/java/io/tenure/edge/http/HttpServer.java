@@ -57,7 +57,7 @@ public final class HttpServer {
               int home = all.indexOf(channel.eventLoop());
               int lot = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
               install(channel, routes.get(home), () -> routes.get(spreader.loopFor(home, lot)));
-guard.protect(channel, routes.get(home));
+              guard.protect(channel, routes.get(home));
             } else {
               channel.close();
             }

@@ -1,6 +1,5 @@
 package io.tenure.security.certificates;
 
-import javax.net.ssl.SSLContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -10,6 +9,7 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -48,8 +48,7 @@ public final class TrustedAuthorities {
   }
 
   /** For a client of HTTPS that trusts only the authorities in this file. */
-  public static SSLContext clientContext(Path file)
-      throws IOException, GeneralSecurityException {
+  public static SSLContext clientContext(Path file) throws IOException, GeneralSecurityException {
     var authorities = new TrustedAuthorities(PemFiles.certificates(file), List.of());
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, authorities.trust.getTrustManagers(), null);

@@ -30,7 +30,12 @@ final class Security {
     run("cert", "init", "--ca=" + authority);
     // It has to outlast the jumps of the nodes' wall clocks.
     String token =
-        run("token", "--secret-file=" + secretFile, "--subject=torture", "--scope=write:*/*", "--lifetime=1000h");
+        run(
+            "token",
+            "--secret-file=" + secretFile,
+            "--subject=torture",
+            "--scope=write:*/*",
+            "--lifetime=1000h");
     credentials =
         new Credentials(authority.resolve("ca.crt"), token.lines().toList().getLast(), adminToken);
   }
@@ -48,8 +53,9 @@ final class Security {
         "--out=" + own);
     String admin = "--admin-token-file=" + adminTokenFile;
     node.addFlags(
-        List.of("--tls-dir=" + own, "--https-dir=" + own, "--jwt-secret-file=" + secretFile, admin));
-    node.useHttps(List.of("--ca-file=" + authority.resolve("ca.crt"), admin));
+        List.of(
+            "--tls-dir=" + own, "--https-dir=" + own, "--jwt-secret-file=" + secretFile, admin));
+    node.useHttps(List.of("--ca=" + authority.resolve("ca.crt"), admin));
     credentials.useAt(node.url());
   }
 

@@ -1,10 +1,9 @@
 package io.tenure.torture.load;
 
-import javax.net.SocketFactory;
-import io.tenure.testkit.Credentials;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.testkit.Call;
+import io.tenure.testkit.Credentials;
 import io.tenure.testkit.Reply;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.SocketFactory;
 
 /**
  * One kept-alive HTTP/1.1 connection, for one thread. The JDK's client slows to a crawl with
@@ -57,7 +57,8 @@ final class Connection implements AutoCloseable {
     var text = new StringBuilder(call.verb() + " " + call.path() + " HTTP/1.1\r\n");
     text.append("Host: " + url.getAuthority() + "\r\n");
     Credentials.at(url)
-        .ifPresent(known -> text.append("Authorization: " + known.authorizationFor(call.path()) + "\r\n"));
+        .ifPresent(
+            known -> text.append("Authorization: " + known.authorizationFor(call.path()) + "\r\n"));
     call.headers().forEach((name, value) -> text.append(name + ": " + value + "\r\n"));
     text.append("Content-Length: " + call.body().getBytes(UTF_8).length + "\r\n\r\n");
     return text.append(call.body()).toString().getBytes(UTF_8);

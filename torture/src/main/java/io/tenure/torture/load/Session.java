@@ -10,7 +10,6 @@ import io.tenure.torture.history.Name;
 import io.tenure.torture.history.Recorder;
 import io.tenure.torture.history.Request;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -1,0 +1,94 @@
+package io.tenure.security.tokens;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.util.Base64;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The forms in which an operator can give an edge its keys. */
+class SigningKeysTest {
+  @TempDir Path folder;
+
+  @Test
+  void anRsaKeyInPemForm_verifiesWhateverIdATokenNamesButIsNeverASecret() throws Exception {
+    RSAKey key = new RSAKeyGenerator(2048).generate();
+    String pem = pemOf(key.toPublicKey());
+    TokenVerifier verifier = verifierOf(SigningKeys.inKeyFile(file(pem)));
+
+    assertThat(verifier.verify(token(JWSAlgorithm.RS256, new RSASSASigner(key))).subject())
+        .isEqualTo("ann");
+    assertThatThrownBy(() -> verifier.verify(token(JWSAlgorithm.HS256, new MACSigner(pem))))
+        .isInstanceOf(InvalidTokenException.class);
+  }
+
+  @Test
+  void anEllipticCurveKeyInPemForm_verifies() throws Exception {
+    ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+    TokenVerifier verifier = verifierOf(SigningKeys.inKeyFile(file(pemOf(key.toPublicKey()))));
+
+    assertThat(verifier.verify(token(JWSAlgorithm.ES256, new ECDSASigner(key))).subject())
+        .isEqualTo("ann");
+  }
+
+  @Test
+  void twoSecretsAreListed_eitherVerifies() throws Exception {
+    String one = "1".repeat(32);
+    String other = "2".repeat(32);
+    TokenVerifier verifier = verifierOf(SigningKeys.inSecretFile(file(one + "\n" + other + "\n")));
+
+    assertThat(verifier.verify(token(JWSAlgorithm.HS256, new MACSigner(one))).subject())
+        .isEqualTo("ann");
+    assertThat(verifier.verify(token(JWSAlgorithm.HS256, new MACSigner(other))).subject())
+        .isEqualTo("ann");
+  }
+
+  @Test
+  void aSecretIsShortOrPublishedInAKeySet_isRefused() {
+    String published = "{\"keys\":[{\"kty\":\"oct\",\"k\":\"" + "A".repeat(44) + "\"}]}";
+
+    assertThatThrownBy(() -> SigningKeys.inSecretFile(file("password")))
+        .hasMessageContaining("at least 32");
+    assertThatThrownBy(() -> SigningKeys.inKeyFile(file(published)))
+        .hasMessageContaining("no public key");
+  }
+
+  private Path file(String text) throws Exception {
+    return Files.writeString(folder.resolve("keys"), text);
+  }
+
+  private static TokenVerifier verifierOf(SigningKeys keys) {
+    return new TokenVerifier(() -> keys, null, null);
+  }
+
+  private static String pemOf(PublicKey key) {
+    String encoded = Base64.getMimeEncoder().encodeToString(key.getEncoded());
+    return "-----BEGIN PUBLIC KEY-----\n" + encoded + "\n-----END PUBLIC KEY-----\n";
+  }
+
+  private static String token(JWSAlgorithm algorithm, JWSSigner signer) throws Exception {
+    var token =
+        new SignedJWT(
+            new JWSHeader.Builder(algorithm).keyID("any").build(),
+            JWTClaimsSet.parse("{\"sub\":\"ann\",\"exp\":9999999999}"));
+    token.sign(signer);
+    return token.serialize();
+  }
+}

@@ -1,0 +1,89 @@
+package io.tenure.system.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.system.Clusters;
+import io.tenure.system.Newcomer;
+import io.tenure.system.TestJars;
+import io.tenure.testkit.Cluster;
+import io.tenure.testkit.Node;
+import io.tenure.testkit.Patience;
+import io.tenure.testkit.Program;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** Tests that take turns on one cluster with security on, which lasts until the JVM exits. */
+@Order(Integer.MAX_VALUE - 1)
+@ResourceLock("the secure cluster")
+abstract class OnSecureCluster {
+  static final Cluster CLUSTER = start();
+  static final Path CREDENTIALS = CLUSTER.folder().resolve("security");
+  static final Node MODEL = CLUSTER.node("a-node-1");
+
+  /** The one that the nodes trust at present. */
+  static Path authority = CREDENTIALS.resolve("ca");
+
+  private static Cluster start() {
+    Path folder = Clusters.emptyFolder("secure");
+    try {
+      Path app = TestJars.write(folder.resolve("diary.jar"), Map.of(), Diary.class);
+      Cluster cluster = Clusters.startIn(folder, "--secure", "--app=" + app);
+      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+      return cluster;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** It has the model's certificate until it is given another. */
+  static Newcomer newEdge(String id) {
+    return new Newcomer("secure-" + id, MODEL).with("--id", id).with("--roles", "edge");
+  }
+
+  static Newcomer newCertifiedEdge(String id) {
+    return newEdge(id).with("--tls-dir", issue(authority, id, "a", "edge").toString());
+  }
+
+  static void awaitReady(Newcomer node) {
+    Patience.await("the newcomer ready")
+        .ignoreException(UncheckedIOException.class)
+        .until(() -> node.client().get("/readyz").isOk());
+  }
+
+  static String refusal(Newcomer node) {
+    try (Program program = node.start()) {
+      assertThat(program.awaitExit()).isNotZero();
+      return program.output();
+    }
+  }
+
+  static Path issue(Path issuer, String id, String region, String roles, String... more) {
+    Path out = CREDENTIALS.resolve(id);
+    Stream<String> usual =
+        Stream.of(
+            "cert",
+            "issue",
+            "--ca=" + issuer,
+            "--id=" + id,
+            "--region=" + region,
+            "--roles=" + roles,
+            "--out=" + out);
+    tenure(Stream.concat(usual, Stream.of(more)).toArray(String[]::new));
+    return out;
+  }
+
+  /** Runs a command that must succeed, and returns its output. */
+  static String tenure(String... arguments) {
+    try (Program program =
+        Program.tenure(CLUSTER.folder().resolve("commands.log"), List.of(arguments))) {
+      assertThat(program.awaitExit()).as(program.output()).isZero();
+      return program.output();
+    }
+  }
+}
