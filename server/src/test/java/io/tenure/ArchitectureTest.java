@@ -22,19 +22,19 @@ class ArchitectureTest {
           Map.entry("store.kv", ""),
           Map.entry("security", "wire"),
           Map.entry("dev", "security wire"),
-          Map.entry("net", "wire loop security"),
+          Map.entry("net", "wire loop flow security"),
           Map.entry("raft.api", "wire loop store.kv"),
           Map.entry("cluster", "wire loop"),
           Map.entry("flow", "wire cluster"),
           Map.entry("runtime", "api loop"),
-          Map.entry("raft", "wire loop store.kv raft.api"),
+          Map.entry("raft", "wire loop flow store.kv raft.api"),
           Map.entry("store.directory", "wire loop store.kv raft.api"),
           Map.entry("store.shard", "wire loop store.kv raft.api"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
           Map.entry("host", "wire loop cluster flow runtime api"),
           Map.entry("edge", "wire loop cluster flow"),
           Map.entry("admin", "wire loop cluster security"),
-          Map.entry("edge.http", "edge net loop admin security wire"));
+          Map.entry("edge.http", "edge flow net loop admin security wire"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",

@@ -40,14 +40,17 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
     return processes.getFirst().node().isSecure();
   }
 
-  private String curlOptions() throws IOException {
+  private String securityAdvice() throws IOException {
     return isSecure()
-        ? " --cacert %s -H 'Authorization: Bearer %s'"
+        ? """
+
+        Security is on, so curl also needs: --cacert %s -H 'Authorization: Bearer %s'
+        """
             .formatted(folder.credentials().authorityFile(), folder.credentials().clientToken())
         : "";
   }
 
-  String text(Duration startUp) throws IOException {
+  String text(Duration startUp, String advice) throws IOException {
     var table = new StringBuilder();
     for (NodeProcess each : processes) {
       DevNode node = each.node();
@@ -65,16 +68,12 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
         Tenure is ready, after %.1f s.
 
         %s
-        Try it:
-
-          curl %s/v1/objects/counter/visits/add -d '{"by": 1}'%s
-
+        %s
         State, logs and cluster.json are in %s. Ctrl-C stops the cluster.\
         """,
         startUp.toMillis() / 1000.0,
         table,
-        processes.getFirst().node().url(),
-        curlOptions(),
+        advice + securityAdvice(),
         folder.path());
   }
 }

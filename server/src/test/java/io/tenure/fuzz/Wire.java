@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.local.LocalServerChannel;
 import java.io.ByteArrayOutputStream;
 
 /** A connection with no network, whose every buffer is accounted for. */
@@ -15,7 +17,9 @@ public final class Wire {
 
   private static final int BYTES_HELD_ANYWAY = 64 << 10;
 
-  public final EmbeddedChannel channel = new EmbeddedChannel();
+  /** Netty's HTTP/2 takes a channel for a server's only if a server channel is its parent. */
+  public final EmbeddedChannel channel =
+      new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false);
 
   private final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(false, true);
   private final ByteArrayOutputStream received = new ByteArrayOutputStream();

@@ -5,6 +5,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import java.lang.reflect.Type;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -25,6 +26,11 @@ public interface ObjectContext {
   String name();
 
   Optional<Caller> caller();
+
+  Instant now();
+
+  /** A null fallback means that the value is required. */
+  String config(String name, String fallback);
 
   <T> Cell<T> cell(String name, Type type, T initial);
 
