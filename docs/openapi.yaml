@@ -6,6 +6,9 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
+security:
+  - {}
+  - bearer: []
 paths:
   /v1/objects/{type}/{name}/{method}:
     parameters:
@@ -187,6 +190,11 @@ paths:
       responses:
         "200": {description: Prometheus text.}
 components:
+  securitySchemes:
+    bearer:
+      type: http
+      scheme: bearer
+      description: A JWT for objects, and an admin token for the other paths, where a node asks for them. See security.md.
   parameters:
     Type: {name: type, in: path, required: true, schema: {type: string}}
     Name:
@@ -218,5 +226,5 @@ components:
               retryable: {type: boolean}
               applied: {enum: ["no", unknown]}
               code:
-                enum: [bad_request, forbidden, not_found, unknown_type, unknown_method, not_read_only, rejected,
+                enum: [bad_request, unauthenticated, forbidden, not_found, unknown_type, unknown_method, not_read_only, rejected,
                   too_large, key_reused, key_expired, overloaded, object_failed, unavailable, timeout]

@@ -34,6 +34,7 @@ def arguments(place, further):
         "--listen": f"0.0.0.0:{me.node_port}",
         "--advertise": f"{me.host}:{me.node_port}",
         "--http": f"0.0.0.0:{me.http_port}",
+        "--idle-timeout": "1h",  # The generators' spare connections must last until a fault.
         "--seeds": ",".join(f"{seed.host}:{seed.node_port}" for seed in firsts[:3]),
         "--initial-stores": len(inventory.having("store")),
         "--app": ROOT / "examples/quillroom/target/quillroom.jar",

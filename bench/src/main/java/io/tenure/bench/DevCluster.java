@@ -27,6 +27,8 @@ final class DevCluster implements AutoCloseable {
     }
     command.addAll(List.of(root.resolve("tenure").toString(), "dev", "--data"));
     command.add(folder.resolve("data").toString());
+    // The spare connections that set-up opens must still be there when a fault comes.
+    command.add("--node-option=--idle-timeout=1h");
     Stream.of(options.split("\\s+", -1)).filter(word -> !word.isEmpty()).forEach(command::add);
     process =
         new ProcessBuilder(command)

@@ -24,7 +24,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.ToLongFunction;
 
@@ -34,6 +33,7 @@ public final class Sockets {
   private static final int ACCEPTS_PER_PASS = 512;
   private static final int PROBE_INTERVAL_SECONDS = 15;
   private static final int PROBES = 4;
+  private static final int SILENCE_BEFORE_PROBES_SECONDS = 60;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
@@ -87,12 +87,12 @@ public final class Sockets {
   /**
    * Has the kernel close the connection once its other end has vanished, at no cost to the node.
    */
-  public static void probeWhenSilent(Channel channel, Duration silence) {
+  public static void probeWhenSilent(Channel channel) {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     if (channel instanceof EpollSocketChannel epoll) {
       epoll
           .config()
-          .setTcpKeepIdle(Math.clamp(silence.toSeconds(), 1, Short.MAX_VALUE))
+          .setTcpKeepIdle(SILENCE_BEFORE_PROBES_SECONDS)
           .setTcpKeepIntvl(PROBE_INTERVAL_SECONDS)
           .setTcpKeepCnt(PROBES);
     }

@@ -36,7 +36,7 @@ final class LimitOptions {
   @Option(
       names = "--idle-timeout",
       paramLabel = "TIME",
-      description = "Close an HTTP connection that sends no request for so long. Default: 75s.")
+      description = "Close an HTTP connection that sends no request for so long. Default: 5m.")
   private Duration idleTimeout = ClientLimits.DEFAULTS.idleTimeout();
 
   @Option(

@@ -17,13 +17,15 @@ public record ClientLimits(
     Duration requestTimeout) {
   public static final int UNLIMITED = Integer.MAX_VALUE;
 
-  /** The idle timeout is above the 60 s of most load balancers, so that they hang up first. */
+  /**
+   * The idle timeout is above that of most proxies and client pools, so that they hang up first.
+   */
   public static final ClientLimits DEFAULTS =
       new ClientLimits(
           UNLIMITED,
           UNLIMITED,
           UNLIMITED,
           UNLIMITED,
-          Duration.ofSeconds(75),
+          Duration.ofMinutes(5),
           Duration.ofSeconds(10));
 }

@@ -28,6 +28,9 @@ final class ConnectionTimeouts {
   /** No request or frame may be larger, so more bytes earn no more time. */
   private static final int MOST_CREDITED_BYTES = 4 << 20;
 
+  /** A connection that has never been used has earned less patience than one in a pool. */
+  private static final int SWEEPS_FOR_FIRST_REQUEST = 60;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   final AtomicLong closedIdle = new AtomicLong();
@@ -69,7 +72,7 @@ final class ConnectionTimeouts {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
       channel = context.channel();
-      used();
+      deadline = sweeps.get() + Math.min(idleSweeps, SWEEPS_FOR_FIRST_REQUEST);
       guards.add(this);
     }
 

@@ -62,7 +62,7 @@ final class PortGuard {
 
   /** The channel has its handlers for HTTP/1.1 already, and these go in front of them. */
   void protect(Channel channel, Routes routes) {
-    Sockets.probeWhenSilent(channel, security.limits().idleTimeout());
+    Sockets.probeWhenSilent(channel);
     timeouts.watch(channel);
     channel
         .pipeline()
