@@ -33,7 +33,7 @@ public final class AccessControl {
 
   private static final String SUBPROTOCOL_BEARER = "bearer.";
   private static final String BEARER = "Bearer ";
-  private static final Set<String> PUBLIC_PATHS = Set.of("/healthz", "/readyz");
+  private static final Set<String> PUBLIC_PATHS = Set.of("/healthz", "/readyz", "/readyz/edge");
 
   /** Each of these four is null if the node does without it. */
   private final TokenVerifier tokens;

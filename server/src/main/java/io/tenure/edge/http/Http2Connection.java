@@ -82,6 +82,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
 
   private void serve(Channel stream) {
     idleness.used();
+    stream.config().setAllocator(stream.parent().alloc());
     Client share = freeShares.isEmpty() ? new Client() : freeShares.pop();
     stream.closeFuture().addListener(_ -> freeShares.push(share));
     var holding = new Holding(routes.holdings);

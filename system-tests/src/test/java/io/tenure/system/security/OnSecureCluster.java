@@ -33,7 +33,9 @@ abstract class OnSecureCluster {
     Path folder = Clusters.emptyFolder("secure");
     try {
       Path app = TestJars.write(folder.resolve("diary.jar"), Map.of(), Diary.class);
-      Cluster cluster = Clusters.startIn(folder, "--secure", "--app=" + app);
+      Cluster cluster =
+          Clusters.startIn(
+              folder, "--secure", "--app=" + app, "--app=examples/quillroom/target/quillroom.jar");
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       return cluster;
     } catch (IOException e) {

@@ -199,7 +199,7 @@ class TokensTest extends OnSecureCluster {
         assertRefused(edge.send(as(token, call)), 401, "unauthenticated");
       }
     }
-    assertThat(edge.send(as("", Call.of("GET", "/readyz"))).status()).isIn(200, 503);
+    assertThat(edge.send(as("", Call.of("GET", "/readyz/edge"))).status()).isIn(200, 503);
     Patience.await("the new token taken up").until(() -> edge.send(as(monitor, metrics)).isOk());
     assertRefused(edge.send(as(monitor, drain)), 403, "forbidden");
   }
