@@ -12,7 +12,6 @@ import io.netty.handler.codec.http2.Http2FrameStreamException;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.netty.util.ReferenceCountUtil;
 import io.tenure.edge.Client;
 import java.util.ArrayDeque;
@@ -90,8 +89,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         .pipeline()
         .addLast(
             holding,
-            new Http2StreamFrameToHttpObjectCodec(/* isServer= */ true),
-            new Http2ResponseEncoder(),
+            new Http2StreamCodec(),
             new BodyAggregator(),
             new HttpConnection(routes, () -> routes, holding, share));
     timeouts.watch(stream);

@@ -8,37 +8,73 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
+import io.netty.handler.codec.http2.HttpConversionUtil;
+import io.netty.util.ReferenceCountUtil;
 import java.util.Locale;
 
 /**
- * Turns one stream's response into frames. Responses are prepared as the bytes of HTTP/1.1, which
- * keeps that protocol fast, so this reads a head that the node itself has just written. A head
- * always comes whole in one write, and the body may follow in others.
+ * Translates between one stream's frames and the handlers for HTTP/1.1. Netty has a codec for the
+ * requests, but it leaks a buffer for each one whose method is malformed.
+ *
+ * <p>Responses are prepared as the bytes of HTTP/1.1, which keeps that protocol fast, so this reads
+ * a head that the node itself has just written. A head always comes whole in one write, and the
+ * body may follow in others.
  */
-final class Http2ResponseEncoder extends ChannelDuplexHandler {
+final class Http2StreamCodec extends ChannelDuplexHandler {
   private static final ByteBuf END_OF_HEAD =
       Unpooled.unreleasableBuffer(Unpooled.copiedBuffer("\r\n\r\n", ISO_8859_1));
   private static final int STATUS_START = "HTTP/1.1 ".length();
   private static final int STATUS_DIGITS = 3;
 
+  private boolean hasRequest;
   private boolean wantsBody = true;
   private boolean isInBody;
   private long bodyBytesLeft;
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    if (message instanceof HttpRequest request) {
-      wantsBody = !request.method().equals(HttpMethod.HEAD);
+  public void channelRead(ChannelHandlerContext context, Object frame) {
+    switch (frame) {
+      case Http2HeadersFrame head -> {
+        // A second set of headers is a trailer, which means nothing here.
+        hasRequest = hasRequest || readRequest(context, head);
+        if (hasRequest && head.isEndStream()) {
+          context.fireChannelRead(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
+      }
+      case Http2DataFrame data when hasRequest ->
+          context.fireChannelRead(
+              data.isEndStream()
+                  ? new DefaultLastHttpContent(data.content())
+                  : new DefaultHttpContent(data.content()));
+      default -> ReferenceCountUtil.release(frame);
     }
-    context.fireChannelRead(message);
+  }
+
+  /** A malformed request resets its stream. */
+  private boolean readRequest(ChannelHandlerContext context, Http2HeadersFrame head) {
+    HttpRequest request;
+    try {
+      request = HttpConversionUtil.toHttpRequest(head.stream().id(), head.headers(), true);
+    } catch (Http2Exception | RuntimeException _) {
+      context.close();
+      return false;
+    }
+    wantsBody = !request.method().equals(HttpMethod.HEAD);
+    context.fireChannelRead(request);
+    return true;
   }
 
   @Override
