@@ -29,6 +29,9 @@ class SimulationTest {
           "key_expired",
           "overtaken reads",
           "rejected",
+          "resets",
+          "sockets ahead",
+          RecoveryWatch.JUDGED,
           "timeout",
           "unavailable");
 
@@ -93,6 +96,14 @@ class SimulationTest {
     assertTakes(
         List.of("tenure.host.handovers"),
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 20));
+  }
+
+  @Test
+  void withObjectsInheritedByShare_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_SHARES;
+    assertTakes(
+        List.of("tenure.host.claims.inherited", "tenure.host.shares.contested"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 6));
   }
 
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {

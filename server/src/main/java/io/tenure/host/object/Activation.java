@@ -39,10 +39,12 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** Null until presence is of use to somebody. */
   private HostPresence hostPresence;
 
+  private boolean hasWonClaim;
   private boolean called;
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
+  private long lastCalledNanos;
   private int longestPauseMillis;
   private int chargedBytes;
 
@@ -52,6 +54,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     this.hash = tenancy.activations.hashOf(object);
     this.claimedNanos = tenancy.nanoTime();
     this.lastUsedNanos = claimedNanos;
+    this.lastCalledNanos = claimedNanos;
     account();
   }
 
@@ -111,6 +114,11 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return lastUsedNanos;
   }
 
+  /** When an edge last reached it. Having subscribers counts as use, but does not count here. */
+  public long lastCalledNanos() {
+    return lastCalledNanos;
+  }
+
   public void markUsed() {
     lastUsedNanos = tenancy.nanoTime();
   }
@@ -129,6 +137,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     called = true;
     long beforeNanos = lastUsedNanos;
     markUsed();
+    lastCalledNanos = lastUsedNanos;
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
     if (request.type.hasPresenceHook()) {
       hostPresence =
@@ -149,8 +158,21 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
-  public void granted(ClaimResult grant) {
-    live = new LiveObject(grant, tenancy.nanoTime());
+  /** The claim is committed. If the lease was inherited, the object has been running already. */
+  public void claimWon(ClaimResult grant) {
+    hasWonClaim = true;
+    if (isGranted()) {
+      advance();
+    } else {
+      granted(grant, 0);
+    }
+  }
+
+  /**
+   * No output leaves before the claim's batch is applied, or it could show an epoch not in the log.
+   */
+  public void granted(ClaimResult grant, long claimBatch) {
+    live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = tenancy.shared.context().loop().wallMillis();
     cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
@@ -158,7 +180,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     advance();
   }
 
-  /** Gives up the lease as soon as no call is running. */
+  /** Gives up the lease as soon as its claim is committed and no call is running. */
   public void retire() {
     retiring = true;
     advance();
@@ -251,7 +273,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   /** Starts the next call, unless something has to happen first; that will call this again. */
   public void advance() {
-    if (retiring && !isBusy() && !closed) {
+    if (retiring && hasWonClaim && !isBusy() && !closed) {
       tenancy.release(this);
     }
     if (isGranted() && runner != null) {
