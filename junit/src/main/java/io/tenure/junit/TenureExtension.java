@@ -1,6 +1,8 @@
 package io.tenure.junit;
 
+import io.tenure.api.Caller;
 import io.tenure.api.DurableObject;
+import io.tenure.api.Json;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.ObjectType;
@@ -8,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -36,7 +39,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  * in its {@code BeforeEach} methods, end with it.
  */
 public final class TenureExtension implements BeforeEachCallback, AfterEachCallback {
-  private record Settings(Map<String, String> config, Instant now, int runsPerTurn) {}
+  private record Settings(
+      Map<String, String> config, Instant now, int runsPerTurn, Caller caller) {}
 
   private record Id(Class<?> type, String name) {}
 
@@ -45,6 +49,7 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   private final Map<Id, TestObject<?>> objects = new HashMap<>();
   private volatile Instant now = Instant.parse("2030-01-01T00:00:00Z");
   private volatile int runsPerTurn = 2;
+  private volatile Caller caller;
   private Settings beforeTest;
 
   /** Returns the object of this class and name, which exists from its first use. */
@@ -55,7 +60,10 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
             new Id(type, name),
             _ -> {
               ObjectType loaded = types.computeIfAbsent(type, this::load);
-              return new TestObject<>(type, new SimulatedOwner(loaded, name, () -> runsPerTurn));
+              return new TestObject<>(
+                  type,
+                  new SimulatedOwner(
+                      loaded, name, () -> runsPerTurn, () -> Optional.ofNullable(caller)));
             });
   }
 
@@ -67,6 +75,16 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   /** Sets what objects get from {@code config(name)}. */
   public TenureExtension config(String name, String value) {
     config.put(name, value);
+    return this;
+  }
+
+  /**
+   * Later calls are made as this subject, with these further claims. At first there is no caller.
+   */
+  public TenureExtension callAs(String subject, Map<String, ?> claims) {
+    Map<String, Object> all = new HashMap<>(claims);
+    all.put("sub", subject);
+    caller = new Caller(subject, Json.of(all));
     return this;
   }
 
@@ -99,7 +117,7 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
 
   @Override
   public synchronized void beforeEach(ExtensionContext context) {
-    beforeTest = new Settings(Map.copyOf(config), now, runsPerTurn);
+    beforeTest = new Settings(Map.copyOf(config), now, runsPerTurn, caller);
   }
 
   @Override
@@ -110,6 +128,7 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
       config.putAll(beforeTest.config);
       now = beforeTest.now;
       runsPerTurn = beforeTest.runsPerTurn;
+      caller = beforeTest.caller;
     }
   }
 }

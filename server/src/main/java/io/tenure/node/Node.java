@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.Reachability;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.http.HttpSecurity;
 import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.http.OriginPolicy;
@@ -57,7 +58,7 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
-    security = new NodeSecurity(options.security, self, meters);
+    security = new NodeSecurity(options, self, meters);
     reloader = new AppReloader(options.host.app);
     application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
@@ -156,6 +157,7 @@ final class Node implements NodeControls {
     Reachability reach = reachability();
     return membership
         .obstacle()
+        .or(() -> edge.flatMap(_ -> security.obstacle()))
         .map(List::of)
         .orElse(reach.servesMost() ? List.of() : reach.outages());
   }
@@ -167,6 +169,11 @@ final class Node implements NodeControls {
   @Override
   public OriginPolicy originPolicy() {
     return options.originPolicy();
+  }
+
+  @Override
+  public HttpSecurity httpSecurity() {
+    return security.http;
   }
 
   @Override

@@ -83,6 +83,7 @@ final class NodeOptions {
   int cores = Runtime.getRuntime().availableProcessors();
 
   @Mixin SecurityOptions security;
+  @Mixin LimitOptions limits;
   @Mixin BrowserOptions browsers;
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
@@ -150,6 +151,7 @@ final class NodeOptions {
     store.check();
     coordinator.check();
     security.check(this);
+    limits.check();
   }
 
   static void require(boolean condition, String otherwise) {

@@ -18,10 +18,12 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.wire.CallerInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Says what each path means, for the connections of one event loop. */
@@ -37,6 +39,7 @@ final class Routes {
   final OriginPolicy origins;
 
   private final NodeControls node;
+  private final AccessControl access;
   private final Lane lane;
   private final Flusher flusher;
 
@@ -44,6 +47,7 @@ final class Routes {
   Routes(NodeControls node, Lane lane, EventLoop loop, Budgets budgets) {
     this.node = node;
     this.origins = node.originPolicy();
+    this.access = node.httpSecurity().access();
     this.lane = lane;
     this.loop = loop;
     this.holdings = new Holdings(budgets.connections(), System::nanoTime);
@@ -64,6 +68,7 @@ final class Routes {
       serveObject(request, path.substring(OBJECTS.length()).split("/", -1), query, client);
       return;
     }
+    access.admitOther(request, path);
     if (ClusterRoutes.has(path)) {
       ClusterControls cluster =
           node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
@@ -119,10 +124,13 @@ final class Routes {
     String home = headers.get(HOME, "");
     Lane edge = edge();
     if (segments.length == 2) {
+      OptionalLong after = Inputs.after(query);
       var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
-      socket.seated(edge.join(object, home, Inputs.after(query), socket));
+      socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
+      socket.seated(edge.join(object, home, after, socket));
       return;
     }
+    CallerInfo caller = access.admitCall(request, object, client.context().channel());
     allow(request, POST, GET, HEAD);
     boolean isPost = request.method().equals(POST);
     String key = Inputs.key(headers.get(KEY));
@@ -132,9 +140,10 @@ final class Routes {
             Inputs.method(Inputs.decode(segments[2])),
             isPost ? bodyOf(request) : Inputs.argumentsIn(query),
             !isPost,
-            isPost ? key : "",
+            isPost ? AccessControl.keyFor(caller, key) : "",
             home,
-            Inputs.isQuorumRead(headers.get(READ)));
+            Inputs.isQuorumRead(headers.get(READ)),
+            caller);
     edge.call(client.share, invocation, client::answer);
   }
 
