@@ -15,6 +15,7 @@ import io.tenure.wire.Hello;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Relayed;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TCP connection: the exchange of hellos, then frames and a watch for silence, then farewells.
+ * One TCP connection or {@link Tunnel}: the exchange of hellos, then frames and a watch for
+ * silence, then farewells.
  */
 final class Connection extends SimpleChannelInboundHandler<Frame>
     implements IncarnationGuard.Claim {
@@ -87,6 +89,27 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     return saidFarewell;
   }
 
+  boolean wasDialled() {
+    return met != null;
+  }
+
+  boolean isTunnel() {
+    return channel instanceof Tunnel;
+  }
+
+  /** The relay's id, or an empty string for a direct connection. */
+  String route() {
+    return channel instanceof Tunnel tunnel ? tunnel.key.leg().peer : "";
+  }
+
+  boolean isQuiet() {
+    return silence.isQuiet();
+  }
+
+  boolean isOverdue() {
+    return silence.isOverdue();
+  }
+
   /** Dials the peer again, and gives this connection up only once the new one carries the link. */
   void replace() {
     if (link != null && !saidFarewell && replacement.isDone()) {
@@ -143,13 +166,22 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       case Dismissal notice -> transport.dismissedBy(peer, notice);
       case Farewell farewell -> heardFarewell(farewell);
       case LossNotice _ -> transport.reportLoss(peer, trafficClass);
+      case Relayed relayed -> heardRelayed(relayed);
       default -> deliver(frame);
+    }
+  }
+
+  private void heardRelayed(Relayed relayed) {
+    if (!isTunnel()) {
+      silence.used();
+      transport.detours.receive(link, relayed);
     }
   }
 
   private void deliver(Frame frame) {
     var from = new Address(peer, frame.from());
     silence.used();
+    link.peerSentOn(this);
     if (from.isHost()) {
       silence.heardFromHost();
     }
@@ -174,7 +206,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
   }
 
-  private void sayFarewell() {
+  void sayFarewell() {
     if (!saidFarewell) {
       saidFarewell = true;
       silence.asked();
@@ -240,6 +272,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       sayFarewell();
     } else if (link != null && silence.callsForQuestion()) {
       askForSignOfLife(KeepAlive.getDefaultInstance());
+    } else if (link != null && silence.isOverdue()) {
+      link.noteSilence();
     }
     scheduleTick();
   }

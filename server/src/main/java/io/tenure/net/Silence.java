@@ -73,6 +73,16 @@ final class Silence {
         && silentTicks >= (sentSinceHeard ? TICKS_AFTER_SENDING : TICKS_WHEN_IDLE);
   }
 
+  /** Nothing has come for a whole tick, and perhaps for longer. */
+  boolean isQuiet() {
+    return silentTicks > 1;
+  }
+
+  /** The answer has taken longer than any distance explains. */
+  boolean isOverdue() {
+    return unansweredTicks > 0;
+  }
+
   boolean meansDeath() {
     return unansweredTicks >= TICKS_FOR_ANSWER;
   }

@@ -18,7 +18,20 @@ public final class Tally {
   final AtomicLong refusedConnections = new AtomicLong();
   final AtomicLong refusedMessages = new AtomicLong();
 
+  /** Those that end at this node. Any at all mean that the network has a cut. */
+  final AtomicLong tunnels = new AtomicLong();
+
+  final AtomicLong routeProbes = new AtomicLong();
+
+  /** What this node has passed on for others. */
+  final AtomicLong relayedBytes = new AtomicLong();
+
   public void bindTo(MeterRegistry meters) {
+    Gauge.builder("tenure.net.detours", tunnels::get).register(meters);
+    FunctionCounter.builder("tenure.net.route.probes", routeProbes, AtomicLong::get)
+        .register(meters);
+    FunctionCounter.builder("tenure.net.relayed.bytes", relayedBytes, AtomicLong::get)
+        .register(meters);
     FunctionCounter.builder("tenure.net.refused.connections", refusedConnections, AtomicLong::get)
         .register(meters);
     FunctionCounter.builder("tenure.net.refused.messages", refusedMessages, AtomicLong::get)

@@ -19,12 +19,15 @@ import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class Transport {
   private static final Logger log = LoggerFactory.getLogger(Transport.class);
   private static final int CONNECT_MILLIS = 1500;
-  private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
+  static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
   private static final long LONGEST_PAUSE_NANOS = 1 << 20;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long BACKED_UP_BYTES = Math.min(32 << 20, HEAP_BYTES / 16);
@@ -50,13 +53,15 @@ public final class Transport {
 
   final int ticksWhenUnused;
 
-  private final NodeInfo self;
+  final NodeInfo self;
+  final Detours detours;
+
   private final EventLoop loop;
   private final Handshakes handshakes;
   private final ToLongFunction<String> delayNanosByRegion;
   private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
-  private final Map<String, String> addresses = new ConcurrentHashMap<>();
+  private final Map<String, NodeInfo> nodes = new ConcurrentHashMap<>();
   private final Map<String, IncarnationGuard> incumbencies = new HashMap<>();
   private final long process = new SecureRandom().nextLong();
   private final CompletableFuture<String> dismissal = new CompletableFuture<>();
@@ -80,6 +85,12 @@ public final class Transport {
     this.loop = loop;
     this.handshakes = new Handshakes(self.getId(), tally);
     this.delayNanosByRegion = delayNanosByRegion;
+    this.detours = new Detours(this, loop);
+  }
+
+  /** This node then neither takes a detour nor relays one for others. */
+  public void forbidDetours() {
+    detours.forbid();
   }
 
   /** Every link then needs mutual TLS. Call it before this node listens or dials. */
@@ -148,17 +159,17 @@ public final class Transport {
   public void keepWarm(Set<String> peers) {
     warm = peers;
     for (String peer : peers) {
-      linkTo(peer, TrafficClass.GENERAL).dial();
+      linkTo(peer, TrafficClass.GENERAL).keepWarm();
       // Two followers say nothing to each other until one of them must be elected and then append.
       if (links.containsKey(new Route(peer, TrafficClass.RAFT_CONTROL))) {
-        linkTo(peer, TrafficClass.RAFT_CONTROL).dial();
-        linkTo(peer, TrafficClass.RAFT_LOG).dial();
+        linkTo(peer, TrafficClass.RAFT_CONTROL).keepWarm();
+        linkTo(peer, TrafficClass.RAFT_LOG).keepWarm();
       }
     }
   }
 
   boolean canDoWithout(String peer) {
-    return !warm.contains(peer) && addresses.size() > LINKS_ALWAYS_KEPT;
+    return !warm.contains(peer) && nodes.size() > LINKS_ALWAYS_KEPT;
   }
 
   /** Each link is bounded, but there may be hundreds. The one that is furthest behind goes. */
@@ -183,7 +194,11 @@ public final class Transport {
   /** Notes where a node is. Its hello, if it dials us, does the same. */
   public void locate(NodeInfo node) {
     Sockets.parse(node.getAddress()); // A bad address fails here, and not at every later dial.
-    addresses.put(node.getId(), node.getAddress());
+    nodes.put(node.getId(), node);
+  }
+
+  Map<String, NodeInfo> nodes() {
+    return nodes;
   }
 
   /** Makes one attempt to connect, and says which node is at the address. */
@@ -211,9 +226,9 @@ public final class Transport {
   }
 
   CompletableFuture<NodeInfo> dial(String peer, TrafficClass trafficClass) {
-    String address = addresses.get(peer);
-    return address != null
-        ? connect(address, trafficClass)
+    NodeInfo node = nodes.get(peer);
+    return node != null
+        ? connect(node.getAddress(), trafficClass)
         : CompletableFuture.failedFuture(new UnknownHostException(peer));
   }
 
@@ -296,7 +311,19 @@ public final class Transport {
     return delayNanosByRegion.applyAsLong(region);
   }
 
-  private Link linkTo(String peer, TrafficClass trafficClass) {
+  /** Null if there has never been one. */
+  Link existingLinkTo(String peer, TrafficClass trafficClass) {
+    return links.get(new Route(peer, trafficClass));
+  }
+
+  List<Link> linksTo(String peer) {
+    return Stream.of(TrafficClass.values())
+        .map(trafficClass -> existingLinkTo(peer, trafficClass))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  Link linkTo(String peer, TrafficClass trafficClass) {
     Route route = new Route(peer, trafficClass);
     Link link = links.get(route);
     return link != null

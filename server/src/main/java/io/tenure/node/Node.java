@@ -64,6 +64,9 @@ final class Node implements NodeControls {
     EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
     security.protect(transport);
+    if (options.noDetours) {
+      transport.forbidDetours();
+    }
     sockets.allowPauses(links, transport::patienceNanos);
     wiring = new Wiring(self, transport, meters);
     membership =

@@ -68,6 +68,11 @@ final class NodeOptions {
   List<String> seeds;
 
   @Option(
+      names = "--no-detours",
+      description = "Never reach a node through a third one, nor relay for others.")
+  boolean noDetours;
+
+  @Option(
       names = "--rtt",
       split = ",",
       paramLabel = "A-B=MS",

@@ -24,6 +24,7 @@ import io.tenure.wire.PresenceReport;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Question;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.Relayed;
 import io.tenure.wire.Reply;
 import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
@@ -64,6 +65,8 @@ public final class MessageRules {
     allow(KeepAlive.class, ANY_NODE);
     allow(Farewell.class, ANY_NODE);
     allow(LossNotice.class, ANY_NODE);
+    // A tunnel has a handshake of its own, and these rules apply again to what it carries.
+    allow(Relayed.class, ANY_NODE);
     // It ends the process that receives it.
     allow(Dismissal.class, REPLICA);
 
