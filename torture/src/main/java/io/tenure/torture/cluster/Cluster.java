@@ -172,6 +172,12 @@ public final class Cluster implements AutoCloseable {
     everyNode.forEach(each -> each.proxy().resetConnectionsOf(node.id()));
   }
 
+  /** A cut that is not silent: every connection across it is reset, until the network heals. */
+  public void refuseConnections(List<Node> these, List<Node> those) {
+    network.refuse(ids(these), ids(those));
+    everyNode.forEach(each -> each.proxy().resetRefused());
+  }
+
   /** What the first edge to answer says at an admin path. */
   public Optional<JsonNode> admin(String path) {
     return with(Role.EDGE).stream()

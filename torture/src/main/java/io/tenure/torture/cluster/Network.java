@@ -13,6 +13,7 @@ public final class Network {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition healed = lock.newCondition();
   private final Set<Link> cuts = new HashSet<>();
+  private final Set<Link> refused = new HashSet<>();
   private final Set<String> lost = new HashSet<>();
 
   public void cutOneWay(Collection<String> senders, Collection<String> receivers) {
@@ -24,6 +25,21 @@ public final class Network {
     cutOneWay(those, these);
   }
 
+  /** New connections between these and those are reset, whichever side dials. */
+  void refuse(Collection<String> these, Collection<String> those) {
+    change(() -> refused.addAll(links(these, those)));
+    change(() -> refused.addAll(links(those, these)));
+  }
+
+  boolean refuses(String dialer, String node) {
+    lock.lock();
+    try {
+      return refused.contains(new Link(dialer, node));
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Nothing more is heard of this node, not even that its connections closed. Never heals. */
   void lose(String node) {
     change(() -> lost.add(node));
@@ -31,6 +47,7 @@ public final class Network {
 
   public void heal() {
     change(cuts::clear);
+    change(refused::clear);
   }
 
   /** Heals the links between these and those alone. */

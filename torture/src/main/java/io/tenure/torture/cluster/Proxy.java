@@ -54,6 +54,15 @@ final class Proxy implements AutoCloseable {
     }
   }
 
+  /** Resets the connections that the network now refuses. */
+  void resetRefused() {
+    for (Connection connection : connections) {
+      if (network.refuses(connection.dialer(), node)) {
+        List.of(connection.outer(), connection.inner()).forEach(Proxy::reset);
+      }
+    }
+  }
+
   private void accept() {
     try {
       while (true) {
@@ -84,6 +93,10 @@ final class Proxy implements AutoCloseable {
 
   private void relay(Connection connection, byte[] greeting) throws InterruptedException {
     String dialer = connection.dialer();
+    if (network.refuses(dialer, node)) {
+      reset(connection.outer());
+      return;
+    }
     network.awaitPassage(dialer, node);
     try {
       connection.inner().connect(new InetSocketAddress(LOOPBACK, nodePort));

@@ -17,6 +17,8 @@ public enum Fault {
   PARTIAL,
   HOST_WITHOUT_STORES,
   HOST_WITHOUT_EDGES,
+  NO_DETOUR_TO_STORES,
+  NO_DETOUR_TO_EDGES,
   RESET_CONNECTIONS,
   CLOCK_JUMP,
   SLOW_DISK,
@@ -44,7 +46,8 @@ public enum Fault {
 
   public boolean suits(Layout layout) {
     return switch (this) {
-      case HOST_WITHOUT_STORES, HOST_WITHOUT_EDGES -> layout != Layout.COMBINED;
+      case HOST_WITHOUT_STORES, HOST_WITHOUT_EDGES, NO_DETOUR_TO_STORES, NO_DETOUR_TO_EDGES ->
+          layout != Layout.COMBINED;
       case LOSE_STORE -> layout == Layout.SPARE;
       default -> true;
     };

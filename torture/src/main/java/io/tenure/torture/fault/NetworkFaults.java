@@ -16,6 +16,9 @@ record NetworkFaults(Stage stage, Cluster cluster) {
   /** Long enough for a lease to run out and be replaced, with time left to act on the old one. */
   private static final int LEAST_MILLIS = 7000;
 
+  /** Longer than P5 allows, so that a detour which works only at first is found out too. */
+  private static final int LEAST_MILLIS_ON_DETOURS = 14_000;
+
   Trouble isolate(List<Node> victims) {
     stage.recorder().note("cut off " + victims);
     cluster.isolate(victims);
@@ -49,18 +52,60 @@ record NetworkFaults(Stage stage, Cluster cluster) {
   Trouble partial() {
     var regions = new ArrayList<>(Cluster.REGIONS);
     Collections.shuffle(regions, stage.random());
-    List<Node> these = cluster.region(regions.get(0));
-    List<Node> those = cluster.region(regions.get(1));
-    stage.recorder().note("cut region " + regions.get(0) + " from region " + regions.get(1));
-    cluster.network().cut(ids(these), ids(those));
-    List<Node> victims = cluster.allBut(cluster.region(regions.get(2)));
-    return new Trouble(victims, false, LEAST_MILLIS, () -> heal(these));
+    return cutWithDetour(cluster.region(regions.get(0)), cluster.region(regions.get(1)));
   }
 
-  Trouble hostWithout(Role role) {
+  Trouble hostWithoutStores() {
+    return cutWithDetour(List.of(stage.any(Role.HOST)), cluster.with(Role.STORE));
+  }
+
+  /** With only one edge cut off, the others keep the host's objects busy where they are. */
+  Trouble hostWithoutEdges() {
+    List<Node> edges =
+        stage.random().nextBoolean() ? cluster.with(Role.EDGE) : List.of(stage.any(Role.EDGE));
+    return cutWithDetour(List.of(stage.any(Role.HOST)), edges);
+  }
+
+  /** Other nodes reach both sides, so the clients of every edge are owed service. */
+  private Trouble cutWithDetour(List<Node> these, List<Node> those) {
+    switch (stage.random().nextInt(4)) {
+      case 0 -> {
+        stage.recorder().note("cut " + these + " from " + those + " with resets");
+        cluster.refuseConnections(these, those);
+      }
+      case 1 -> {
+        boolean isOutward = stage.random().nextBoolean();
+        List<Node> unheard = isOutward ? these : those;
+        List<Node> deaf = isOutward ? those : these;
+        stage.recorder().note("cut " + unheard + " from " + deaf + " in that direction only");
+        cluster.network().cutOneWay(ids(unheard), ids(deaf));
+      }
+      default -> {
+        stage.recorder().note("cut " + these + " from " + those + " silently");
+        cluster.network().cut(ids(these), ids(those));
+      }
+    }
+    return new Trouble(List.of(), true, LEAST_MILLIS_ON_DETOURS, () -> heal(these));
+  }
+
+  /** An owner can be called and cannot commit: it reaches one edge, and that only other edges. */
+  Trouble noDetourToStores() {
+    return withoutDetour(List.of(stage.any(Role.EDGE)), cluster.with(Role.EDGE));
+  }
+
+  /** An owner can commit and cannot be called: it reaches only stores, and they reach no edge. */
+  Trouble noDetourToEdges() {
+    return withoutDetour(cluster.with(Role.STORE), cluster.allBut(cluster.with(Role.EDGE)));
+  }
+
+  /** A host reaches only its neighbours, which reach only it and the second circle. */
+  private Trouble withoutDetour(List<Node> neighbours, List<Node> secondCircle) {
     List<Node> host = List.of(stage.any(Role.HOST));
-    stage.recorder().note("cut " + host + " from every " + role);
-    cluster.network().cut(ids(host), ids(cluster.with(role)));
+    List<Node> beyond = new ArrayList<>(cluster.allBut(secondCircle));
+    beyond.removeAll(host);
+    stage.recorder().note(host + " reaches only " + neighbours + ", which lose " + beyond);
+    cluster.network().cut(ids(host), ids(cluster.allBut(neighbours)));
+    cluster.network().cut(ids(neighbours), ids(beyond));
     return new Trouble(host, false, LEAST_MILLIS, () -> heal(host));
   }
 

@@ -77,6 +77,18 @@ class ProxyTest {
     assertThat(next(node)).isEqualTo(-1);
   }
 
+  @Test
+  void refusal_endsOpenConnectionsAndNewOnes() throws IOException {
+    network.refuse(NODE, DIALER);
+    proxy.resetRefused();
+
+    assertThat(next(dialer)).isEqualTo(-1);
+    try (var again = new Socket(dialer.getInetAddress(), proxy.port())) {
+      again.getOutputStream().write(GREETING);
+      assertThat(next(again)).isEqualTo(-1);
+    }
+  }
+
   private static int next(Socket socket) throws IOException {
     socket.setSoTimeout(30_000);
     try {
