@@ -1,0 +1,72 @@
+package io.tenure.net.detour;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.net.detour.RelayChoice.Candidate;
+import io.tenure.wire.NodeInfo;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A node's region is the first letter of its id. */
+class RelayChoiceTest {
+  private static final int PER_REGION = 20;
+  private static final List<Candidate> ALL = candidates(_ -> true);
+
+  @Test
+  void thePeerIsInAnotherRegion_oneNodeOfEachRegionIsTried() {
+    assertThat(choose("a0", "b0", ALL, 0))
+        .map(id -> id.substring(0, 1))
+        .containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
+  void attemptsKeepFailing_everyOtherNodeGetsItsTurn() {
+    assertThat(
+            IntStream.range(0, PER_REGION)
+                .boxed()
+                .flatMap(attempt -> choose("a0", "b0", ALL, attempt).stream())
+                .distinct())
+        .hasSize(3 * PER_REGION - 2)
+        .doesNotContain("a0", "b0");
+  }
+
+  @Test
+  void manySeekOnePeer_theyAskTheSameRelay() {
+    assertThat(ids("a").map(self -> choose(self, "b0", ALL, 0).getFirst()).distinct()).hasSize(1);
+  }
+
+  @Test
+  void oneSeeksManyPeers_theyAreSpreadOverTheRelays() {
+    assertThat(ids("b").map(peer -> choose("a0", peer, ALL, 0).getFirst()).distinct())
+        .hasSizeGreaterThan(PER_REGION / 3);
+  }
+
+  @Test
+  void fewAreConnected_theyArePreferredAndNobodyInThePeersRegionIsDialled() {
+    List<String> relays = choose("a0", "b0", candidates("c7"::equals), 0);
+
+    assertThat(relays).hasSize(2).startsWith("c7").noneMatch(id -> id.startsWith("b"));
+  }
+
+  private static List<String> choose(String self, String peer, List<Candidate> all, int attempt) {
+    return RelayChoice.of(node(self), node(peer), all, attempt);
+  }
+
+  private static List<Candidate> candidates(Predicate<String> isConnected) {
+    return Stream.of("a", "b", "c")
+        .flatMap(RelayChoiceTest::ids)
+        .map(id -> new Candidate(node(id), isConnected.test(id)))
+        .toList();
+  }
+
+  private static Stream<String> ids(String region) {
+    return IntStream.range(0, PER_REGION).mapToObj(i -> region + i);
+  }
+
+  private static NodeInfo node(String id) {
+    return NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1)).build();
+  }
+}
