@@ -37,6 +37,7 @@ final class Tunnel extends AbstractChannel {
 
   private final ChannelConfig config = new DefaultChannelConfig(this);
   private boolean isOpen = true;
+  private boolean isStarted;
   private boolean isKnownToPeer;
   private long sentBytes;
   private long acknowledgedBytes;
@@ -47,6 +48,16 @@ final class Tunnel extends AbstractChannel {
     super(/* parent= */ null);
     this.key = key;
     this.isKnownToPeer = isOpenedByPeer;
+  }
+
+  /**
+   * Like a socket that is dialled, it becomes active only once its pipeline is complete. Otherwise
+   * TLS would begin before the preface.
+   */
+  void start(EventLoop loop) {
+    loop.register(this);
+    isStarted = true;
+    pipeline().fireChannelActive();
   }
 
   void receive(TunnelSegment segment) {
@@ -116,7 +127,7 @@ final class Tunnel extends AbstractChannel {
 
   @Override
   public boolean isActive() {
-    return isOpen;
+    return isStarted && isOpen;
   }
 
   @Override

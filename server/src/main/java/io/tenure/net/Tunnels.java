@@ -69,6 +69,6 @@ final class Tunnels {
             });
     tunnel.config().setWriteBufferWaterMark(Transport.BUFFER);
     tunnel.pipeline().addLast(transport.pipeline(met));
-    loop.register(tunnel);
+    tunnel.start(loop);
   }
 }

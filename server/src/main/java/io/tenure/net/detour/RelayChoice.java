@@ -4,10 +4,10 @@ import static java.util.Comparator.comparingLong;
 
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the nodes to try as relays on the way to a peer.
@@ -22,6 +22,9 @@ public final class RelayChoice {
   /** A node that is not known to be out of reach. If it is not connected, it must be dialled. */
   public record Candidate(NodeInfo node, boolean isConnected) {}
 
+  /** With fewer connections than this to nodes of one kind, others of that kind are dialled. */
+  static final int FEWEST_OF_A_KIND = 3;
+
   private RelayChoice() {}
 
   public static List<String> of(
@@ -33,26 +36,32 @@ public final class RelayChoice {
             .toList();
     Predicate<Candidate> isHere = it -> it.node().getRegion().equals(self.getRegion());
     Predicate<Candidate> isThere = it -> it.node().getRegion().equals(peer.getRegion());
-    List<String> relays = new ArrayList<>();
-    for (Predicate<Candidate> kind :
-        List.of(isHere.or(isThere).negate(), isHere, isThere.and(isHere.negate()))) {
-      List<Candidate> ofKind = others.stream().filter(kind).toList();
-      List<Candidate> connected = ofKind.stream().filter(Candidate::isConnected).toList();
-      // The peer's region may be lost, so nobody there is dialled just to be asked.
-      boolean mayDial = connected.isEmpty() && ofKind.stream().noneMatch(isThere);
-      List<String> ranked = ranked(mayDial ? ofKind : connected, peer);
-      if (!ranked.isEmpty()) {
-        relays.add(ranked.get(attempt % ranked.size()));
-      }
-    }
-    return relays;
+    return Stream.of(
+            inTurn(others, isHere.or(isThere).negate(), self, peer),
+            inTurn(others, isHere, self, peer),
+            // The peer's region may be lost, so nobody there is dialled just to be asked.
+            inTurn(others, isThere.and(isHere.negate()).and(Candidate::isConnected), self, peer))
+        .filter(relays -> !relays.isEmpty())
+        .map(relays -> relays.get(attempt % relays.size()))
+        .toList();
   }
 
-  private static List<String> ranked(List<Candidate> candidates, NodeInfo peer) {
-    long peerHash = Hashes.of(peer.getId());
-    return candidates.stream()
+  /** Those to dial are the same for every peer, so a lost region costs few new connections. */
+  private static List<String> inTurn(
+      List<Candidate> all, Predicate<Candidate> kind, NodeInfo self, NodeInfo peer) {
+    List<String> connected = ranked(all, kind.and(Candidate::isConnected), peer).toList();
+    Stream<String> toDial =
+        ranked(all, kind.and(it -> !it.isConnected()), self)
+            .limit(Math.max(0, FEWEST_OF_A_KIND - connected.size()));
+    return Stream.concat(connected.stream(), toDial).toList();
+  }
+
+  private static Stream<String> ranked(
+      List<Candidate> all, Predicate<Candidate> which, NodeInfo by) {
+    long hash = Hashes.of(by.getId());
+    return all.stream()
+        .filter(which)
         .map(it -> it.node().getId())
-        .sorted(comparingLong(id -> Hashes.mix(peerHash ^ Hashes.of(id))))
-        .toList();
+        .sorted(comparingLong(id -> Hashes.mix(hash ^ Hashes.of(id))));
   }
 }

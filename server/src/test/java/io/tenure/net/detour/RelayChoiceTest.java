@@ -51,6 +51,18 @@ class RelayChoiceTest {
     assertThat(relays).hasSize(2).startsWith("c7").noneMatch(id -> id.startsWith("b"));
   }
 
+  @Test
+  void theOneConnectedRelayIsOfNoUse_aFewOthersAreDialledAndTheSameForEveryPeer() {
+    List<Candidate> all = candidates("c7"::equals);
+
+    assertThat(
+            ids("b")
+                .flatMap(peer -> IntStream.range(0, 9).mapToObj(i -> choose("a0", peer, all, i)))
+                .map(List::getFirst)
+                .distinct())
+        .hasSize(RelayChoice.FEWEST_OF_A_KIND);
+  }
+
   private static List<String> choose(String self, String peer, List<Candidate> all, int attempt) {
     return RelayChoice.of(node(self), node(peer), all, attempt);
   }
