@@ -126,6 +126,7 @@ paths:
                         state: {enum: [serving, draining, drained, removed]}
                         alive: {type: boolean}
                         silentSeconds: {type: integer}
+                        detours: {type: integer, description: How many of its connections go through a third node.}
                         obstacle: {type: [string, "null"], description: Why it is not ready.}
                         cores: {type: number, description: Its CPU use.}
                         callsPerSecond: {type: integer, description: From an edge's clients.}

@@ -78,12 +78,21 @@ final class Problems {
         .filter(node -> !node.is("removed"))
         .collect(groupingBy(Node::region, TreeMap::new, toList()))
         .forEach(this::findSilentIn);
+    findDetours();
     tellSome(nodes.stream().flatMap(node -> node.hindrances().stream()).toList());
     tellSome(
         nodes.stream()
             .filter(node -> node.obstacle() != null)
             .map(node -> node.id() + " is not ready: " + node.obstacle())
             .toList());
+  }
+
+  /** Detours hide a cut from clients, so this may be the operator's only sign of it. */
+  private void findDetours() {
+    List<String> ids = nodes.stream().filter(node -> node.detours() > 0).map(Node::id).toList();
+    if (!ids.isEmpty()) {
+      found.add("The network has a cut. Some peers of %s can be reached only through other nodes.".formatted(some(ids)));
+    }
   }
 
   private void findSilentIn(String region, List<Node> there) {

@@ -17,6 +17,7 @@ public record Status(
    * @param state serving, draining, drained or removed
    * @param obstacle why it is not ready, or null
    * @param shards those that it serves as a host
+   * @param detours how many of its connections go through a third node
    * @param hindrances why its duties cannot be taken off it, if they should be
    */
   public record Node(
@@ -34,6 +35,7 @@ public record Status(
       int shards,
       int replicas,
       int leading,
+      int detours,
       List<String> hindrances) {
 
     boolean is(String word) {

@@ -70,6 +70,7 @@ final class Survey {
         duties.hosts(id).size(),
         duties.replicaCount(id),
         sighting.getLeadsCount(),
+        sighting.getAlive() ? vitals.getDetours() : 0,
         hindrancesOf(node));
   }
 

@@ -52,6 +52,7 @@ final class VitalsMeter {
         .setCpuPercent((int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
         .setObjects((int) objects)
+        .setDetours((int) meters.get("tenure.net.detours").gauge().value())
         .setObstacle(obstacle.substring(0, Math.min(obstacle.length(), LONGEST_OBSTACLE)))
         .build();
   }

@@ -45,6 +45,18 @@ class StatusTest {
     assertThat(text(status)).contains("No coordinator answers").doesNotContain("silent");
   }
 
+  @Test
+  void aNodeIsOnADetour_theCutIsReported() {
+    Overview.Builder overview = Overview.newBuilder().setMap(map());
+    for (NodeInfo node : overview.getMap().getNodesList()) {
+      var sighting = overview.addSightingsBuilder().setNode(node.getId()).setAlive(true);
+      sighting.getVitalsBuilder().setDetours(node.getId().equals("b-7") ? 2 : 0);
+    }
+
+    assertThat(new Survey(overview.build()).status().problems())
+        .contains("The network has a cut. Some peers of b-7 can be reached only through other nodes.");
+  }
+
   private static String text(Status status) {
     return new StatusText(status, /* all= */ false).text();
   }

@@ -6,6 +6,7 @@ import static io.tenure.torture.fault.Fault.FLOOD;
 import static io.tenure.torture.fault.Fault.HOT_FLOOD;
 import static io.tenure.torture.fault.Fault.ISOLATE_REGION;
 import static io.tenure.torture.fault.Fault.LOSE_REGION;
+import static io.tenure.torture.fault.Fault.PARTIAL;
 import static io.tenure.torture.fault.Fault.POWER_LOSS;
 import static io.tenure.torture.fault.Fault.ROLLBACK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +42,17 @@ class FixedSeedsTest {
     assertThat(history.all(Call.class))
         .extracting(call -> call.answer().code())
         .contains(Answer.KEY_REUSED);
+  }
+
+  @Test
+  void twoRegionsLoseEachOther_everyEdgeIsServedInTime() throws IOException {
+    Path folder = Path.of("target/torture/seed-5").toAbsolutePath();
+    var run = new Run(5, Layout.COMBINED, 1, List.of(PARTIAL), 1, null, /* isSecure= */ true);
+    System.out.println(run.command());
+
+    Verdict verdict = run.execute(folder, System.out::println).verdict();
+
+    assertThat(verdict.examples()).isEmpty();
   }
 
   @Test
