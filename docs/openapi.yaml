@@ -128,6 +128,7 @@ paths:
                         silentSeconds: {type: integer}
                         detours: {type: integer, description: How many of its connections go through a third node.}
                         obstacle: {type: [string, "null"], description: Why it is not ready.}
+                        application: {type: [string, "null"], description: A digest of the jars that a host serves.}
                         cores: {type: number, description: Its CPU use.}
                         callsPerSecond: {type: integer, description: From an edge's clients.}
                         objects: {type: integer, description: In a host's memory.}
@@ -183,6 +184,11 @@ paths:
       responses:
         "200": {description: Every role of this node can serve.}
         "503": {description: "What it is waiting for, as text."}
+  /readyz/edge:
+    get:
+      responses:
+        "200": {description: This edge serves most shards. Any others are listed as text.}
+        "503": {description: "Why clients should go to another edge, as text."}
   /metrics:
     get:
       responses:

@@ -15,18 +15,25 @@ final class VitalsMeter {
   /** A little less than the time between reports, which go early whenever they have news. */
   private static final long SAMPLE_NANOS = Duration.ofMillis(900).toNanos();
 
+  /** A peer that starts or wakes is sometimes reached by a detour first, which is no cut. */
+  private static final long LASTING_DETOUR_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final int LONGEST_OBSTACLE = 300;
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final MeterRegistry meters;
   private final Supplier<List<String>> obstacles;
+  private final Supplier<String> application;
   private Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
   private long sampledNanos = System.nanoTime();
   private long cpuNanos = system.getProcessCpuTime();
   private double calls;
+  private long withoutDetourNanos = System.nanoTime();
 
-  VitalsMeter(MeterRegistry meters, Supplier<List<String>> obstacles) {
+  VitalsMeter(
+      MeterRegistry meters, Supplier<List<String>> obstacles, Supplier<String> application) {
+    this.application = application;
     this.meters = meters;
     this.obstacles = obstacles;
   }
@@ -40,6 +47,12 @@ final class VitalsMeter {
     return latest;
   }
 
+  private int lastingDetours() {
+    int detours = (int) meters.get("tenure.net.detours").gauge().value();
+    withoutDetourNanos = detours == 0 ? sampledNanos : withoutDetourNanos;
+    return sampledNanos - withoutDetourNanos > LASTING_DETOUR_NANOS ? detours : 0;
+  }
+
   private Vitals sample(long passedNanos) {
     long cpuBeforeNanos = cpuNanos;
     double callsBefore = calls;
@@ -51,8 +64,9 @@ final class VitalsMeter {
     return Vitals.newBuilder()
         .setCpuPercent((int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
+        .setApplication(application.get())
         .setObjects((int) objects)
-        .setDetours((int) meters.get("tenure.net.detours").gauge().value())
+        .setDetours(lastingDetours())
         .setObstacle(obstacle.substring(0, Math.min(obstacle.length(), LONGEST_OBSTACLE)))
         .build();
   }
