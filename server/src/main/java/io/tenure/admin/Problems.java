@@ -175,7 +175,9 @@ final class Problems {
   private void findDetours() {
     List<String> ids = nodes.stream().filter(node -> node.detours() > 0).map(Node::id).toList();
     if (!ids.isEmpty()) {
-      warnings.add("The network has a cut. Some peers of %s can be reached only through other nodes.".formatted(Words.some(ids)));
+      warnings.add(
+          "The network has a cut. Some peers of %s can be reached only through other nodes."
+              .formatted(Words.some(ids)));
     }
   }
 
