@@ -74,6 +74,7 @@ class DetourTest {
               .setAddress(network.proxyFor(id, port))
               .build();
       transport = new Transport(info, loop, _ -> DELAY_NANOS);
+      transport.belongTo("cluster");
       if (authority != null) {
         authority.issue(NodeIdentity.of(info), List.of(), Duration.ofDays(1), folder.resolve(id));
         transport.requireTls(NodeCredentials.in(folder.resolve(id), info));
@@ -189,6 +190,21 @@ class DetourTest {
     a.awaitNews(toA);
 
     assertThat(List.of(a.gaps, a.losses, a.disorders)).allMatch(count -> count.get() == 0);
+  }
+
+  @Test
+  void thePeerSentOnAConnectionThatWeNeverHeard_weAreToldOfTheLoss() throws Exception {
+    Node a = start("a");
+    Node b = start("b");
+    start("relay");
+    network.cutOneWay("b", "a");
+    a.lastSender = "b";
+    a.streamTo("b");
+    eventually(() -> b.transport.linksTo("a").stream().anyMatch(Link::hasConnection));
+
+    a.awaitNews(b.streamTo("a"));
+
+    assertThat(a.losses.get()).isPositive();
   }
 
   @Test
