@@ -289,7 +289,8 @@ final class Link {
             .filter(it -> it.isTunnel() != newest.isTunnel() || (it.isTunnel() && it.isQuiet()))
             .toList();
     open.removeAll(stale);
-    boolean mayHaveMissed = connection != null || !stale.isEmpty();
+    // Before a tunnel, the peer may have sent on a connection whose hello never got here.
+    boolean mayHaveMissed = connection != null || !stale.isEmpty() || newest.isTunnel();
     stale.forEach(it -> it.channel().close());
     use(newest, mayHaveMissed);
   }
