@@ -181,7 +181,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private void deliver(Frame frame) {
     var from = new Address(peer, frame.from());
     silence.used();
-    link.peerSentOn(this);
+    link.connections.peerSentOn(this);
     if (from.isHost()) {
       silence.heardFromHost();
     }
@@ -230,7 +230,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
         case ADMITTED -> {
           link = transport.admit(hello, trafficClass);
           measureRoundTrip();
-          link.connected(this, hello.getNode().getRegion());
+          link.connections.connected(this, hello.getNode().getRegion());
         }
         case DISMISSED -> {
           log.warn(
@@ -273,7 +273,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     } else if (link != null && silence.callsForQuestion()) {
       askForSignOfLife(KeepAlive.getDefaultInstance());
     } else if (link != null && silence.isOverdue()) {
-      link.noteSilence();
+      link.connections.noteSilence();
     }
     scheduleTick();
   }
@@ -315,7 +315,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       transport.incumbencyOf(peer).ended(this);
     }
     if (link != null) {
-      link.closed(this, hasParted);
+      link.connections.closed(this, hasParted);
     }
   }
 

@@ -93,9 +93,9 @@ final class Detours {
 
   private void openTunnels(String peer, String relay) {
     for (Link link : transport.linksTo(peer)) {
-      if (link.needsDetour()) {
+      if (link.connections.needsDetour()) {
         searches.succeeded();
-        link.dialler.openTunnel(relay).thenRun(() -> seekReturn(link));
+        link.connections.dialler.openTunnel(relay).thenRun(() -> seekReturn(link));
       }
     }
   }
@@ -121,12 +121,14 @@ final class Detours {
     long nowNanos = System.nanoTime();
     isTicking = false;
     searches.takeDue(this::needsDetour, nowNanos).forEach(this::probeFor);
-    returns.takeDue(Link::hasOwnTunnel, nowNanos).forEach(due -> due.key().dialler.dial());
+    returns
+        .takeDue(link -> link.connections.hasOwnTunnel(), nowNanos)
+        .forEach(due -> due.key().connections.dialler.dial());
     keepTicking();
   }
 
   private boolean needsDetour(String peer) {
-    return transport.linksTo(peer).stream().anyMatch(Link::needsDetour);
+    return transport.linksTo(peer).stream().anyMatch(link -> link.connections.needsDetour());
   }
 
   private void probeFor(RetrySchedule.Attempt<String> attempt) {
@@ -142,8 +144,9 @@ final class Detours {
     List<RelayChoice.Candidate> candidates = new ArrayList<>();
     for (NodeInfo node : transport.nodes().values()) {
       Link link = transport.existingLinkTo(node.getId(), TrafficClass.GENERAL);
-      if (link == null || link.mayCarryOthers()) {
-        candidates.add(new RelayChoice.Candidate(node, link != null && link.isConnected()));
+      if (link == null || link.connections.mayCarryOthers()) {
+        candidates.add(
+            new RelayChoice.Candidate(node, link != null && link.connections.isConnected()));
       }
     }
     return candidates;

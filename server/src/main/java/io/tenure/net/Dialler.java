@@ -50,7 +50,7 @@ final class Dialler {
   }
 
   private void ended() {
-    if (!link.hasConnection()) {
+    if (link.connections.current() == null) {
       noteFailure();
       link.lose();
     }
@@ -64,7 +64,7 @@ final class Dialler {
   }
 
   private void noteFailure() {
-    if (!link.hasConnection()) {
+    if (link.connections.current() == null) {
       isFailing = true;
       if (link.hasOwnMessages()) {
         want();

@@ -7,27 +7,18 @@ import io.netty.channel.EventLoop;
 import io.tenure.loop.Beat;
 import io.tenure.wire.Relayed;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.MpscUnboundedArrayQueue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The way to one peer for one {@link TrafficClass}: a bounded queue, and whichever such connection
- * to that peer is newest. Whenever a message may have been dropped, the receivers at both ends hear
- * that the link was lost.
- *
- * <p>The connection may be a tunnel (see {@link Detours}). A direct one that comes meanwhile waits
- * until the tunnel has ended with farewells, so that nothing on the shorter way overtakes what is
- * still on the longer.
+ * The way to one peer for one {@link TrafficClass}: a bounded queue, and the {@link Connections}
+ * that carry it. Whenever a message may have been dropped, the receivers at both ends hear that the
+ * link was lost.
  */
 final class Link {
-  private static final Logger log = LoggerFactory.getLogger(Link.class);
-
   static final long MAX_QUEUED_BYTES = 128 << 20;
   static final long MAX_RELAYED_BYTES = 4L * Tunnel.WINDOW_BYTES;
   private static final int TRIM_EVERY_BYTES = 1 << 20;
@@ -38,7 +29,7 @@ final class Link {
 
   final String peer;
   final TrafficClass trafficClass;
-  final Dialler dialler;
+  final Connections connections;
 
   private final Transport transport;
   private final EventLoop loop;
@@ -52,24 +43,7 @@ final class Link {
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicBoolean overflowed = new AtomicBoolean();
 
-  /** The peer may send on any of these. */
-  private final List<Connection> open = new ArrayList<>(1);
-
-  /** Those that are direct, and wait for a tunnel to end. */
-  private final List<Connection> successors = new ArrayList<>(0);
-
-  /** The one that this node sends on. */
-  private Connection connection;
-
   private long relayedBytes;
-  private boolean wasLost;
-
-  /** The last connection ended amid farewells, so the peer may believe that all is well. */
-  private boolean wasParting;
-
-  private String route = "";
-  private long directDelayNanos;
-  private long delayNanos;
   private long restUntilNanos = System.nanoTime();
 
   Link(Transport transport, String peer, TrafficClass trafficClass, EventLoop loop) {
@@ -77,23 +51,11 @@ final class Link {
     this.transport = transport;
     this.peer = peer;
     this.loop = loop;
-    this.dialler = new Dialler(transport, this, loop);
+    this.connections = new Connections(transport, this, loop);
   }
 
   long queuedBytes() {
     return queuedBytes.get();
-  }
-
-  boolean hasConnection() {
-    return connection != null;
-  }
-
-  boolean isConnected() {
-    return connection != null && !connection.isParting();
-  }
-
-  boolean isHostInUse() {
-    return connection != null && connection.isHostInUse();
   }
 
   /** Any thread may call this. */
@@ -116,7 +78,7 @@ final class Link {
    */
   boolean relay(Relayed message) {
     Frame frame = Frame.of(message);
-    if (isOnDetour() || relayedBytes + frame.size() > MAX_RELAYED_BYTES) {
+    if (connections.isOnDetour() || relayedBytes + frame.size() > MAX_RELAYED_BYTES) {
       return false;
     }
     relayedBytes += frame.size();
@@ -140,15 +102,16 @@ final class Link {
   }
 
   void drain() {
+    Connection connection = connections.current();
     if (connection == null) {
       if (!isEmpty()) {
-        dialler.dial();
+        connections.dialler.dial();
       }
       return;
     }
-    while (isConnected() && connection.channel().isWritable() && !isEmpty()) {
+    while (connections.isConnected() && connection.channel().isWritable() && !isEmpty()) {
       long nowNanos = System.nanoTime();
-      long dueNanos = nowNanos - delayNanos;
+      long dueNanos = nowNanos - connections.delayNanos();
       long ordinaryNanos = Math.max(waitNanos(ordinary, dueNanos), restUntilNanos - nowNanos);
       if (ordinaryNanos > 0 && !ordinary.isEmpty()) {
         ordinaryNanos = beatFrom(nowNanos + ordinaryNanos) - nowNanos;
@@ -182,7 +145,7 @@ final class Link {
    * waits for them, so they keep no beat.
    */
   private long beatFrom(long nanos) {
-    long roundTripNanos = 2 * delayNanos + connection.roundTripNanos();
+    long roundTripNanos = 2 * connections.delayNanos() + connections.current().roundTripNanos();
     return Beat.atMost(Math.min(roundTripNanos / 100, LONGEST_BEAT_NANOS)).firstAtOrAfter(nanos);
   }
 
@@ -207,152 +170,9 @@ final class Link {
     return count;
   }
 
-  /** Dials, unless there is a connection or one is being made. */
-  void keepWarm() {
-    if (connection == null) {
-      dialler.want();
-      dialler.dial();
-    }
-  }
-
-  private boolean isOnDetour() {
-    return connection != null && connection.isTunnel();
-  }
-
-  /** Of the two ends, one that opened a tunnel is the one to look for the way back. */
-  boolean hasOwnTunnel() {
-    return isOnDetour()
-        && isConnected()
-        && open.stream().anyMatch(it -> it.isTunnel() && it.wasDialled());
-  }
-
-  /** Whether the peer may be tried as a relay. */
-  boolean mayCarryOthers() {
-    return connection == null ? !dialler.isFailing() : !isOnDetour() && !connection.isOverdue();
-  }
-
-  boolean needsDetour() {
-    return !dialler.isOpeningTunnel() && (connection == null ? dialler.needsDetour() : isSilent());
-  }
-
-  /**
-   * On a full connection a question waits behind the data. So the route is blamed only if the
-   * peer's other links are not heard on it either.
-   */
-  private boolean isSilent() {
-    return connection.isOverdue()
-        && transport.linksTo(peer).stream()
-            .flatMap(link -> link.open.stream())
-            .filter(other -> other.route().equals(connection.route()))
-            .allMatch(Connection::isQuiet);
-  }
-
-  /** One of the connections has not answered in time. */
-  void noteSilence() {
-    if (needsDetour()) {
-      transport.detours.seek(peer);
-    }
-  }
-
-  void connected(Connection newest, String region) {
-    directDelayNanos = transport.delayNanosTo(region);
-    open.add(newest);
-    if (newest.isTunnel() || !isOnDetour() || connection.isOverdue()) {
-      takeOver(newest);
-      return;
-    }
-    successors.add(newest);
-    // Only the end that dialled knows by now that the direct way works in both directions.
-    if (newest.wasDialled()) {
-      transport.detours.returned();
-      open.stream().filter(Connection::isTunnel).toList().forEach(Connection::sayFarewell);
-    }
-  }
-
-  /** If the peer moves to a successor without farewells, it has lost its end of the tunnel. */
-  void peerSentOn(Connection used) {
-    if (used != connection && successors.contains(used) && !connection.isParting()) {
-      takeOver(used);
-    }
-  }
-
-  /**
-   * Two nodes that dial each other at once get two connections, and may each send on another. So an
-   * older one on the same kind of route stays, and notices its own silence if it is really dead.
-   * But when the route changes the old ones are closed, so that nothing which the network has held
-   * up arrives later.
-   */
-  private void takeOver(Connection newest) {
-    List<Connection> stale =
-        open.stream()
-            .filter(it -> it != newest)
-            .filter(it -> it.isTunnel() != newest.isTunnel() || (it.isTunnel() && it.isQuiet()))
-            .toList();
-    open.removeAll(stale);
-    // Before a tunnel, the peer may have sent on a connection whose hello never got here.
-    boolean mayHaveMissed = connection != null || !stale.isEmpty() || newest.isTunnel();
-    stale.forEach(it -> it.channel().close());
-    use(newest, mayHaveMissed);
-  }
-
-  private void use(Connection next, boolean mayHaveMissed) {
-    connection = next;
-    successors.clear();
-    dialler.connected();
-    logRoute(next.route());
-    // The two legs of a tunnel have their own delays.
-    delayNanos = next.isTunnel() ? 0 : directDelayNanos;
-    if (next.isTunnel()) {
-      dropRelayed();
-    }
-    if (wasLost && wasParting) {
-      next.tellOfLoss();
-    }
-    boolean isLossToReport = wasLost || mayHaveMissed;
-    wasLost = false;
-    wasParting = false;
-    if (isLossToReport) {
-      transport.reportLoss(peer, trafficClass);
-    }
-    drain();
-  }
-
-  private void logRoute(String next) {
-    if (trafficClass == TrafficClass.GENERAL && next.isEmpty() && !route.isEmpty()) {
-      log.info("{} can be reached directly again", peer);
-    } else if (trafficClass == TrafficClass.GENERAL && !next.isEmpty() && route.isEmpty()) {
-      log.warn("{} cannot be reached directly; taking a detour through {}", peer, next);
-    }
-    route = next;
-  }
-
-  void closed(Connection closed, boolean afterFarewells) {
-    boolean wasUnused = successors.remove(closed) && !connection.isParting();
-    if (!open.remove(closed) || wasUnused) {
-      return;
-    }
-    if (closed != connection) {
-      if (!afterFarewells) {
-        transport.reportLoss(peer, trafficClass);
-      }
-      return;
-    }
-    wasParting |= closed.isParting();
-    connection = null;
-    if (!afterFarewells) {
-      lose();
-    }
-    // What was sent since the farewell has waited, so that it could not overtake.
-    if (successors.isEmpty()) {
-      drain();
-    } else {
-      use(successors.getLast(), /* mayHaveMissed= */ false);
-    }
-  }
-
   void reset() {
-    if (connection != null) {
-      connection.channel().close();
+    if (connections.current() != null) {
+      connections.current().channel().close();
     }
     lose();
     overflowed.set(false);
@@ -365,11 +185,10 @@ final class Link {
       }
     }
     dropRelayed();
-    wasLost = true;
-    transport.reportLoss(peer, trafficClass);
+    connections.noteLoss();
   }
 
-  private void dropRelayed() {
+  void dropRelayed() {
     relayed.clear();
     queuedBytes.addAndGet(-relayedBytes);
     relayedBytes = 0;

@@ -162,19 +162,20 @@ public final class Transport {
    */
   public boolean isHostInUse(String peer) {
     Link link = links.get(new Route(peer, TrafficClass.GENERAL));
-    return link != null && link.isHostInUse();
+    return link != null && link.connections.isHostInUse();
   }
 
   /** Connects to these, and spares their links until the next call. For the loop's thread only. */
   public void keepWarm(Set<String> peers) {
     warm = peers;
     for (String peer : peers) {
-      linkTo(peer, TrafficClass.GENERAL).keepWarm();
+      linkTo(peer, TrafficClass.GENERAL).connections.keepWarm();
       // Two followers say nothing to each other until one of them must be elected and then append.
       Link control = links.get(new Route(peer, TrafficClass.RAFT_CONTROL));
       if (control != null) {
         // A peer that cannot be reached need not be dialled once more for the log.
-        (control.isConnected() ? linkTo(peer, TrafficClass.RAFT_LOG) : control).keepWarm();
+        (control.connections.isConnected() ? linkTo(peer, TrafficClass.RAFT_LOG) : control)
+            .connections.keepWarm();
       }
     }
   }

@@ -200,7 +200,9 @@ class DetourTest {
     network.cutOneWay("b", "a");
     a.lastSender = "b";
     a.streamTo("b");
-    eventually(() -> b.transport.linksTo("a").stream().anyMatch(Link::hasConnection));
+    eventually(
+        () ->
+            b.transport.linksTo("a").stream().anyMatch(link -> link.connections.current() != null));
 
     a.awaitNews(b.streamTo("a"));
 

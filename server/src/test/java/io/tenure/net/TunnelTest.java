@@ -33,6 +33,8 @@ class TunnelTest {
     pass(next(ByteString.copyFromUtf8(Preface.ofThisBuild("far", false).line() + "\n")));
     pass(next(encoded(Frame.of(Hello.newBuilder().setNode(node("far")).build()))));
     pass(next(encoded(new Frame(MAILBOX, 0, echo(1)))));
+    // Every tunnel begins with the news of a loss.
+    inbox.lostLinks.clear();
   }
 
   @Test
