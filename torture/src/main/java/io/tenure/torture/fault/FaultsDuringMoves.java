@@ -37,9 +37,7 @@ record FaultsDuringMoves(Stage stage, Cluster cluster, PlannedChanges changes) {
     changes.beginDrain(drained, newcomer);
     if (usually()) {
       stage.pause(0, 2000);
-      List<Node> peers = cluster.where(node -> node.is(Role.STORE) && !node.equals(laggard));
-      stage.recorder().note("cut " + laggard + " from " + peers);
-      cluster.network().cut(List.of(laggard.id()), ids(peers));
+      cutFromOtherStores(laggard);
     }
     if (usually()) {
       stage.await(TIME_TO_MOVE, () -> changes.isDrained(drained));
@@ -56,6 +54,21 @@ record FaultsDuringMoves(Stage stage, Cluster cluster, PlannedChanges changes) {
     changes.beginDrain(newcomer, drained);
     changes.awaitDrained(newcomer);
     changes.remove(newcomer, drained);
+  }
+
+  /**
+   * It still gets the map from its region's coordinator, if that is a process of its own. No node
+   * reaches both it and another store, or they would take a detour.
+   */
+  private void cutFromOtherStores(Node laggard) {
+    List<Node> peers = cluster.where(node -> node.is(Role.STORE) && !node.equals(laggard));
+    List<Node> informants =
+        cluster.region(laggard.region()).stream()
+            .filter(node -> node.is(Role.COORDINATOR) && !node.is(Role.STORE))
+            .toList();
+    stage.recorder().note("cut " + laggard + " from " + peers + ", with no detour");
+    cluster.network().cut(List.of(laggard.id()), ids(cluster.allBut(informants)));
+    cluster.network().cut(ids(informants), ids(peers));
   }
 
   private void forget(Node forgetful, Node laggard, List<Node> absent) throws IOException {
