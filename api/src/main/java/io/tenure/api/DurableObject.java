@@ -67,6 +67,15 @@ public abstract class DurableObject {
   }
 
   /**
+   * Who made the present call. It is empty if the edge asks for no tokens, and in {@link
+   * #onPresence} and {@link #onAlarm}. The constructor may not ask, because it runs for whoever
+   * happens to come first.
+   */
+  protected final Optional<Caller> caller() {
+    return context.caller();
+  }
+
+  /**
    * Override this to hear of sockets that open and close. It runs as an ordinary turn, so it may
    * write and emit, but no client can call it. Changes come in batches, shortly after the fact. One
    * that throws is rolled back, and is not told again.

@@ -1,6 +1,7 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
+import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Methods;
 
 /**
@@ -11,6 +12,8 @@ import io.tenure.wire.Methods;
  * @param key the client's idempotency key, or empty
  * @param home the region for the object if it is new, or empty for the edge's own
  * @param quorum a read is to be confirmed by storage instead of by the lease
+ * @param caller the default instance if the edge asks for no tokens. Reads share one call only if
+ *     they are equal in this too, because an object may answer each caller differently
  */
 public record Invocation(
     String object,
@@ -19,7 +22,19 @@ public record Invocation(
     boolean fromQuery,
     String key,
     String home,
-    boolean quorum) {
+    boolean quorum,
+    CallerInfo caller) {
+
+  public Invocation(
+      String object,
+      String method,
+      ByteString arguments,
+      boolean fromQuery,
+      String key,
+      String home,
+      boolean quorum) {
+    this(object, method, arguments, fromQuery, key, home, quorum, CallerInfo.getDefaultInstance());
+  }
 
   /** Only {@link #delete} may use it: a client that may call an object may not also delete it. */
   public static final String DELETE_METHOD = Methods.DELETE;

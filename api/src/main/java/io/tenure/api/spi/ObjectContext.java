@@ -1,5 +1,6 @@
 package io.tenure.api.spi;
 
+import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
@@ -23,6 +24,8 @@ public interface ObjectContext {
   }
 
   String name();
+
+  Optional<Caller> caller();
 
   Instant now();
 
