@@ -27,6 +27,7 @@ public final class Lounge extends DurableObject {
     return here.all().keySet();
   }
 
+  @SuppressWarnings("DoNotCallSuggester")
   public void book(int seat) {
     throw new Rejected("taken", "that seat is taken", Map.of("free", seat + 1));
   }
