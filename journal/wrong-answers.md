@@ -49,6 +49,10 @@ What remains: an object that has seen a key from the future looks up every later
 *How it got past the tests:* simulated clients dated their keys now or up to 4 s earlier, never later. Edges whose wall
 clocks were a day ahead did make such keys, but no check asked that a result ever goes away.
 
+A key clock that can be set back brought a bug of its own, which simulation seed 4000000214 found. A socket's call was refused as expired,
+the refusal was lost in a failover, and the resend was accepted after the socket's next call had applied. Such a refusal is now stored under
+its key like any other result.
+
 ## A socket that was ahead of its object stayed deaf
 
 With `?after=999` on an object at event 1, the edge waited for event 1,000. A browser gets there easily, by keeping its

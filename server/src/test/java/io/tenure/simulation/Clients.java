@@ -83,6 +83,23 @@ final class Clients {
     world.after(world.nanosBetween(150, 1500), this::raceForNewNames);
   }
 
+  /**
+   * Again and again, two hosts are told at about the same moment to claim one object. Edges do that
+   * when they disagree about who is alive, but too seldom to test who wins.
+   */
+  void raceForLeases() {
+    if (stopped) {
+      return;
+    }
+    String object = world.pick(objects);
+    SimNode edge = world.pick(cluster.edges);
+    call(write(object, "", 0, false), edge);
+    world.after(
+        world.nanosBetween(0, 20),
+        () -> cluster.claimAhead(object, edge, world.pick(cluster.hosts)));
+    world.after(world.nanosBetween(0, 100), this::raceForLeases);
+  }
+
   void stop() {
     stopped = true;
     sockets.stream().filter(SimSocket::isOpen).forEach(socket -> setReady(socket, true));

@@ -11,6 +11,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,16 @@ class PlantedBugTest {
   })
   void withAPlantedBug_someSeedBreaksThePromise(
       PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
+    assertBreaks(bug, promise, 1, scratch);
+  }
+
+  @Test
+  void withSharesThatExcludeNobody_someSeedRunsTwoCopies(@TempDir Path scratch) throws Exception {
+    assertBreaks(PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", Simulation.FIRST_SEED_WITH_SHARES, scratch);
+  }
+
+  private static void assertBreaks(PlantedBug bug, String promise, long firstSeed, Path scratch)
+      throws Exception {
     String classPath = System.getProperty("java.class.path");
     List<URL> urls = new ArrayList<>();
     urls.add(bug.compile(Path.of(".."), classPath, scratch).toUri().toURL());
@@ -44,7 +55,7 @@ class PlantedBugTest {
     try (var loader =
         new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
       Method run = loader.loadClass(Simulation.class.getName()).getMethod("run", long.class);
-      for (long seed = 1; seed <= SEEDS && !broken.contains(promise); seed++) {
+      for (long seed = firstSeed; seed < firstSeed + SEEDS && !broken.contains(promise); seed++) {
         try {
           run.invoke(null, seed);
         } catch (InvocationTargetException failure) {

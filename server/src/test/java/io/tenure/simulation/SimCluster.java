@@ -19,6 +19,7 @@ import io.tenure.runtime.Turns;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
+import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.Distance;
@@ -203,6 +204,15 @@ final class SimCluster {
   /** Whether a shard that did not become the name's home has granted a lease on it. */
   boolean wasClaimedInVain(String object) {
     return oracles.values().stream().filter(oracle -> oracle.hasGranted(object)).count() > 1;
+  }
+
+  /** The edge tells the host to claim an object, if the object has a home by now. */
+  void claimAhead(String object, SimNode edge, SimNode host) {
+    Integer home = homes.get(object);
+    if (home != null) {
+      ClaimAhead claim = ClaimAhead.newBuilder().setShard(home).setObject(object).build();
+      network.outbox(Address.edgeLane(edge.id(), 0)).send(Address.host(host.id()), claim);
+    }
   }
 
   /** Only a lease in the name's home counts, and so none before it has one. */

@@ -44,6 +44,7 @@ public final class Simulation {
 
   private final boolean isShortOfMemory;
   private final boolean hasRaces;
+  private final boolean hasShares;
 
   private Simulation(long seed) {
     hasRaces = seed >= FIRST_SEED_WITH_RACES;
@@ -55,7 +56,8 @@ public final class Simulation {
       cluster.splitEdgesInto(5);
     }
     clients = new Clients(world, cluster, weather);
-    if (seed >= FIRST_SEED_WITH_SHARES) {
+    hasShares = seed >= FIRST_SEED_WITH_SHARES;
+    if (hasShares) {
       clients.useNamesOfTwoShares();
     }
     if (seed >= FIRST_SEED_WITH_RESTARTS) {
@@ -97,6 +99,9 @@ public final class Simulation {
     }
     if (weather.clocksAreSound() && !weather.hasFlood() && !isShortOfMemory) {
       new RecoveryWatch(world, cluster, clients, nemesis::hasFaultsOutstanding).start();
+    }
+    if (hasShares) {
+      clients.raceForLeases();
     }
     nemesis.strikeEvery(weather.millisBetweenFaults());
     if (weather.hasFlood()) {

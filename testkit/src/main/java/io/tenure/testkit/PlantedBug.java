@@ -72,6 +72,10 @@ public enum PlantedBug {
   /** A subscriber that is owed events which are gone is not told so. */
   NO_RESET("edge/rooms/EventFeed.java", "seat.subscriber.reset(seat.next - 1);", ""),
 
+  /** Any host can win a lease that another has inherited with its share. */
+  SHARE_NOT_EXCLUSIVE(
+      "store/shard/Ledger.java", "heir != null && heir.getId() != claimant", "false"),
+
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
       "raft/election/RestartGate.java",

@@ -45,13 +45,15 @@ record ProcessFaults(Stage stage, Cluster cluster) {
     return new Trouble(List.of(victim), true, 20_000, victim::thaw);
   }
 
-  /** A tenancy lasts about 2.5 s, so these wake just before, during and after the takeover. */
+  /**
+   * A tenancy lasts about 1.5 s. The first four wake after the takeover, and the rest around it.
+   */
   void freezeNearLease() {
-    for (int round = 0; round < 4; round++) {
-      Node victim = stage.any(round == 3 ? Role.STORE : Role.HOST);
+    for (int round = 0; round < 8; round++) {
+      Node victim = stage.any(round % 4 == 3 ? Role.STORE : Role.HOST);
       Trouble freeze = freeze(victim);
       try (var watch = stage.watch(Fault.FREEZE_NEAR_LEASE.toString(), true, freeze.victims())) {
-        stage.pause(1700, 3800);
+        stage.pause(round < 4 ? 1700 : 900, round < 4 ? 3800 : 1900);
         freeze.undo().run();
         stage.recorder().note("  thawed");
         watch.awaitService();
