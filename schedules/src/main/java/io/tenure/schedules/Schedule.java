@@ -5,17 +5,19 @@ import io.tenure.schedules.check.ConvergenceCheck;
 import io.tenure.schedules.check.Observer;
 import io.tenure.schedules.check.ProgressCheck;
 import io.tenure.schedules.check.Workload;
+import io.tenure.schedules.check.StabilityCheck;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Topology;
 import io.tenure.schedules.fault.Nemesis;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.Trace;
+import io.tenure.schedules.fault.Rules;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 
 /** One seed's run: a cluster forms, and then twice suffers faults and must come to rest. */
-record Schedule(long seed, boolean keepsToTheModel, Path dataFolder, Trace trace) {
+record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
   private static final int ROUNDS = 2;
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
@@ -32,11 +34,12 @@ record Schedule(long seed, boolean keepsToTheModel, Path dataFolder, Trace trace
     var convergence = new ConvergenceCheck(cluster, observer);
     keepChecking(new ProgressCheck(cluster, observer)::check);
     keepChecking(new CatchUpCheck(cluster, observer)::check);
+keepChecking(new StabilityCheck(cluster, observer)::check);
 
-    cluster.startFounders();
+cluster.startFounders();
     boolean isAtRest = convergence.await();
     for (int round = 1; round <= ROUNDS && isAtRest; round++) {
-      new Nemesis(cluster, observer, workload, trace, random.split(), keepsToTheModel).run();
+      new Nemesis(cluster, observer, workload, trace, random.split(), rules).run();
       trace.event("the faults of round %d are over", round);
       isAtRest = convergence.await();
     }

@@ -2,6 +2,9 @@ package io.tenure.schedules;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import io.tenure.schedules.fault.DiskRule;
+import io.tenure.schedules.fault.Fault;
+import io.tenure.schedules.fault.Rules;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,10 +49,11 @@ public final class SchedulesCommand implements Callable<Integer> {
   @Option(names = "--keep", description = "Keep the traces of schedules that pass, too.")
   private boolean keepsAllTraces;
 
-  @Option(
-      names = "--beyond-the-model",
-      description = "Roll back any number of disks at once. The checks should then fail.")
-  private boolean goesBeyondTheModel;
+  @Option(names = "--faults", split = ",", paramLabel = "KIND", description = "Play only these, of ${COMPLETION-CANDIDATES}. Default: each round draws its own.")
+  private List<Fault> faults = List.of();
+
+  @Option(names = "--disk-rule", paramLabel = "RULE", description = "When a second disk of a group may forget: once the first is refilled (the default, as the guarantees assume), once a new entry is committed, or with none at any time.")
+  private DiskRule diskRule = DiskRule.REFILLED;
 
   @Option(
       names = "--jvm-option",
@@ -89,7 +93,7 @@ public final class SchedulesCommand implements Callable<Integer> {
   private Outcome play(WorkerLauncher launcher, long seed)
       throws IOException, InterruptedException {
     long startedNanos = System.nanoTime();
-    Outcome outcome = launcher.play(seed, !goesBeyondTheModel);
+    Outcome outcome = launcher.play(seed, new Rules(faults, diskRule));
     String times =
         "%d s simulated in %.1f s"
             .formatted(

@@ -4,8 +4,10 @@ import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.Trace;
 import java.io.IOException;
+import io.tenure.schedules.fault.Rules;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import org.rocksdb.NativeLibraryLoader;
 
 /**
@@ -17,10 +19,11 @@ final class Worker {
 
   private Worker() {}
 
-  /** The arguments are the seed, whether to keep to the fault model, and a folder of its own. */
+  /** The arguments are the seed, a folder of its own, and the rules. */
   static void main(String[] arguments) throws IOException {
     long seed = Long.parseLong(arguments[0]);
-    Path folder = Path.of(arguments[2]);
+    Path folder = Path.of(arguments[1]);
+Rules rules = Rules.fromArguments(Arrays.copyOfRange(arguments, 2, arguments.length));
     // Loading it starts real threads, which the simulation would refuse.
     NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
     var trace = new Trace(System.out);
@@ -31,7 +34,7 @@ final class Worker {
           bug.printStackTrace(System.out);
           Runtime.getRuntime().halt(1);
         });
-    var schedule = new Schedule(seed, Boolean.parseBoolean(arguments[1]), folder, trace);
+    var schedule = new Schedule(seed, rules, folder, trace);
     Scheduler.run(seed, schedule::play);
     new Outcome(seed, Duration.ofNanos(Clock.nowNanos()), trace.violations(), trace.counts())
         .writeTo(folder.resolve(OUTCOME_FILE));

@@ -4,6 +4,7 @@ import io.tenure.schedules.patch.PatchedClasses;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
+import io.tenure.schedules.fault.Rules;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class WorkerLauncher implements AutoCloseable {
       List.of(
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
+"--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
           // A schedule is over before the optimizing compiler has paid for itself.
           "-XX:TieredStopAtLevel=1",
           "-XX:ReservedCodeCacheSize=128m",
@@ -72,10 +74,11 @@ final class WorkerLauncher implements AutoCloseable {
     return traces.resolve("seed-" + seed + ".txt");
   }
 
-  Outcome play(long seed, boolean keepsToTheModel) throws IOException, InterruptedException {
+  Outcome play(long seed, Rules rules) throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory(scratch, "seed-");
     List<String> line = new ArrayList<>(command);
-    line.addAll(List.of(Long.toString(seed), Boolean.toString(keepsToTheModel), folder.toString()));
+    line.addAll(List.of(Long.toString(seed), folder.toString()));
+line.addAll(rules.toArguments());
     Process worker =
         new ProcessBuilder(line)
             .redirectErrorStream(true)

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Violation;
+import io.tenure.schedules.fault.DiskRule;
+import io.tenure.schedules.fault.Fault;
+import io.tenure.schedules.fault.Rules;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,11 +60,12 @@ class SchedulesTest {
 
   @Test
   void whenSeveralDisksForgetAtOnceALostWriteIsReported() throws Exception {
-    List<Violation> found = new ArrayList<>();
+    var rules = new Rules(List.of(Fault.OLD_DISK), DiskRule.NONE);
+List<Violation> found = new ArrayList<>();
     for (int tries = 0;
         tries < MOST_SEEDS_BEYOND_THE_MODEL && !found.contains(Violation.LOST_WRITE);
         tries++) {
-      found.addAll(launcher.play(SEEDS + 1 + tries, false).violations().keySet());
+      found.addAll(launcher.play(SEEDS + 1 + tries, rules).violations().keySet());
     }
 
     assertThat(found)
@@ -71,7 +75,7 @@ class SchedulesTest {
 
   private static List<Outcome> playAll(LongStream seeds) throws Exception {
     List<Callable<Outcome>> plays =
-        seeds.<Callable<Outcome>>mapToObj(seed -> () -> launcher.play(seed, true)).toList();
+        seeds.<Callable<Outcome>>mapToObj(seed -> () -> launcher.play(seed, Rules.USUAL)).toList();
     try (ExecutorService pool = Executors.newFixedThreadPool(MOST_AT_ONCE)) {
       List<Outcome> outcomes = new ArrayList<>();
       for (Future<Outcome> play : pool.invokeAll(plays)) {

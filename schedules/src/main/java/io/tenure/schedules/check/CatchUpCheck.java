@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.net.Route;
 import io.tenure.schedules.trace.Trace;
 import io.tenure.schedules.trace.Violation;
 import java.time.Duration;
@@ -13,15 +14,15 @@ import java.util.Map;
 
 /**
  * No replica refills for ever. Once a group that takes writes has had all its voters up and
- * connected for a minute, each of them has applied something that was sent in that minute. Slow
- * links and brief pauses are no excuse.
+ * connected for a minute, each of them has applied something that was sent in that minute. Brief
+ * pauses are no excuse, and nor are slow links, unless the writes alone fill half of one.
  */
 public final class CatchUpCheck {
   private static final Duration LIMIT = Duration.ofSeconds(60);
 
   private final Cluster cluster;
   private final Observer observer;
-  private final Map<GroupHistory, Long> lastStalledNanos = new HashMap<>();
+  private final Map<GroupHistory, Long> excusedUntilNanos = new HashMap<>();
 
   public CatchUpCheck(Cluster cluster, Observer observer) {
     this.cluster = cluster;
@@ -36,9 +37,9 @@ public final class CatchUpCheck {
   private void check(GroupHistory group) {
     long nowNanos = Clock.nowNanos();
     if (!group.hasCommittedSince(nowNanos - Duration.ofSeconds(10).toNanos())) {
-      lastStalledNanos.put(group, nowNanos);
+      excusedUntilNanos.put(group, nowNanos);
     }
-    long sinceNanos = Math.max(wholeSinceNanos(group), lastStalledNanos.getOrDefault(group, 0L));
+    long sinceNanos = excusedUntilNanos.merge(group, wholeSinceNanos(group), Math::max);
     if (nowNanos - sinceNanos < LIMIT.toNanos()) {
       return;
     }
@@ -59,7 +60,9 @@ public final class CatchUpCheck {
     for (Node node : nodes) {
       sinceNanos = Math.max(sinceNanos, node.mostlySteadySinceNanos());
       for (Node other : nodes) {
-        sinceNanos = Math.max(sinceNanos, cluster.route(node, other).openSinceNanos());
+        Route route = cluster.route(node, other);
+ boolean isFull = 2 * observer.workload.burstBytesPerSecond() > route.bytesPerSecond();
+ sinceNanos = Math.max(sinceNanos, isFull ? Clock.nowNanos() : route.openSinceNanos());
       }
     }
     for (Replica replica : group.running) {

@@ -39,7 +39,10 @@ public final class GroupHistory {
   /** The nodes whose disks hold a replica, whether or not they run. */
   final Set<String> holders = new LinkedHashSet<>();
 
-  private final Trace trace;
+  /** When a leader last asked a peer to take over. */
+ long handOverNanos;
+
+ private final Trace trace;
   private final Map<Long, Entry> log = new HashMap<>();
   private final NavigableMap<Long, Long> digests = new TreeMap<>(Map.of(0L, 0L));
   private final Map<Long, String> leaders = new HashMap<>();
@@ -49,6 +52,7 @@ public final class GroupHistory {
   private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
   private long committedIndex;
   private Replica leader;
+ private long leaderTerm;
 
   GroupHistory(int id, Trace trace) {
     this.id = id;
@@ -116,7 +120,17 @@ public final class GroupHistory {
         .orElse(Clock.nowNanos());
   }
 
-  boolean hasRetired(PeerId peer) {
+  /** Whether a replica on the node has applied something that was sent after this moment. */
+  public boolean hasCaughtUpSince(Node node, long nanos) {
+    Replica replica = latestReplicas.get(node.id());
+    return replica != null && replica.appliedSentNanos > nanos;
+  }
+
+  long leaderTerm() { return leaderTerm; }
+
+ boolean hasLeaderRunning() { return running.contains(leader); }
+
+ boolean hasRetired(PeerId peer) {
     return everVoters.contains(peer.getIp()) && !voters.all().contains(peer);
   }
 
@@ -161,6 +175,7 @@ public final class GroupHistory {
       trace.count(RarePath.ELECTED_IN_JOINT_CONFIGURATION);
     }
     leader = replica;
+ leaderTerm = replica.term();
     String other = leaders.putIfAbsent(replica.term(), replica.toString());
     if (other != null) {
       violated(
@@ -258,7 +273,8 @@ public final class GroupHistory {
 
   private void countMove(List<PeerId> before) {
     changesOfVoters.add(committedIndex);
-    trace.count(RarePath.VOTERS_CHANGED);
+    if (mostChangesMissed() > 1) { trace.count(RarePath.VOTER_MISSED_TWO_MOVES); }
+ trace.count(RarePath.VOTERS_CHANGED);
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
         trace.count(RarePath.FORMER_VOTER_SEATED_AGAIN);

@@ -31,7 +31,9 @@ public final class MapHistory {
         .anyMatch(it -> it.getLeaving().equals(node.id()) || it.getArriving().equals(node.id()));
   }
 
-  List<Group> groups() {
+  boolean isMoving(int group) { return group >= map.getGroupsCount() || !map.getGroups(group).getLeaving().isEmpty(); }
+
+List<Group> groups() {
     return map.getGroupsList();
   }
 

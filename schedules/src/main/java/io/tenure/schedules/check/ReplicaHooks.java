@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.storage.LogManager;
 import io.tenure.raft.api.Machine;
 import io.tenure.schedules.trace.RarePath;
 import java.util.List;
+import io.tenure.schedules.jvm.Clock;
 
 /** What patched code calls to be watched. No hook blocks, or takes any of JRaft's locks. */
 public final class ReplicaHooks {
@@ -30,7 +31,8 @@ public final class ReplicaHooks {
   }
 
   public static void isHandedLeadership(NodeImpl raft) {
-    observer.trace.count(RarePath.LEADERSHIP_HANDED_OVER);
+    observer.replicaOf(raft).ifPresent(replica -> replica.group.handOverNanos = Clock.nowNanos());
+observer.trace.count(RarePath.LEADERSHIP_HANDED_OVER);
   }
 
   public static void isOfferedCheckpoint(NodeImpl raft) {

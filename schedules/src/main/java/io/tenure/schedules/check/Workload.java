@@ -29,6 +29,12 @@ public final class Workload {
     return () -> bursts.remove(group, rate);
   }
 
+  long burstBytesPerSecond() {
+    return bursts.values().stream()
+        .mapToLong(rate -> rate.bytes * 1_000_000_000L / rate.interval.toNanos())
+        .sum();
+  }
+
   Rate rateOf(GroupHistory group) {
     return bursts.getOrDefault(group, new Rate(TRICKLE_INTERVAL, TRICKLE_BYTES));
   }

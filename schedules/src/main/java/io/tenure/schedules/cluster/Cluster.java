@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tenure.schedules.net.Network;
 import io.tenure.schedules.net.Route;
+import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import io.tenure.schedules.trace.Violation;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 public final class Cluster {
   private static final int FIRST_PORT = 7000;
   private static final int HALTED_AFTER_A_BUG = 70;
-  private static final Duration SLOW_SYNC = Duration.ofMillis(400);
+  
 
   private final Topology topology;
   private final Trace trace;
@@ -37,16 +38,12 @@ public final class Cluster {
     this.trace = trace;
     for (Node.Identity each :
         Stream.concat(topology.founders().stream(), topology.spares().stream()).toList()) {
-      nodes.put(
-          each.id(), new Node(each, FIRST_PORT + 2 * nodes.size(), folder.resolve(each.id())));
+      var disk = new Disk(folder.resolve(each.id()), topology.syncTime(), random);
+ nodes.put(each.id(), new Node(each, FIRST_PORT + 2 * nodes.size(), disk));
     }
     network =
         Network.install((from, to) -> topology.delayNanos(node(from).region(), node(to).region()));
-    DiskHooks.install(
-        id -> {
-          long usualNanos = (node(id).hasSlowDisk() ? SLOW_SYNC : topology.syncTime()).toNanos();
-          return Duration.ofNanos(random.nextLong(usualNanos / 2, usualNanos * 2));
-        });
+    DiskHooks.install(this::node);
   }
 
   public Node node(String id) {
@@ -95,10 +92,9 @@ public final class Cluster {
     ended(node);
   }
 
-  /** Its peers hear nothing. All that it wrote stays on its disk. */
-  public void killSilently(Node node) {
-    network.dropAll(node.id());
-    kill(node);
+  /** Its peers hear nothing, and it may lose what it has not synced. */
+ public void cutPower(Node node) { network.dropAll(node.id()); kill(node);
+ if (node.disk().dropUnsynced() > 0) { trace.count(RarePath.UNSYNCED_WRITES_LOST); }
   }
 
   public void resetConnections(Node node) {

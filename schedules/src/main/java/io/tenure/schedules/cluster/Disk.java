@@ -9,6 +9,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import io.tenure.schedules.jvm.Scheduler;
 
 /**
  * A node's data folder, and earlier copies of all of it. A killed process never closes its files or
@@ -18,12 +21,19 @@ public final class Disk {
   /** The folder as it was at one instant. */
   public record Backup(Path folder, long takenNanos) {}
 
-  private final Path home;
+  private static final Duration SLOW_SYNC = Duration.ofMillis(400);
+
+ int slowdowns;
+ private final Path home;
+ private final Duration usualSync;
+ private final RandomGenerator random;
+ private SyncedSizes syncedSizes = new SyncedSizes();
   private final List<Backup> backups = new ArrayList<>();
   private Path folder;
   private int foldersMade;
 
-  Disk(Path home) {
+  Disk(Path home, Duration usualSync, RandomGenerator random) {
+ this.usualSync = usualSync; this.random = random;
     this.home = home;
     this.folder = nextFolder();
   }
@@ -50,6 +60,22 @@ public final class Disk {
     replaceWith(nextFolder());
   }
 
+  boolean isSlow() { return slowdowns > 0; }
+
+  /** Blocks for as long as the sync takes. */
+  void sync(Path file) throws IOException {
+    var atStart = SyncedSizes.stateOf(file);
+    long usualNanos = (isSlow() ? SLOW_SYNC : usualSync).toNanos();
+    Scheduler.sleep(Duration.ofNanos(random.nextLong(usualNanos / 2, usualNanos * 2)));
+    var atEnd = SyncedSizes.stateOf(file);
+    if (atStart.isPresent() && atEnd.isPresent()) {
+      syncedSizes.synced(file, atStart.get(), atEnd.get());
+    }
+  }
+
+  /** Returns how many bytes were lost. */
+  long dropUnsynced() { return syncedSizes.dropUnsynced(random); }
+
   Path mount() {
     replaceWith(copyOf(folder));
     return folder;
@@ -58,6 +84,7 @@ public final class Disk {
   private void replaceWith(Path next) {
     delete(folder);
     folder = next;
+ syncedSizes = new SyncedSizes();
   }
 
   private Path nextFolder() {

@@ -3,7 +3,9 @@ package io.tenure.schedules.cluster;
 import io.tenure.schedules.jvm.Scheduler;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.time.Duration;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
 import java.util.function.Function;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.Env;
@@ -14,21 +16,31 @@ import org.rocksdb.RocksDBException;
 
 /** What patched code calls where it would wait for a disk. */
 public final class DiskHooks {
-  private static Function<String, Duration> syncTimes;
+  private static Function<String, Node> nodes;
 
   private DiskHooks() {}
 
-  /** The function says how long a sync takes, by the name of the process. */
-  static void install(Function<String, Duration> times) {
-    syncTimes = times;
+  /** The function finds a node by the name of its process. */
+  static void install(Function<String, Node> byName) {
+    nodes = byName;
   }
 
   /** A sync takes simulated time, so that a crash can fall between the steps of a change. */
-  public static void sync(FileChannel file, boolean withMetadata) throws ClosedChannelException {
-    if (!file.isOpen()) {
+  public static void sync(FileChannel channel, boolean withMetadata) throws IOException {
+    if (!channel.isOpen()) {
       throw new ClosedChannelException();
     }
-    Scheduler.sleep(syncTimes.apply(Scheduler.currentProcess().name()));
+    nodes.apply(Scheduler.currentProcess().name()).disk().sync(pathOf(channel));
+  }
+
+  private static Path pathOf(FileChannel channel) {
+    try {
+      Field path = channel.getClass().getDeclaredField("path");
+      path.setAccessible(true);
+      return Path.of((String) path.get(channel));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this JDK's file channels do not know their paths", e);
+    }
   }
 
   /**

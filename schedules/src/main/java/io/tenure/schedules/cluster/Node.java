@@ -23,14 +23,14 @@ public final class Node {
   private boolean isStopping;
   private int pauses;
   private long pausedNanos;
-  private int slowdowns;
+  
   private long steadySinceNanos;
   private long mostlySteadySinceNanos;
 
-  Node(Identity identity, int port, Path home) {
+  Node(Identity identity, int port, Disk disk) {
     this.identity = identity;
     this.port = port;
-    this.disk = new Disk(home);
+    this.disk = disk;
   }
 
   public String id() {
@@ -60,14 +60,14 @@ public final class Node {
 
   /** Since when it has run without a pause or a slow disk. That is now, if it does not. */
   public long steadySinceNanos() {
-    return isRunning() && !isStopping && pauses == 0 && slowdowns == 0
+    return isRunning() && !isStopping && pauses == 0 && !disk.isSlow()
         ? steadySinceNanos
         : Clock.nowNanos();
   }
 
   /** The same, but brief pauses do not count. */
   public long mostlySteadySinceNanos() {
-    return isRunning() && !isStopping && !isPausedForLong() && slowdowns == 0
+    return isRunning() && !isStopping && !isPausedForLong() && !disk.isSlow()
         ? mostlySteadySinceNanos
         : Clock.nowNanos();
   }
@@ -90,9 +90,9 @@ public final class Node {
 
   /** Returns what makes the disk quick again. */
   public Runnable slowDisk() {
-    slowdowns++;
+    disk.slowdowns++;
     return () -> {
-      slowdowns--;
+      disk.slowdowns--;
       becomeSteady();
     };
   }
@@ -103,9 +103,7 @@ public final class Node {
     process.terminate();
   }
 
-  boolean hasSlowDisk() {
-    return slowdowns > 0;
-  }
+  
 
   public boolean isCoordinator() {
     return identity.roles().contains("coordinator");

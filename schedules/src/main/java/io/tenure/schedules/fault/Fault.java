@@ -1,7 +1,9 @@
 package io.tenure.schedules.fault;
 
+import java.util.Locale;
+
 /** The kinds of thing that a schedule does to a cluster. */
-enum Fault {
+public enum Fault {
   CRASH,
   CRASH_SEVERAL,
   STOP,
@@ -21,11 +23,21 @@ enum Fault {
   REMOVE,
   JOIN;
 
+  /** Whether it only makes work harder, and so may be the climate of a whole round. */
+  boolean isHandicap() {
+    return this == SLOW_LINKS || this == BURST || this == STUTTER;
+  }
+
   /** Whether it takes one node away from its groups. */
   boolean disablesANode() {
     return switch (this) {
       case CRASH, STOP, EMPTY_DISK, OLD_DISK, PAUSE, ISOLATE -> true;
       default -> false;
     };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The character of one schedule. As in swarm testing, each leaves out about half the kinds of fault
+ * The character of one schedule. As in swarm testing, each leaves out most kinds of fault
  * and favours a few: a mix of everything seldom lets any one of them go deep.
  *
  * @param faults each kind appears as often as its weight
@@ -16,6 +16,7 @@ import java.util.List;
  * @param focusPercent how often a victim is taken from one chosen group, and not from all nodes
  * @param ambushPercent how often a fault strikes just after an election, a move or a transfer began
  * @param reversalPercent how often the faults change sides: see {@link Nemesis}
+ * @param hasHandicaps whether slow links, a heavy load or short pauses last the whole round
  */
 record FaultMix(
     List<Fault> faults,
@@ -24,34 +25,37 @@ record FaultMix(
     int mostAtOnce,
     int focusPercent,
     int ambushPercent,
-    int reversalPercent) {
+    int reversalPercent, boolean hasHandicaps) {
   private static final int FEWEST_KINDS = 3;
 
-  /** For going beyond the fault model: disks that forget, thick and fast. */
-  static final FaultMix AMNESIA =
-      new FaultMix(
-          List.of(Fault.OLD_DISK), Duration.ofSeconds(1), Duration.ofSeconds(4), 10, 90, 0, 50);
 
-  static FaultMix draw(Dice dice) {
+  private static List<Fault> drawKinds(Dice dice) {
     List<Fault> faults = new ArrayList<>();
     while (faults.stream().distinct().count() < FEWEST_KINDS
         || faults.stream().noneMatch(Fault::disablesANode)) {
       faults.clear();
+ int usualPercent = dice.anyOf(List.of(15, 30, 50));
       for (Fault fault : Fault.values()) {
         // Moves are the subject, so most schedules have drains.
-        if (dice.percent(fault == Fault.DRAIN ? 85 : 45)) {
+        if (dice.percent(fault == Fault.DRAIN ? 85 : usualPercent)) {
           int weight = dice.anyOf(List.of(1, 2, 4)) * (fault == Fault.DRAIN ? 2 : 1);
           faults.addAll(Collections.nCopies(weight, fault));
         }
       }
     }
-    return new FaultMix(
-        faults,
-        Duration.ofSeconds(dice.anyOf(List.of(1, 2, 3, 6))),
+    return faults;
+  }
+
+  static FaultMix draw(Dice dice, Rules rules) {
+    List<Fault> faults = rules.faults().isEmpty() ? drawKinds(dice) : rules.faults();
+    boolean hasHandicaps = rules.faults().isEmpty() && dice.percent(20);
+    // What a handicap does shows only in long stretches with no other fault.
+    List<Integer> gapsSeconds = hasHandicaps ? List.of(3, 20, 60) : List.of(1, 2, 3, 6);
+    return new FaultMix(faults, Duration.ofSeconds(dice.anyOf(gapsSeconds)),
         Duration.ofSeconds(dice.anyOf(List.of(4, 16, 48, 120))),
         dice.anyOf(List.of(2, 3, 4, 6, 10)),
         dice.anyOf(List.of(0, 60, 90)),
         dice.anyOf(List.of(0, 30, 70)),
-        dice.anyOf(List.of(0, 4, 4, 8, 16)));
+        dice.anyOf(List.of(0, 4, 4, 8, 16)), hasHandicaps);
   }
 }

@@ -11,12 +11,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Keeps a schedule within what {@code docs/guarantees.md} assumes, and no further within.
+ * Keeps a schedule within what {@code docs/guarantees.md} assumes, and restricts it no further.
  *
  * <p>At most one disk may forget a write before it has been copied again. So once a disk that holds
- * a group has forgotten, no other disk of that group may, until the group has committed an entry
- * that was proposed afterwards. That commit shows that a quorum's disks hold the whole log again.
- * The same disk may forget again at once, and so may any that holds nothing of the group.
+ * a group has forgotten, no other disk of that group may, until the group has committed an entry that was proposed afterwards, and the first disk has applied such an entry too or no longer votes. The same disk may forget again at once, and so may any that holds nothing of the group.
  *
  * <p>The price of P6 is that while a voter is gone for good, another that restarts waits for an
  * operator. A schedule has no such operator, so it restarts no peer of a removed voter.
@@ -29,18 +27,18 @@ final class FaultModel {
 
   private final Cluster cluster;
   private final Observer observer;
-  private final boolean isEnforced;
+  private final DiskRule rule;
   private final Map<GroupHistory, Amnesia> latestAmnesias = new HashMap<>();
   private final Map<Node, Long> removalAskedNanos = new HashMap<>();
 
-  FaultModel(Cluster cluster, Observer observer, boolean isEnforced) {
+  FaultModel(Cluster cluster, Observer observer, DiskRule rule) {
     this.cluster = cluster;
     this.observer = observer;
-    this.isEnforced = isEnforced;
+    this.rule = rule;
   }
 
   boolean mayForget(Node node) {
-    return !isEnforced || groupsOn(node).stream().noneMatch(group -> isAtRisk(group, node));
+    return  groupsOn(node).stream().noneMatch(group -> isAtRisk(group, node));
   }
 
   void forgot(Node node) {
@@ -86,9 +84,13 @@ final class FaultModel {
 
   private boolean isAtRisk(GroupHistory group, Node next) {
     Amnesia latest = latestAmnesias.get(group);
-    return latest != null
-        && !latest.node.equals(next)
-        && !group.hasCommittedSince(latest.sinceNanos);
+    if (rule == DiskRule.NONE || latest == null || latest.node.equals(next)) {
+      return false;
+    }
+    boolean isRefilled =
+        !group.votingNodes().contains(latest.node.id())
+            || group.hasCaughtUpSince(latest.node, latest.sinceNanos);
+    return !group.hasCommittedSince(latest.sinceNanos) || (rule == DiskRule.REFILLED && !isRefilled);
   }
 
   private List<GroupHistory> groupsOn(Node node) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -42,22 +43,21 @@ public final class Nemesis {
   private final Stage stage;
   private final Workload workload;
   private int faultsUnderWay;
+ private int handicaps;
   private Set<RarePath> awaitedMoments = Set.of();
   private CompletableFuture<Void> ambush = new CompletableFuture<>();
 
-  /**
-   * @param keepsToTheModel if not, the only faults are old disks, and any number at once
-   */
+  
   public Nemesis(
       Cluster cluster,
       Observer observer,
       Workload workload,
       Trace trace,
       RandomGenerator random,
-      boolean keepsToTheModel) {
-    var model = new FaultModel(cluster, observer, keepsToTheModel);
+      Rules rules) {
+    var model = new FaultModel(cluster, observer, rules.diskRule());
     var dice = new Dice(random);
-    FaultMix mix = keepsToTheModel ? FaultMix.draw(dice) : FaultMix.AMNESIA;
+    FaultMix mix = FaultMix.draw(dice, rules);
     this.stage = new Stage(cluster, observer, trace, dice, mix, model, LENGTH);
     this.workload = workload;
     trace.onRarePath(
@@ -79,6 +79,12 @@ public final class Nemesis {
     }
     if (stage.mix.faults().contains(Fault.OLD_DISK)) {
       Scheduler.currentProcess().start("backups", () -> ProcessFaults.keepTakingBackups(stage));
+    }
+    if (stage.mix.hasHandicaps()) {
+      for (Fault fault : stage.dice.someOf(Stream.of(Fault.values()).filter(Fault::isHandicap).toList())) {
+        start(fault, new Aim(_ -> true, LENGTH, false));
+        handicaps++;
+      }
     }
     for (awaitTurn(); !stage.isOver(); awaitTurn()) {
       if (isReversalDue()) {
@@ -120,7 +126,7 @@ public final class Nemesis {
   }
 
   private void addFault() {
-    if (faultsUnderWay >= stage.mix.mostAtOnce()) {
+    if (faultsUnderWay - handicaps >= stage.mix.mostAtOnce()) {
       stage.endAnyFault();
     }
     start(stage.dice.anyOf(stage.mix.faults()), new Aim(_ -> true, stage.drawLength()));
@@ -132,7 +138,7 @@ public final class Nemesis {
     stage.trace.fault("the faults change sides");
     stage.endMostFaults();
     Duration calm = stage.dice.upTo(LONGEST_CALM_AFTER_REVERSAL);
-    for (Node victim : stage.dice.someOf(upToDate)) {
+    for (Node victim : stage.dice.someOf(faults.isEmpty() ? List.<Node>of() : upToDate)) {
       Duration length = stage.dice.percent(75) ? calm : stage.drawLength();
       start(stage.dice.anyOf(faults), new Aim(victim::equals, length));
     }

@@ -50,8 +50,7 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
         stage.dice.between(SLOWEST_BYTES_PER_SECOND, 8 * SLOWEST_BYTES_PER_SECOND);
     List<Route> routes = Stream.concat(routes(victims, all), routes(all, victims)).toList();
     routes.forEach(route -> route.limit(bytesPerSecond));
-    stage.lastAndUndo(
-        aim.length(),
+    stage.lastAndUndo(aim,
         "the links of %s carry %d KiB/s".formatted(victims, bytesPerSecond >> 10),
         () -> routes.forEach(route -> route.removeLimit(bytesPerSecond)));
   }
@@ -68,8 +67,7 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
     long perSecond = stage.dice.between(20, 400);
     int bytes = (int) stage.dice.between(100, LARGEST_BURST_BYTES_PER_SECOND / perSecond);
     var rate = new Workload.Rate(Duration.ofSeconds(1).dividedBy(perSecond), bytes);
-    stage.lastAndUndo(
-        aim.length(),
+    stage.lastAndUndo(aim,
         "%s is sent %d entries a second, of %d bytes".formatted(group, perSecond, bytes),
         workload.burst(group, rate));
   }
@@ -83,7 +81,7 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
   private void cut(String description, Stream<Route> which) {
     List<Route> routes = which.toList();
     routes.forEach(Route::cut);
-    stage.lastAndUndo(aim.length(), description, () -> routes.forEach(Route::repair));
+    stage.lastAndUndo(aim, description, () -> routes.forEach(Route::repair));
   }
 
   private Stream<Route> routes(List<Node> from, List<Node> to) {

@@ -54,7 +54,7 @@ record ProcessFaults(Stage stage, Aim aim) {
 
   void pause() {
     victim(Node::isRunning)
-        .ifPresent(node -> stage.lastAndUndo(aim.length(), node + " is paused", node.pause()));
+        .ifPresent(node -> stage.lastAndUndo(aim, node + " is paused", node.pause()));
   }
 
   /** Pauses of about an election time-out, again and again. */
@@ -65,7 +65,7 @@ record ProcessFaults(Stage stage, Aim aim) {
   void slowDisk() {
     victim(Node::isRunning)
         .ifPresent(
-            node -> stage.lastAndUndo(aim.length(), node + " has a slow disk", node.slowDisk()));
+            node -> stage.lastAndUndo(aim, node + " has a slow disk", node.slowDisk()));
   }
 
   private void stutter(Node node) {
@@ -129,8 +129,8 @@ record ProcessFaults(Stage stage, Aim aim) {
       trace().fault("%s crashes", node);
       stage.cluster.kill(node);
     } else {
-      trace().fault("%s crashes silently", node);
-      stage.cluster.killSilently(node);
+      trace().fault("%s loses power", node);
+      stage.cluster.cutPower(node);
     }
     return node;
   }

@@ -84,9 +84,9 @@ final class Stage {
   }
 
   /** Lets a fault last for a while, and then ends it. */
-  void lastAndUndo(Duration length, String fault, Runnable undo) {
+  void lastAndUndo(Aim aim, String fault, Runnable undo) {
     trace.fault("%s", fault);
-    last(length);
+    if (aim.mayEndEarly()) { last(aim.length()); } else { sleep(aim.length()); }
     trace.fault("no longer: %s", fault);
     undo.run();
   }

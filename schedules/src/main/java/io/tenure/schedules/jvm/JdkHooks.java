@@ -5,6 +5,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 
 /**
  * What patched code calls in place of real threads, timers, entropy and exits. A hook's first
@@ -44,6 +45,15 @@ public final class JdkHooks {
       Object executor, Runnable task, long delay, TimeUnit unit) {
     SimulatedProcess owner = Scheduler.currentProcess();
     return Scheduler.after(unit.toNanos(delay), () -> owner.start("timer", task));
+  }
+
+  public static void timeOut(Object future, long delayNanos, Runnable task) {
+    scheduleOnNewThread(future, task, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  public static void lock(Lock lock) {
+    Scheduler.perhapsPreempt();
+    lock.lock();
   }
 
   public static void fillWithEntropy(Object secureRandom, byte[] bytes) {

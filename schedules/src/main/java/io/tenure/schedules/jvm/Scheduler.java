@@ -14,20 +14,25 @@ public final class Scheduler {
   /** What it costs in simulated time to run a thread until it blocks. */
   private static final long NANOS_PER_STEP = 1000;
 
-  private static final List<SimulatedThread> runnable = new ArrayList<>();
+  /** A thread is held up for less than two to the power of this many nanoseconds. */
+ private static final int LONGEST_PREEMPTION_BITS = 24;
+
+ private static final List<SimulatedThread> runnable = new ArrayList<>();
   private static final List<SimulatedThread> atMonitors = new ArrayList<>();
   private static final Queue<Timer> timers = new PriorityQueue<>();
 
   private static RandomGenerator random = new SplittableRandom(0);
   private static SimulatedProcess current;
   private static long timersMade;
+ private static int locksPerPreemption;
 
   private Scheduler() {}
 
   /** Runs the script as the first thread of a first process, and returns once it has ended. */
   public static void run(long seed, Runnable script) {
     random = new SplittableRandom(seed);
-    var harness = new SimulatedProcess("harness", code -> Runtime.getRuntime().halt(code));
+    locksPerPreemption = random.nextBoolean() ? 50 : 5000;
+ var harness = new SimulatedProcess("harness", code -> Runtime.getRuntime().halt(code));
     Thread first = harness.newThread("script", script);
     first.start();
     while (first.isAlive()) {
@@ -68,6 +73,13 @@ public final class Scheduler {
     }
     if (wasInterrupted) {
       sleeper.interrupt();
+    }
+  }
+
+  /** Sometimes holds the calling thread up for a moment, as a kernel would. */
+  static void perhapsPreempt() {
+    if (random.nextInt(locksPerPreemption) == 0) {
+      sleep(Duration.ofNanos(random.nextLong(1L << random.nextInt(10, LONGEST_PREEMPTION_BITS))));
     }
   }
 

@@ -57,6 +57,8 @@ public final class Route {
         openSinceNanos(), limitsBytesPerSecond.isEmpty() ? wideSinceNanos : Clock.nowNanos());
   }
 
+  public long bytesPerSecond() { return limitsBytesPerSecond.isEmpty() ? USUAL_BYTES_PER_SECOND : Collections.min(limitsBytesPerSecond); }
+
   boolean isCut() {
     return cuts > 0;
   }
@@ -71,11 +73,8 @@ public final class Route {
 
   /** Sends so many bytes after those that are under way, and returns how soon they arrive. */
   long transmit(int bytes) {
-    long bytesPerSecond =
-        limitsBytesPerSecond.isEmpty()
-            ? USUAL_BYTES_PER_SECOND
-            : Collections.min(limitsBytesPerSecond);
-    busyUntilNanos = Clock.nowNanos() + backlogNanos() + bytes * 1_000_000_000L / bytesPerSecond;
+    
+    busyUntilNanos = Clock.nowNanos() + backlogNanos() + bytes * 1_000_000_000L / bytesPerSecond();
     return backlogNanos() + delayNanos;
   }
 }

@@ -12,7 +12,8 @@ public enum Violation {
   NODE_EXITED,
   NO_PROGRESS,
   NO_CATCH_UP,
-  NO_CONVERGENCE,
+  LEADER_DEPOSED,
+NO_CONVERGENCE,
   HARNESS_FAILED;
 
   /** After one of these the replicas' histories cannot be compared, and the schedule ends. */
