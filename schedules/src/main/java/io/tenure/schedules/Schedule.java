@@ -4,14 +4,14 @@ import io.tenure.schedules.check.CatchUpCheck;
 import io.tenure.schedules.check.ConvergenceCheck;
 import io.tenure.schedules.check.Observer;
 import io.tenure.schedules.check.ProgressCheck;
-import io.tenure.schedules.check.Workload;
 import io.tenure.schedules.check.StabilityCheck;
+import io.tenure.schedules.check.Workload;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Topology;
 import io.tenure.schedules.fault.Nemesis;
+import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.Trace;
-import io.tenure.schedules.fault.Rules;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -34,9 +34,9 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
     var convergence = new ConvergenceCheck(cluster, observer);
     keepChecking(new ProgressCheck(cluster, observer)::check);
     keepChecking(new CatchUpCheck(cluster, observer)::check);
-keepChecking(new StabilityCheck(cluster, observer)::check);
+    keepChecking(new StabilityCheck(cluster, observer)::check);
 
-cluster.startFounders();
+    cluster.startFounders();
     boolean isAtRest = convergence.await();
     for (int round = 1; round <= ROUNDS && isAtRest; round++) {
       new Nemesis(cluster, observer, workload, trace, random.split(), rules).run();

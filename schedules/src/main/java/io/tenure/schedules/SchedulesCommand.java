@@ -1,10 +1,10 @@
 package io.tenure.schedules;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import io.tenure.schedules.fault.DiskRule;
 import io.tenure.schedules.fault.Fault;
 import io.tenure.schedules.fault.Rules;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,10 +49,19 @@ public final class SchedulesCommand implements Callable<Integer> {
   @Option(names = "--keep", description = "Keep the traces of schedules that pass, too.")
   private boolean keepsAllTraces;
 
-  @Option(names = "--faults", split = ",", paramLabel = "KIND", description = "Play only these, of ${COMPLETION-CANDIDATES}. Default: each round draws its own.")
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND",
+      description =
+          "Play only these, of ${COMPLETION-CANDIDATES}. Default: each round draws its own.")
   private List<Fault> faults = List.of();
 
-  @Option(names = "--disk-rule", paramLabel = "RULE", description = "When a second disk of a group may forget: once the first is refilled (the default, as the guarantees assume), once a new entry is committed, or with none at any time.")
+  @Option(
+      names = "--disk-rule",
+      paramLabel = "RULE",
+      description =
+          "When a second disk of a group may forget: once the first is refilled (the default, as the guarantees assume), once a new entry is committed, or with none at any time.")
   private DiskRule diskRule = DiskRule.REFILLED;
 
   @Option(

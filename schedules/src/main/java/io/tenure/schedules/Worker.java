@@ -1,10 +1,10 @@
 package io.tenure.schedules;
 
+import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.Trace;
 import java.io.IOException;
-import io.tenure.schedules.fault.Rules;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ final class Worker {
   static void main(String[] arguments) throws IOException {
     long seed = Long.parseLong(arguments[0]);
     Path folder = Path.of(arguments[1]);
-Rules rules = Rules.fromArguments(Arrays.copyOfRange(arguments, 2, arguments.length));
+    Rules rules = Rules.fromArguments(Arrays.copyOfRange(arguments, 2, arguments.length));
     // Loading it starts real threads, which the simulation would refuse.
     NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
     var trace = new Trace(System.out);

@@ -1,10 +1,10 @@
 package io.tenure.schedules;
 
+import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.patch.PatchedClasses;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
-import io.tenure.schedules.fault.Rules;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ final class WorkerLauncher implements AutoCloseable {
       List.of(
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
-"--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+          "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
           // A schedule is over before the optimizing compiler has paid for itself.
           "-XX:TieredStopAtLevel=1",
           "-XX:ReservedCodeCacheSize=128m",
@@ -78,7 +78,7 @@ final class WorkerLauncher implements AutoCloseable {
     Path folder = Files.createTempDirectory(scratch, "seed-");
     List<String> line = new ArrayList<>(command);
     line.addAll(List.of(Long.toString(seed), folder.toString()));
-line.addAll(rules.toArguments());
+    line.addAll(rules.toArguments());
     Process worker =
         new ProcessBuilder(line)
             .redirectErrorStream(true)

@@ -2,11 +2,11 @@ package io.tenure.schedules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.schedules.trace.RarePath;
-import io.tenure.schedules.trace.Violation;
 import io.tenure.schedules.fault.DiskRule;
 import io.tenure.schedules.fault.Fault;
 import io.tenure.schedules.fault.Rules;
+import io.tenure.schedules.trace.RarePath;
+import io.tenure.schedules.trace.Violation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ class SchedulesTest {
   @Test
   void whenSeveralDisksForgetAtOnceALostWriteIsReported() throws Exception {
     var rules = new Rules(List.of(Fault.OLD_DISK), DiskRule.NONE);
-List<Violation> found = new ArrayList<>();
+    List<Violation> found = new ArrayList<>();
     for (int tries = 0;
         tries < MOST_SEEDS_BEYOND_THE_MODEL && !found.contains(Violation.LOST_WRITE);
         tries++) {

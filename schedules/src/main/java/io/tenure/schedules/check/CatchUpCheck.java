@@ -61,8 +61,8 @@ public final class CatchUpCheck {
       sinceNanos = Math.max(sinceNanos, node.mostlySteadySinceNanos());
       for (Node other : nodes) {
         Route route = cluster.route(node, other);
- boolean isFull = 2 * observer.workload.burstBytesPerSecond() > route.bytesPerSecond();
- sinceNanos = Math.max(sinceNanos, isFull ? Clock.nowNanos() : route.openSinceNanos());
+        boolean isFull = 2 * observer.workload.burstBytesPerSecond() > route.bytesPerSecond();
+        sinceNanos = Math.max(sinceNanos, isFull ? Clock.nowNanos() : route.openSinceNanos());
       }
     }
     for (Replica replica : group.running) {

@@ -40,9 +40,9 @@ public final class GroupHistory {
   final Set<String> holders = new LinkedHashSet<>();
 
   /** When a leader last asked a peer to take over. */
- long handOverNanos;
+  long handOverNanos;
 
- private final Trace trace;
+  private final Trace trace;
   private final Map<Long, Entry> log = new HashMap<>();
   private final NavigableMap<Long, Long> digests = new TreeMap<>(Map.of(0L, 0L));
   private final Map<Long, String> leaders = new HashMap<>();
@@ -52,7 +52,7 @@ public final class GroupHistory {
   private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
   private long committedIndex;
   private Replica leader;
- private long leaderTerm;
+  private long leaderTerm;
 
   GroupHistory(int id, Trace trace) {
     this.id = id;
@@ -126,11 +126,15 @@ public final class GroupHistory {
     return replica != null && replica.appliedSentNanos > nanos;
   }
 
-  long leaderTerm() { return leaderTerm; }
+  long leaderTerm() {
+    return leaderTerm;
+  }
 
- boolean hasLeaderRunning() { return running.contains(leader); }
+  boolean hasLeaderRunning() {
+    return running.contains(leader);
+  }
 
- boolean hasRetired(PeerId peer) {
+  boolean hasRetired(PeerId peer) {
     return everVoters.contains(peer.getIp()) && !voters.all().contains(peer);
   }
 
@@ -175,7 +179,7 @@ public final class GroupHistory {
       trace.count(RarePath.ELECTED_IN_JOINT_CONFIGURATION);
     }
     leader = replica;
- leaderTerm = replica.term();
+    leaderTerm = replica.term();
     String other = leaders.putIfAbsent(replica.term(), replica.toString());
     if (other != null) {
       violated(
@@ -273,8 +277,10 @@ public final class GroupHistory {
 
   private void countMove(List<PeerId> before) {
     changesOfVoters.add(committedIndex);
-    if (mostChangesMissed() > 1) { trace.count(RarePath.VOTER_MISSED_TWO_MOVES); }
- trace.count(RarePath.VOTERS_CHANGED);
+    if (mostChangesMissed() > 1) {
+      trace.count(RarePath.VOTER_MISSED_TWO_MOVES);
+    }
+    trace.count(RarePath.VOTERS_CHANGED);
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
         trace.count(RarePath.FORMER_VOTER_SEATED_AGAIN);

@@ -31,9 +31,11 @@ public final class MapHistory {
         .anyMatch(it -> it.getLeaving().equals(node.id()) || it.getArriving().equals(node.id()));
   }
 
-  boolean isMoving(int group) { return group >= map.getGroupsCount() || !map.getGroups(group).getLeaving().isEmpty(); }
+  boolean isMoving(int group) {
+    return group >= map.getGroupsCount() || !map.getGroups(group).getLeaving().isEmpty();
+  }
 
-List<Group> groups() {
+  List<Group> groups() {
     return map.getGroupsList();
   }
 

@@ -4,9 +4,9 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.storage.LogManager;
 import io.tenure.raft.api.Machine;
+import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
 import java.util.List;
-import io.tenure.schedules.jvm.Clock;
 
 /** What patched code calls to be watched. No hook blocks, or takes any of JRaft's locks. */
 public final class ReplicaHooks {
@@ -32,7 +32,7 @@ public final class ReplicaHooks {
 
   public static void isHandedLeadership(NodeImpl raft) {
     observer.replicaOf(raft).ifPresent(replica -> replica.group.handOverNanos = Clock.nowNanos());
-observer.trace.count(RarePath.LEADERSHIP_HANDED_OVER);
+    observer.trace.count(RarePath.LEADERSHIP_HANDED_OVER);
   }
 
   public static void isOfferedCheckpoint(NodeImpl raft) {

@@ -8,7 +8,6 @@ import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import io.tenure.schedules.trace.Violation;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +23,6 @@ import java.util.stream.Stream;
 public final class Cluster {
   private static final int FIRST_PORT = 7000;
   private static final int HALTED_AFTER_A_BUG = 70;
-  
 
   private final Topology topology;
   private final Trace trace;
@@ -39,7 +37,7 @@ public final class Cluster {
     for (Node.Identity each :
         Stream.concat(topology.founders().stream(), topology.spares().stream()).toList()) {
       var disk = new Disk(folder.resolve(each.id()), topology.syncTime(), random);
- nodes.put(each.id(), new Node(each, FIRST_PORT + 2 * nodes.size(), disk));
+      nodes.put(each.id(), new Node(each, FIRST_PORT + 2 * nodes.size(), disk));
     }
     network =
         Network.install((from, to) -> topology.delayNanos(node(from).region(), node(to).region()));
@@ -93,8 +91,12 @@ public final class Cluster {
   }
 
   /** Its peers hear nothing, and it may lose what it has not synced. */
- public void cutPower(Node node) { network.dropAll(node.id()); kill(node);
- if (node.disk().dropUnsynced() > 0) { trace.count(RarePath.UNSYNCED_WRITES_LOST); }
+  public void cutPower(Node node) {
+    network.dropAll(node.id());
+    kill(node);
+    if (node.disk().dropUnsynced() > 0) {
+      trace.count(RarePath.UNSYNCED_WRITES_LOST);
+    }
   }
 
   public void resetConnections(Node node) {

@@ -1,17 +1,17 @@
 package io.tenure.schedules.cluster;
 
 import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Duration;
 import java.util.random.RandomGenerator;
-import io.tenure.schedules.jvm.Scheduler;
 
 /**
  * A node's data folder, and earlier copies of all of it. A killed process never closes its files or
@@ -23,17 +23,18 @@ public final class Disk {
 
   private static final Duration SLOW_SYNC = Duration.ofMillis(400);
 
- int slowdowns;
- private final Path home;
- private final Duration usualSync;
- private final RandomGenerator random;
- private SyncedSizes syncedSizes = new SyncedSizes();
+  int slowdowns;
+  private final Path home;
+  private final Duration usualSync;
+  private final RandomGenerator random;
+  private SyncedSizes syncedSizes = new SyncedSizes();
   private final List<Backup> backups = new ArrayList<>();
   private Path folder;
   private int foldersMade;
 
   Disk(Path home, Duration usualSync, RandomGenerator random) {
- this.usualSync = usualSync; this.random = random;
+    this.usualSync = usualSync;
+    this.random = random;
     this.home = home;
     this.folder = nextFolder();
   }
@@ -60,7 +61,9 @@ public final class Disk {
     replaceWith(nextFolder());
   }
 
-  boolean isSlow() { return slowdowns > 0; }
+  boolean isSlow() {
+    return slowdowns > 0;
+  }
 
   /** Blocks for as long as the sync takes. */
   void sync(Path file) throws IOException {
@@ -74,7 +77,9 @@ public final class Disk {
   }
 
   /** Returns how many bytes were lost. */
-  long dropUnsynced() { return syncedSizes.dropUnsynced(random); }
+  long dropUnsynced() {
+    return syncedSizes.dropUnsynced(random);
+  }
 
   Path mount() {
     replaceWith(copyOf(folder));
@@ -84,7 +89,7 @@ public final class Disk {
   private void replaceWith(Path next) {
     delete(folder);
     folder = next;
- syncedSizes = new SyncedSizes();
+    syncedSizes = new SyncedSizes();
   }
 
   private Path nextFolder() {

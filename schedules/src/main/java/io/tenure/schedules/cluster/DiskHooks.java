@@ -1,10 +1,10 @@
 package io.tenure.schedules.cluster;
 
 import io.tenure.schedules.jvm.Scheduler;
-import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.rocksdb.Checkpoint;

@@ -3,7 +3,6 @@ package io.tenure.schedules.cluster;
 import io.tenure.node.Main;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.SimulatedProcess;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,7 @@ public final class Node {
   private boolean isStopping;
   private int pauses;
   private long pausedNanos;
-  
+
   private long steadySinceNanos;
   private long mostlySteadySinceNanos;
 
@@ -102,8 +101,6 @@ public final class Node {
     isStopping = true;
     process.terminate();
   }
-
-  
 
   public boolean isCoordinator() {
     return identity.roles().contains("coordinator");

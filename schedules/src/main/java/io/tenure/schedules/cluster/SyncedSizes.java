@@ -49,7 +49,9 @@ final class SyncedSizes {
         State now = stateOf(entry.getKey()).orElse(safe);
         if (now.key.equals(safe.key) && now.sizeBytes > safe.sizeBytes) {
           long keptBytes =
-              random.nextBoolean() ? safe.sizeBytes : random.nextLong(safe.sizeBytes, now.sizeBytes);
+              random.nextBoolean()
+                  ? safe.sizeBytes
+                  : random.nextLong(safe.sizeBytes, now.sizeBytes);
           try (var file = new RandomAccessFile(entry.getKey().toFile(), "rw")) {
             file.setLength(keptBytes);
           }

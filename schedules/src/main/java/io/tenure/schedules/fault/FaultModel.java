@@ -14,7 +14,9 @@ import java.util.Map;
  * Keeps a schedule within what {@code docs/guarantees.md} assumes, and restricts it no further.
  *
  * <p>At most one disk may forget a write before it has been copied again. So once a disk that holds
- * a group has forgotten, no other disk of that group may, until the group has committed an entry that was proposed afterwards, and the first disk has applied such an entry too or no longer votes. The same disk may forget again at once, and so may any that holds nothing of the group.
+ * a group has forgotten, no other disk of that group may, until the group has committed an entry
+ * that was proposed afterwards, and the first disk has applied such an entry too or no longer
+ * votes. The same disk may forget again at once, and so may any that holds nothing of the group.
  *
  * <p>The price of P6 is that while a voter is gone for good, another that restarts waits for an
  * operator. A schedule has no such operator, so it restarts no peer of a removed voter.
@@ -38,7 +40,7 @@ final class FaultModel {
   }
 
   boolean mayForget(Node node) {
-    return  groupsOn(node).stream().noneMatch(group -> isAtRisk(group, node));
+    return groupsOn(node).stream().noneMatch(group -> isAtRisk(group, node));
   }
 
   void forgot(Node node) {
@@ -90,7 +92,8 @@ final class FaultModel {
     boolean isRefilled =
         !group.votingNodes().contains(latest.node.id())
             || group.hasCaughtUpSince(latest.node, latest.sinceNanos);
-    return !group.hasCommittedSince(latest.sinceNanos) || (rule == DiskRule.REFILLED && !isRefilled);
+    return !group.hasCommittedSince(latest.sinceNanos)
+        || (rule == DiskRule.REFILLED && !isRefilled);
   }
 
   private List<GroupHistory> groupsOn(Node node) {

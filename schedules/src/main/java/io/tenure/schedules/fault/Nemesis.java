@@ -11,9 +11,9 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Starts one fault after another, each on a thread of its own that also ends it.
@@ -43,11 +43,10 @@ public final class Nemesis {
   private final Stage stage;
   private final Workload workload;
   private int faultsUnderWay;
- private int handicaps;
+  private int handicaps;
   private Set<RarePath> awaitedMoments = Set.of();
   private CompletableFuture<Void> ambush = new CompletableFuture<>();
 
-  
   public Nemesis(
       Cluster cluster,
       Observer observer,
@@ -81,7 +80,8 @@ public final class Nemesis {
       Scheduler.currentProcess().start("backups", () -> ProcessFaults.keepTakingBackups(stage));
     }
     if (stage.mix.hasHandicaps()) {
-      for (Fault fault : stage.dice.someOf(Stream.of(Fault.values()).filter(Fault::isHandicap).toList())) {
+      for (Fault fault :
+          stage.dice.someOf(Stream.of(Fault.values()).filter(Fault::isHandicap).toList())) {
         start(fault, new Aim(_ -> true, LENGTH, false));
         handicaps++;
       }

@@ -50,7 +50,8 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
         stage.dice.between(SLOWEST_BYTES_PER_SECOND, 8 * SLOWEST_BYTES_PER_SECOND);
     List<Route> routes = Stream.concat(routes(victims, all), routes(all, victims)).toList();
     routes.forEach(route -> route.limit(bytesPerSecond));
-    stage.lastAndUndo(aim,
+    stage.lastAndUndo(
+        aim,
         "the links of %s carry %d KiB/s".formatted(victims, bytesPerSecond >> 10),
         () -> routes.forEach(route -> route.removeLimit(bytesPerSecond)));
   }
@@ -67,7 +68,8 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
     long perSecond = stage.dice.between(20, 400);
     int bytes = (int) stage.dice.between(100, LARGEST_BURST_BYTES_PER_SECOND / perSecond);
     var rate = new Workload.Rate(Duration.ofSeconds(1).dividedBy(perSecond), bytes);
-    stage.lastAndUndo(aim,
+    stage.lastAndUndo(
+        aim,
         "%s is sent %d entries a second, of %d bytes".formatted(group, perSecond, bytes),
         workload.burst(group, rate));
   }

@@ -64,8 +64,7 @@ record ProcessFaults(Stage stage, Aim aim) {
 
   void slowDisk() {
     victim(Node::isRunning)
-        .ifPresent(
-            node -> stage.lastAndUndo(aim, node + " has a slow disk", node.slowDisk()));
+        .ifPresent(node -> stage.lastAndUndo(aim, node + " has a slow disk", node.slowDisk()));
   }
 
   private void stutter(Node node) {

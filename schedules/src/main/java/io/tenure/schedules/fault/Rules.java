@@ -7,8 +7,8 @@ import java.util.List;
 /**
  * What a run's schedules may do.
  *
- * @param faults the kinds to play, each as often as it is listed. If empty, each round draws its own.
- 
+ * @param faults the kinds to play, each as often as it is listed. If empty, each round draws its
+ *     own.
  */
 public record Rules(List<Fault> faults, DiskRule diskRule) {
   public static final Rules USUAL = new Rules(List.of(), DiskRule.REFILLED);

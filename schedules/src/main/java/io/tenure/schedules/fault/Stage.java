@@ -86,7 +86,11 @@ final class Stage {
   /** Lets a fault last for a while, and then ends it. */
   void lastAndUndo(Aim aim, String fault, Runnable undo) {
     trace.fault("%s", fault);
-    if (aim.mayEndEarly()) { last(aim.length()); } else { sleep(aim.length()); }
+    if (aim.mayEndEarly()) {
+      last(aim.length());
+    } else {
+      sleep(aim.length());
+    }
     trace.fault("no longer: %s", fault);
     undo.run();
   }

@@ -15,16 +15,16 @@ public final class Scheduler {
   private static final long NANOS_PER_STEP = 1000;
 
   /** A thread is held up for less than two to the power of this many nanoseconds. */
- private static final int LONGEST_PREEMPTION_BITS = 24;
+  private static final int LONGEST_PREEMPTION_BITS = 24;
 
- private static final List<SimulatedThread> runnable = new ArrayList<>();
+  private static final List<SimulatedThread> runnable = new ArrayList<>();
   private static final List<SimulatedThread> atMonitors = new ArrayList<>();
   private static final Queue<Timer> timers = new PriorityQueue<>();
 
   private static RandomGenerator random = new SplittableRandom(0);
   private static SimulatedProcess current;
   private static long timersMade;
- private static int locksPerPreemption;
+  private static int locksPerPreemption;
 
   private Scheduler() {}
 
@@ -32,7 +32,7 @@ public final class Scheduler {
   public static void run(long seed, Runnable script) {
     random = new SplittableRandom(seed);
     locksPerPreemption = random.nextBoolean() ? 50 : 5000;
- var harness = new SimulatedProcess("harness", code -> Runtime.getRuntime().halt(code));
+    var harness = new SimulatedProcess("harness", code -> Runtime.getRuntime().halt(code));
     Thread first = harness.newThread("script", script);
     first.start();
     while (first.isAlive()) {

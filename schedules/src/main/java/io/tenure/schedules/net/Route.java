@@ -57,7 +57,11 @@ public final class Route {
         openSinceNanos(), limitsBytesPerSecond.isEmpty() ? wideSinceNanos : Clock.nowNanos());
   }
 
-  public long bytesPerSecond() { return limitsBytesPerSecond.isEmpty() ? USUAL_BYTES_PER_SECOND : Collections.min(limitsBytesPerSecond); }
+  public long bytesPerSecond() {
+    return limitsBytesPerSecond.isEmpty()
+        ? USUAL_BYTES_PER_SECOND
+        : Collections.min(limitsBytesPerSecond);
+  }
 
   boolean isCut() {
     return cuts > 0;
@@ -73,7 +77,7 @@ public final class Route {
 
   /** Sends so many bytes after those that are under way, and returns how soon they arrive. */
   long transmit(int bytes) {
-    
+
     busyUntilNanos = Clock.nowNanos() + backlogNanos() + bytes * 1_000_000_000L / bytesPerSecond();
     return backlogNanos() + delayNanos;
   }

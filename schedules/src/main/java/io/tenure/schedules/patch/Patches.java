@@ -58,8 +58,9 @@ final class Patches {
         replaceMethod("java/util/concurrent/Executors$DefaultThreadFactory", newThread, simulated),
         replaceMethod("io/netty/util/concurrent/DefaultThreadFactory", newThread, simulated),
         replaceMethod(JRAFT + "util/NamedThreadFactory", newThread, simulated),
-        redirectCalls(SERVER + "|" + JRAFT + ANY, "java/util/concurrent/locks/Lock.lock\\(", jdk("lock")),
- watchMethod("java/lang/Thread", "start(", jdk("refuseRealThread")),
+        redirectCalls(
+            SERVER + "|" + JRAFT + ANY, "java/util/concurrent/locks/Lock.lock\\(", jdk("lock")),
+        watchMethod("java/lang/Thread", "start(", jdk("refuseRealThread")),
         replaceMethod(VIRTUAL_THREAD, "unblockVirtualThreads(", jdk("doNothing")),
         replaceMethod(VIRTUAL_THREAD, "parkOnCarrierThread(", jdk("refuseToBlockScheduler")));
   }
@@ -82,7 +83,7 @@ final class Patches {
             ".*/ScheduledExecutorService.schedule\\(Ljava/lang/Runnable",
             jdk("scheduleOnNewThread")),
         replaceMethod("java/util/concurrent/CompletableFuture", "arrangeTimeout(", jdk("timeOut")),
- replaceMethod(JRAFT + "NodeManager", "add(", jdk("returnTrue")));
+        replaceMethod(JRAFT + "NodeManager", "add(", jdk("returnTrue")));
   }
 
   /** With Netty's native transport turned off, these are what the server asks for. */

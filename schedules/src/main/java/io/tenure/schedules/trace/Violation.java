@@ -13,7 +13,7 @@ public enum Violation {
   NO_PROGRESS,
   NO_CATCH_UP,
   LEADER_DEPOSED,
-NO_CONVERGENCE,
+  NO_CONVERGENCE,
   HARNESS_FAILED;
 
   /** After one of these the replicas' histories cannot be compared, and the schedule ends. */
