@@ -1,6 +1,7 @@
 package io.tenure.junit;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.Caller;
 import io.tenure.api.Json;
 import io.tenure.api.Presence;
 import io.tenure.runtime.Arguments;
@@ -9,6 +10,7 @@ import io.tenure.runtime.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
@@ -22,6 +24,7 @@ final class SimulatedOwner {
   private final ObjectType type;
   private final String object;
   private final IntSupplier runsPerTurn;
+  private final Supplier<Optional<Caller>> caller;
   private final List<String> sockets = new ArrayList<>();
   private MemoryState state = new MemoryState();
   private long socketCount;
@@ -32,7 +35,9 @@ final class SimulatedOwner {
   /** Null except while a frozen owner is about to run its turn. */
   private StaleCopy waking;
 
-  SimulatedOwner(ObjectType type, String name, IntSupplier runsPerTurn) {
+  SimulatedOwner(
+      ObjectType type, String name, IntSupplier runsPerTurn, Supplier<Optional<Caller>> caller) {
+    this.caller = caller;
     this.type = type;
     this.object = "test/" + name;
     this.runsPerTurn = runsPerTurn;
@@ -43,7 +48,7 @@ final class SimulatedOwner {
       return new Outcome.BadArguments(
           "there is no method '%s'; there are %s".formatted(method, new TreeSet<>(type.methods())));
     }
-    var arguments = new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false);
+    var arguments = new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false, caller);
     if (waking != null) {
       waking.instance.run(method, arguments, waking.state);
       waking = null;

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 
 import io.tenure.wire.Group;
 import io.tenure.wire.Hashes;
+import io.tenure.wire.Shares;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,7 +22,10 @@ public final class Crew {
   /** The hosts at each place in the line of succession, which begins at home. */
   private final List<List<Hand>> rings = new ArrayList<>();
 
+  private final String home;
+
   Crew(Layout layout, Group shard) {
+    home = shard.getHome();
     List<Hand> hands = new ArrayList<>();
     for (int i = 0; i < shard.getHostsCount(); i++) {
       String host = shard.getHosts(i);
@@ -46,13 +50,15 @@ public final class Crew {
   /**
    * The host that should own the object if only some are usable. The objects of one that is not are
    * spread evenly over its ring, spares included, and go further only if the whole ring is out.
+   * They go a {@linkplain Shares share} at a time, so that each share has one heir.
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
-    long objectHash = Hashes.of(object);
+    long shareHash = Hashes.mix(Shares.of(object) + 1L);
     for (List<Hand> ring : rings) {
-      Hand chosen = byWeight(ring, objectHash);
+      boolean isHome = ring.getFirst().region.equals(home);
+      Hand chosen = byWeight(ring, isHome ? Hashes.of(object) : shareHash);
       if (chosen == null || !isUsable.test(chosen.host)) {
-        chosen = evenly(ring, Hashes.mix(objectHash), isUsable);
+        chosen = evenly(ring, Hashes.mix(shareHash), isUsable);
       }
       if (chosen != null) {
         return Optional.of(chosen.host);
@@ -71,7 +77,7 @@ public final class Crew {
   }
 
   public boolean choosesLike(Crew other) {
-    return rings.equals(other.rings);
+    return rings.equals(other.rings) && home.equals(other.home);
   }
 
   private int ringOf(String host) {

@@ -121,7 +121,8 @@ public final class DevCommand implements Callable<Integer> {
 
   private NodeCommands plan(Layout layout) throws CannotStart {
     Path root = Path.of(System.getProperty("tenure.root", "")).toAbsolutePath().normalize();
-    List<DevNode> nodes = layout.nodes(port);
+    List<DevNode> nodes =
+        layout.nodes(port).stream().map(node -> isSecure ? node.secured() : node).toList();
     var flags = new ArrayList<>(nodeOptions);
     flags.addAll(trailingNodeOptions);
     // A secure cluster would refuse the page, which has no token and trusts no private authority.
@@ -136,8 +137,7 @@ public final class DevCommand implements Callable<Integer> {
         RoundTrips.parse(rtt),
         app.hostFlags(root),
         jvmOptions,
-        flags,
-        isSecure);
+        flags);
   }
 
   /** Ends only by failing to start, or with the whole process on a signal. */

@@ -15,14 +15,17 @@ import io.tenure.wire.Hello;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Relayed;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TCP connection: the exchange of hellos, then frames and a watch for silence, then farewells.
+ * One TCP connection or {@link Tunnel}: the exchange of hellos, then frames and a watch for
+ * silence, then farewells.
  */
 final class Connection extends SimpleChannelInboundHandler<Frame>
     implements IncarnationGuard.Claim {
@@ -35,6 +38,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private final long sinceNanos = System.nanoTime();
   private final Silence silence;
   private Channel channel;
+  private TrafficClass trafficClass;
   private Link link;
   private String peer;
   private String peerCluster;
@@ -85,10 +89,31 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     return saidFarewell;
   }
 
+  boolean wasDialled() {
+    return met != null;
+  }
+
+  boolean isTunnel() {
+    return channel instanceof Tunnel;
+  }
+
+  /** The relay's id, or an empty string for a direct connection. */
+  String route() {
+    return channel instanceof Tunnel tunnel ? tunnel.key.leg().peer : "";
+  }
+
+  boolean isQuiet() {
+    return silence.isQuiet();
+  }
+
+  boolean isOverdue() {
+    return silence.isOverdue();
+  }
+
   /** Dials the peer again, and gives this connection up only once the new one carries the link. */
   void replace() {
     if (link != null && !saidFarewell && replacement.isDone()) {
-      replacement = transport.dial(peer).thenRun(this::sayFarewell);
+      replacement = transport.dial(peer, trafficClass).thenRun(this::sayFarewell);
     }
   }
 
@@ -107,7 +132,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     transport.tally.connections.incrementAndGet();
     Sockets.avoidProbingPauses(channel);
     if (met != null) {
-      send(Frame.of(transport.hello()));
+      trafficClass =
+          Objects.requireNonNullElse(
+              channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
+      send(Frame.of(transport.hello().toBuilder().setTrafficClass(trafficClass.number).build()));
     }
     scheduleTick();
   }
@@ -137,14 +165,23 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       case KeepAlive keepAlive -> keptAlive(keepAlive);
       case Dismissal notice -> transport.dismissedBy(peer, notice);
       case Farewell farewell -> heardFarewell(farewell);
-      case LossNotice _ -> transport.reportLoss(peer);
+      case LossNotice _ -> transport.reportLoss(peer, trafficClass);
+      case Relayed relayed -> heardRelayed(relayed);
       default -> deliver(frame);
+    }
+  }
+
+  private void heardRelayed(Relayed relayed) {
+    if (!isTunnel()) {
+      silence.used();
+      transport.detours.receive(link, relayed);
     }
   }
 
   private void deliver(Frame frame) {
     var from = new Address(peer, frame.from());
     silence.used();
+    link.connections.peerSentOn(this);
     if (from.isHost()) {
       silence.heardFromHost();
     }
@@ -169,7 +206,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
   }
 
-  private void sayFarewell() {
+  void sayFarewell() {
     if (!saidFarewell) {
       saidFarewell = true;
       silence.asked();
@@ -182,6 +219,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       throw new CorruptedFrameException("the first frame is not a hello");
     }
     if (met == null) {
+      trafficClass = TrafficClass.requestedIn(hello);
       send(Frame.of(transport.hello()));
     }
     peer = hello.getNode().getId();
@@ -190,9 +228,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (transport.isPeer(hello)) {
       switch (transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {
-          link = transport.admit(hello);
+          link = transport.admit(hello, trafficClass);
           measureRoundTrip();
-          link.connected(this, hello.getNode().getRegion());
+          link.connections.connected(this, hello.getNode().getRegion());
         }
         case DISMISSED -> {
           log.warn(
@@ -234,6 +272,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       sayFarewell();
     } else if (link != null && silence.callsForQuestion()) {
       askForSignOfLife(KeepAlive.getDefaultInstance());
+    } else if (link != null && silence.isOverdue()) {
+      link.connections.noteSilence();
     }
     scheduleTick();
   }
@@ -275,7 +315,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       transport.incumbencyOf(peer).ended(this);
     }
     if (link != null) {
-      link.closed(this, hasParted);
+      link.connections.closed(this, hasParted);
     }
   }
 

@@ -20,12 +20,15 @@ import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Transport {
   private static final Logger log = LoggerFactory.getLogger(Transport.class);
   private static final int CONNECT_MILLIS = 1500;
-  private static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
+  static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
   private static final long LONGEST_PAUSE_NANOS = 1 << 20;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long BACKED_UP_BYTES = Math.min(32 << 20, HEAP_BYTES / 16);
@@ -45,17 +48,21 @@ public final class Transport {
    */
   static final int LINKS_ALWAYS_KEPT = 32;
 
+  private record Route(String peer, TrafficClass trafficClass) {}
+
   public final Tally tally = new Tally();
 
   final int ticksWhenUnused;
 
-  private final NodeInfo self;
+  final NodeInfo self;
+  final Detours detours;
+
   private final EventLoop loop;
   private final Handshakes handshakes;
   private final ToLongFunction<String> delayNanosByRegion;
   private final Map<Integer, Receiver> receivers = new ConcurrentHashMap<>();
-  private final Map<String, Link> links = new ConcurrentHashMap<>();
-  private final Map<String, String> addresses = new ConcurrentHashMap<>();
+  private final Map<Route, Link> links = new ConcurrentHashMap<>();
+  private final Map<String, NodeInfo> nodes = new ConcurrentHashMap<>();
   private final Map<String, IncarnationGuard> incumbencies = new HashMap<>();
   private final long process = new SecureRandom().nextLong();
   private final CompletableFuture<String> dismissal = new CompletableFuture<>();
@@ -79,6 +86,12 @@ public final class Transport {
     this.loop = loop;
     this.handshakes = new Handshakes(self.getId(), tally);
     this.delayNanosByRegion = delayNanosByRegion;
+    this.detours = new Detours(this, loop);
+  }
+
+  /** This node then neither takes a detour nor relays one for others. */
+  public void forbidDetours() {
+    detours.forbid();
   }
 
   /** Every link then needs mutual TLS. Call it before this node listens or dials. */
@@ -104,7 +117,8 @@ public final class Transport {
       @Override
       public void send(Address to, Message message) {
         if (!to.node().equals(self.getId())) {
-          linkTo(to.node()).send(new Frame(to.mailbox(), from.mailbox(), message));
+          linkTo(to.node(), TrafficClass.of(message))
+              .send(new Frame(to.mailbox(), from.mailbox(), message));
         } else if (receivers.containsKey(to.mailbox())) {
           receivers.get(to.mailbox()).receive(from, message);
         }
@@ -118,7 +132,7 @@ public final class Transport {
   }
 
   private boolean isBackedUp(Address to) {
-    Link link = links.get(to.node());
+    Link link = links.get(new Route(to.node(), TrafficClass.GENERAL));
     if (link == null) {
       return receivers.get(to.mailbox()) instanceof Mailbox mailbox && mailbox.isBackedUp();
     }
@@ -147,18 +161,27 @@ public final class Transport {
    * loop's thread only.
    */
   public boolean isHostInUse(String peer) {
-    Link link = links.get(peer);
-    return link != null && link.isHostInUse();
+    Link link = links.get(new Route(peer, TrafficClass.GENERAL));
+    return link != null && link.connections.isHostInUse();
   }
 
   /** Connects to these, and spares their links until the next call. For the loop's thread only. */
   public void keepWarm(Set<String> peers) {
     warm = peers;
-    peers.forEach(peer -> linkTo(peer).dial());
+    for (String peer : peers) {
+      linkTo(peer, TrafficClass.GENERAL).connections.keepWarm();
+      // Two followers say nothing to each other until one of them must be elected and then append.
+      Link control = links.get(new Route(peer, TrafficClass.RAFT_CONTROL));
+      if (control != null) {
+        // A peer that cannot be reached need not be dialled once more for the log.
+        (control.connections.isConnected() ? linkTo(peer, TrafficClass.RAFT_LOG) : control)
+            .connections.keepWarm();
+      }
+    }
   }
 
   boolean canDoWithout(String peer) {
-    return !warm.contains(peer) && addresses.size() > LINKS_ALWAYS_KEPT;
+    return !warm.contains(peer) && nodes.size() > LINKS_ALWAYS_KEPT;
   }
 
   /** Each link is bounded, but there may be hundreds. The one that is furthest behind goes. */
@@ -183,15 +206,24 @@ public final class Transport {
   /** Notes where a node is. Its hello, if it dials us, does the same. */
   public void locate(NodeInfo node) {
     Sockets.parse(node.getAddress()); // A bad address fails here, and not at every later dial.
-    addresses.put(node.getId(), node.getAddress());
+    nodes.put(node.getId(), node);
+  }
+
+  Map<String, NodeInfo> nodes() {
+    return nodes;
   }
 
   /** Makes one attempt to connect, and says which node is at the address. */
   public CompletableFuture<NodeInfo> meet(String address) {
+    return connect(address, TrafficClass.GENERAL);
+  }
+
+  private CompletableFuture<NodeInfo> connect(String address, TrafficClass trafficClass) {
     var met = new CompletableFuture<NodeInfo>();
     new Bootstrap()
         .group(loop)
         .channelFactory(Sockets::newChannel)
+        .attr(TrafficClass.DIALLED_FOR, trafficClass)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
         .handler(pipeline(met))
@@ -205,10 +237,10 @@ public final class Transport {
     return met;
   }
 
-  CompletableFuture<NodeInfo> dial(String peer) {
-    String address = addresses.get(peer);
-    return address != null
-        ? meet(address)
+  CompletableFuture<NodeInfo> dial(String peer, TrafficClass trafficClass) {
+    NodeInfo node = nodes.get(peer);
+    return node != null
+        ? connect(node.getAddress(), trafficClass)
         : CompletableFuture.failedFuture(new UnknownHostException(peer));
   }
 
@@ -241,9 +273,9 @@ public final class Transport {
   }
 
   /** Returns the link that a new connection belongs to. */
-  Link admit(Hello hello) {
+  Link admit(Hello hello, TrafficClass trafficClass) {
     locate(hello.getNode());
-    return linkTo(hello.getNode().getId());
+    return linkTo(hello.getNode().getId(), trafficClass);
   }
 
   /** Completes, with the reason, if a peer finds that another process has this node's id. */
@@ -270,17 +302,45 @@ public final class Transport {
     }
   }
 
-  void reportLoss(String peer) {
-    receivers.values().forEach(receiver -> receiver.linkLost(peer));
+  /** Tells those whose messages the link carries. A download notices a lost piece by itself. */
+  void reportLoss(String peer, TrafficClass trafficClass) {
+    int raftMailbox = Address.raft(peer).mailbox();
+    receivers.forEach(
+        (mailbox, receiver) -> {
+          boolean isAffected =
+              switch (trafficClass) {
+                case GENERAL -> mailbox != raftMailbox;
+                case RAFT_CONTROL, RAFT_LOG -> mailbox == raftMailbox;
+                case CHECKPOINTS -> false;
+              };
+          if (isAffected) {
+            receiver.linkLost(peer);
+          }
+        });
   }
 
   long delayNanosTo(String region) {
     return delayNanosByRegion.applyAsLong(region);
   }
 
-  private Link linkTo(String peer) {
-    Link link = links.get(peer);
-    return link != null ? link : links.computeIfAbsent(peer, _ -> new Link(this, peer, loop));
+  /** Null if there has never been one. */
+  Link existingLinkTo(String peer, TrafficClass trafficClass) {
+    return links.get(new Route(peer, trafficClass));
+  }
+
+  List<Link> linksTo(String peer) {
+    return Stream.of(TrafficClass.values())
+        .map(trafficClass -> existingLinkTo(peer, trafficClass))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  Link linkTo(String peer, TrafficClass trafficClass) {
+    Route route = new Route(peer, trafficClass);
+    Link link = links.get(route);
+    return link != null
+        ? link
+        : links.computeIfAbsent(route, _ -> new Link(this, peer, trafficClass, loop));
   }
 
   /** The future is null for a connection that the peer dials. */

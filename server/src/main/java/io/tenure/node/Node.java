@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.Reachability;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.http.HttpSecurity;
 import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.http.OriginPolicy;
@@ -57,7 +58,7 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
-    security = new NodeSecurity(options.security, self, meters);
+    security = new NodeSecurity(options, self, meters);
     reloader = new AppReloader(options.host.app);
     application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
@@ -65,6 +66,9 @@ final class Node implements NodeControls {
     EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
     security.protect(transport);
+    if (options.noDetours) {
+      transport.forbidDetours();
+    }
     sockets.allowPauses(links, transport::patienceNanos);
     wiring = new Wiring(self, transport, meters);
     membership =
@@ -156,6 +160,7 @@ final class Node implements NodeControls {
     Reachability reach = reachability();
     return membership
         .obstacle()
+        .or(() -> edge.flatMap(_ -> security.obstacle()))
         .map(List::of)
         .orElse(reach.servesMost() ? List.of() : reach.outages());
   }
@@ -167,6 +172,11 @@ final class Node implements NodeControls {
   @Override
   public OriginPolicy originPolicy() {
     return options.originPolicy();
+  }
+
+  @Override
+  public HttpSecurity httpSecurity() {
+    return security.http;
   }
 
   @Override

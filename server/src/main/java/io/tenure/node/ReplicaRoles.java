@@ -16,6 +16,7 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
+import io.tenure.wire.Timeouts;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -64,6 +65,7 @@ final class ReplicaRoles {
         map.getGroupsList().stream()
             .filter(group -> group.getKind() == Group.Kind.SHARD && holds(group))
             .count();
+    Timeouts timeouts = Timeouts.of(map);
     leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
     for (Group group : map.getGroupsList()) {
       int id = group.getId();
@@ -76,7 +78,9 @@ final class ReplicaRoles {
                 group.getFounded(),
                 group.getRevision(),
                 group.getLearnersList(),
-                ReplicaNumbers.of(group));
+                ReplicaNumbers.of(group),
+                group.getLastReplicaNumber(),
+                timeouts);
         transport.register(
             Address.replica(options.id, id), replicas.ensure(placement, machinesFor(group, map)));
       }

@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.wire.Timeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
  * @param learners are sent the log too, but are not voters and count for nothing
  * @param numbers by node, the number of its replica, which is part of its {@link ReplicaId}. A
  *     founder may be left out.
+ * @param lastNumber the highest that any replica of the group has had
+ * @param timeouts a replica goes by those that it started with
  */
 public record Placement(
     int group,
@@ -21,7 +24,9 @@ public record Placement(
     boolean founded,
     long revision,
     List<String> learners,
-    Map<String, Integer> numbers) {
+    Map<String, Integer> numbers,
+    int lastNumber,
+    Timeouts timeouts) {
   public Placement {
     members = List.copyOf(members);
     learners = List.copyOf(learners);
@@ -30,7 +35,7 @@ public record Placement(
 
   /** A group that still has its founders, and no learners. */
   public Placement(int group, List<String> members, boolean founded, long revision) {
-    this(group, members, founded, revision, List.of(), Map.of());
+    this(group, members, founded, revision, List.of(), Map.of(), 0, Timeouts.DEFAULT);
   }
 
   ReplicaId replicaOn(String node) {
@@ -44,6 +49,15 @@ public record Placement(
   /** Every replica that the map knows of, including any that is on its way out. */
   public List<ReplicaId> replicas() {
     return Stream.concat(members.stream(), numbers.keySet().stream()).map(this::replicaOn).toList();
+  }
+
+  boolean hasRetired(ReplicaId replica) {
+    return replica.number() <= lastNumber && !isListed(replica);
+  }
+
+  private boolean isListed(ReplicaId replica) {
+    String node = replica.node();
+    return (numbers.containsKey(node) || members.contains(node)) && replicaOn(node).equals(replica);
   }
 
   /** Lower goes first. A node that is on its way out comes last. */
@@ -60,6 +74,8 @@ public record Placement(
         founded || other.founded,
         newer.revision,
         newer.learners,
-        newer.numbers);
+        newer.numbers,
+        newer.lastNumber,
+        other.timeouts);
   }
 }

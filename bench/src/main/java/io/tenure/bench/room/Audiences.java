@@ -2,6 +2,7 @@ package io.tenure.bench.room;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.bench.drive.Credentials;
 import io.tenure.bench.drive.Processes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +20,8 @@ final class Audiences implements AutoCloseable {
   Audiences(Path root, List<Order> orders) throws IOException {
     for (Order order : orders) {
       Process process =
-          new ProcessBuilder(Processes.command(Audience.class, root))
+          Credentials.current()
+              .passTo(new ProcessBuilder(Processes.command(Audience.class, root)))
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
       processes.add(process);

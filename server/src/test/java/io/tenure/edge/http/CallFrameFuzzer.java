@@ -33,6 +33,11 @@ public final class CallFrameFuzzer {
       assertThat(call.required("t").stringValue()).isEqualTo("ping");
       return;
     }
+    if (frame.isAuth()) {
+      assertThat(call.required("t").stringValue()).isEqualTo("auth");
+      assertThat(frame.newToken).isEqualTo(call.path("token").stringValueOpt().orElse(null));
+      return;
+    }
     if (frame.presence != null) {
       assertThat(call.required("t").stringValue()).isEqualTo("presence");
       assertThat((Object) StrictJson.require(frame.presence.toByteArray()))
