@@ -8,6 +8,7 @@ import io.tenure.schedules.check.StabilityCheck;
 import io.tenure.schedules.check.Workload;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Topology;
+import io.tenure.schedules.fault.FaultModel;
 import io.tenure.schedules.fault.Nemesis;
 import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.jvm.Scheduler;
@@ -31,6 +32,7 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
     var cluster = new Cluster(topology, dataFolder, trace, random.split());
     var workload = new Workload(random.split());
     Observer observer = Observer.install(cluster, workload, trace);
+    var model = new FaultModel(cluster, observer, rules.diskRule());
     var convergence = new ConvergenceCheck(cluster, observer);
     keepChecking(new ProgressCheck(cluster, observer)::check);
     keepChecking(new CatchUpCheck(cluster, observer)::check);
@@ -39,7 +41,7 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
     cluster.startFounders();
     boolean isAtRest = convergence.await();
     for (int round = 1; round <= ROUNDS && isAtRest; round++) {
-      new Nemesis(cluster, observer, workload, trace, random.split(), rules).run();
+      new Nemesis(cluster, observer, workload, trace, random.split(), rules, model).run();
       trace.event("the faults of round %d are over", round);
       isAtRest = convergence.await();
     }

@@ -50,6 +50,7 @@ public final class GroupHistory {
   private final Map<String, Replica> latestReplicas = new HashMap<>();
   private final Map<PeerId, Long> lastAppendedIndexes = new HashMap<>();
   private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
+  private final Map<Node, Long> closedNanos = new HashMap<>();
   private long committedIndex;
   private Replica leader;
   private long leaderTerm;
@@ -126,6 +127,11 @@ public final class GroupHistory {
     return replica != null && replica.appliedSentNanos > nanos;
   }
 
+  /** Whether the node has given up a replica after this moment, as it does when the map says so. */
+  public boolean hasClosedSince(Node node, long nanos) {
+    return closedNanos.getOrDefault(node, 0L) > nanos;
+  }
+
   long leaderTerm() {
     return leaderTerm;
   }
@@ -151,6 +157,7 @@ public final class GroupHistory {
   /** A voter that closes while its process lives is still counted on: that is not our doing. */
   void closed(Replica replica) {
     running.remove(replica);
+    closedNanos.put(replica.node, Clock.nowNanos());
     if (!voters.all().contains(replica.peer)) {
       letInNanos.remove(replica.peer);
       if (running.stream().noneMatch(other -> other.node.equals(replica.node))) {

@@ -42,6 +42,11 @@ public final class Observer {
     return List.copyOf(groups.values());
   }
 
+  /** The groups of which the node's disk holds a replica, or a map that gives it one. */
+  public List<GroupHistory> groupsKnownTo(Node node) {
+    return groups().stream().filter(it -> it.isHeldBy(node) || map.names(it.id, node)).toList();
+  }
+
   public MapHistory map() {
     return map;
   }

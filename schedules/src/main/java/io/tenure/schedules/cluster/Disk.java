@@ -44,8 +44,9 @@ public final class Disk {
   }
 
   /** The node may be running, since none of its threads moves meanwhile. */
-  public void backUp() {
+  public Backup backUp() {
     backups.add(new Backup(copyOf(folder), Clock.nowNanos()));
+    return backups.getLast();
   }
 
   public void discard(Backup backup) {

@@ -3,12 +3,15 @@ package io.tenure.schedules.fault;
 import io.tenure.schedules.check.GroupHistory;
 import io.tenure.schedules.check.Observer;
 import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Disk.Backup;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Keeps a schedule within what {@code docs/guarantees.md} assumes, and restricts it no further.
@@ -18,33 +21,48 @@ import java.util.Map;
  * that was proposed afterwards, and the first disk has applied such an entry too or no longer
  * votes. The same disk may forget again at once, and so may any that holds nothing of the group.
  *
+ * <p>An old disk also counts for the groups that it held when it was copied. It has forgotten that
+ * its replicas were retired, until its node hears the current map and deletes them again.
+ *
  * <p>The price of P6 is that while a voter is gone for good, another that restarts waits for an
  * operator. A schedule has no such operator, so it restarts no peer of a removed voter.
  */
-final class FaultModel {
+public final class FaultModel {
   /** A request whose answer was lost may still be carried out for so long. */
   private static final Duration REQUEST_LIFETIME = Duration.ofSeconds(30);
 
-  private record Amnesia(Node node, long sinceNanos) {}
+  /** An old disk may revive a replica, with a map that still lists it. An empty one cannot. */
+  private record Amnesia(Node node, long sinceNanos, boolean revivesReplica) {}
 
   private final Cluster cluster;
   private final Observer observer;
   private final DiskRule rule;
   private final Map<GroupHistory, Amnesia> latestAmnesias = new HashMap<>();
+  private final Map<Backup, List<GroupHistory>> groupsInBackups = new HashMap<>();
   private final Map<Node, Long> removalAskedNanos = new HashMap<>();
 
-  FaultModel(Cluster cluster, Observer observer, DiskRule rule) {
+  public FaultModel(Cluster cluster, Observer observer, DiskRule rule) {
     this.cluster = cluster;
     this.observer = observer;
     this.rule = rule;
   }
 
-  boolean mayForget(Node node) {
-    return groupsOn(node).stream().noneMatch(group -> isAtRisk(group, node));
+  void backedUp(Node node, Backup backup) {
+    groupsInBackups.put(backup, observer.groupsKnownTo(node));
   }
 
-  void forgot(Node node) {
-    groupsOn(node).forEach(group -> latestAmnesias.put(group, new Amnesia(node, Clock.nowNanos())));
+  /** Whether the node's disk may go back to this backup, or be emptied if there is none. */
+  boolean mayForget(Node node, Optional<Backup> backup) {
+    return Stream.concat(groupsOn(node).stream(), groupsIn(backup).stream())
+        .noneMatch(group -> isAtRisk(group, node));
+  }
+
+  void forgot(Node node, Optional<Backup> backup) {
+    long nowNanos = Clock.nowNanos();
+    latestAmnesias.replaceAll(
+        (_, it) -> it.node.equals(node) ? new Amnesia(node, it.sinceNanos, false) : it);
+    groupsOn(node).forEach(group -> latestAmnesias.put(group, new Amnesia(node, nowNanos, false)));
+    groupsIn(backup).forEach(group -> latestAmnesias.put(group, new Amnesia(node, nowNanos, true)));
     observer.diskReplaced(node);
   }
 
@@ -57,7 +75,7 @@ final class FaultModel {
 
   /** Removal is for good, so it counts as a disk that forgets everything. */
   boolean mayRemove(Node node) {
-    return mayForget(node)
+    return mayForget(node, Optional.empty())
         && groupsOn(node).stream()
             .allMatch(
                 group ->
@@ -89,11 +107,19 @@ final class FaultModel {
     if (rule == DiskRule.NONE || latest == null || latest.node.equals(next)) {
       return false;
     }
-    boolean isRefilled =
-        !group.votingNodes().contains(latest.node.id())
-            || group.hasCaughtUpSince(latest.node, latest.sinceNanos);
-    return !group.hasCommittedSince(latest.sinceNanos)
-        || (rule == DiskRule.REFILLED && !isRefilled);
+    if (!group.hasCommittedSince(latest.sinceNanos)) {
+      return true;
+    }
+    if (group.hasCaughtUpSince(latest.node, latest.sinceNanos)) {
+      return false;
+    }
+    return group.votingNodes().contains(latest.node.id())
+        ? rule == DiskRule.REFILLED
+        : latest.revivesReplica && !group.hasClosedSince(latest.node, latest.sinceNanos);
+  }
+
+  private List<GroupHistory> groupsIn(Optional<Backup> backup) {
+    return backup.map(groupsInBackups::get).orElse(List.of());
   }
 
   private List<GroupHistory> groupsOn(Node node) {

@@ -53,8 +53,9 @@ public final class Nemesis {
       Workload workload,
       Trace trace,
       RandomGenerator random,
-      Rules rules) {
-    var model = new FaultModel(cluster, observer, rules.diskRule());
+      Rules rules,
+      FaultModel model) {
+
     var dice = new Dice(random);
     FaultMix mix = FaultMix.draw(dice, rules);
     this.stage = new Stage(cluster, observer, trace, dice, mix, model, LENGTH);

@@ -30,12 +30,12 @@ record ProcessFaults(Stage stage, Aim aim) {
   }
 
   void emptyDisk() {
-    victim(this::mayLoseDisk).ifPresent(node -> replaceDisk(node, () -> empty(node)));
+    victim(this::mayLoseDisk).ifPresent(node -> replaceDisk(node, Optional.empty()));
   }
 
   void oldDisk() {
     victim(node -> mayLoseDisk(node) && !node.disk().backups().isEmpty())
-        .ifPresent(node -> replaceDisk(node, () -> rollBack(node)));
+        .ifPresent(node -> replaceDisk(node, Optional.of(stage.dice.anyOf(node.disk().backups()))));
   }
 
   /** Copies every node's folder now and then, and keeps a few copies of various ages. */
@@ -46,7 +46,7 @@ record ProcessFaults(Stage stage, Aim aim) {
         if (disk.backups().size() == MOST_BACKUPS) {
           disk.discard(stage.dice.anyOf(disk.backups()));
         }
-        disk.backUp();
+        stage.model.backedUp(node, disk.backUp());
       }
       stage.sleep(stage.dice.upTo(Duration.ofSeconds(30)));
     }
@@ -91,8 +91,8 @@ record ProcessFaults(Stage stage, Aim aim) {
     restartLater(List.of(node));
   }
 
-  private void replaceDisk(Node node, Runnable change) {
-    if (!stage.model.mayForget(node)) {
+  private void replaceDisk(Node node, Optional<Disk.Backup> backup) {
+    if (!stage.model.mayForget(node, backup)) {
       trace().count(RarePath.DISK_FAULT_BEYOND_THE_MODEL_SKIPPED);
       return;
     }
@@ -103,8 +103,8 @@ record ProcessFaults(Stage stage, Aim aim) {
     if (wasRunning) {
       kill(node);
     }
-    change.run();
-    stage.model.forgot(node);
+    backup.ifPresentOrElse(old -> rollBack(node, old), () -> empty(node));
+    stage.model.forgot(node, backup);
     if (wasRunning) {
       restartLater(List.of(node));
     }
@@ -116,8 +116,7 @@ record ProcessFaults(Stage stage, Aim aim) {
     node.disk().wipe();
   }
 
-  private void rollBack(Node node) {
-    Disk.Backup backup = stage.dice.anyOf(node.disk().backups());
+  private void rollBack(Node node, Disk.Backup backup) {
     trace().fault("%s's disk is rolled back to %s s", node, Trace.seconds(backup.takenNanos()));
     trace().count(RarePath.DISK_ROLLED_BACK);
     node.disk().restore(backup);
