@@ -39,6 +39,9 @@ public final class GroupHistory {
   /** The nodes whose disks hold a replica, whether or not they run. */
   final Set<String> holders = new LinkedHashSet<>();
 
+  /** When a leader last asked a peer to take over. */
+  long handOverNanos;
+
   private final Trace trace;
   private final Map<Long, Entry> log = new HashMap<>();
   private final NavigableMap<Long, Long> digests = new TreeMap<>(Map.of(0L, 0L));
@@ -47,8 +50,10 @@ public final class GroupHistory {
   private final Map<String, Replica> latestReplicas = new HashMap<>();
   private final Map<PeerId, Long> lastAppendedIndexes = new HashMap<>();
   private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
+  private final Map<Node, Long> closedNanos = new HashMap<>();
   private long committedIndex;
   private Replica leader;
+  private long leaderTerm;
 
   GroupHistory(int id, Trace trace) {
     this.id = id;
@@ -116,6 +121,25 @@ public final class GroupHistory {
         .orElse(Clock.nowNanos());
   }
 
+  /** Whether a replica on the node has applied something that was sent after this moment. */
+  public boolean hasCaughtUpSince(Node node, long nanos) {
+    Replica replica = latestReplicas.get(node.id());
+    return replica != null && replica.appliedSentNanos > nanos;
+  }
+
+  /** Whether the node has given up a replica after this moment, as it does when the map says so. */
+  public boolean hasClosedSince(Node node, long nanos) {
+    return closedNanos.getOrDefault(node, 0L) > nanos;
+  }
+
+  long leaderTerm() {
+    return leaderTerm;
+  }
+
+  boolean hasLeaderRunning() {
+    return running.contains(leader);
+  }
+
   boolean hasRetired(PeerId peer) {
     return everVoters.contains(peer.getIp()) && !voters.all().contains(peer);
   }
@@ -133,6 +157,7 @@ public final class GroupHistory {
   /** A voter that closes while its process lives is still counted on: that is not our doing. */
   void closed(Replica replica) {
     running.remove(replica);
+    closedNanos.put(replica.node, Clock.nowNanos());
     if (!voters.all().contains(replica.peer)) {
       letInNanos.remove(replica.peer);
       if (running.stream().noneMatch(other -> other.node.equals(replica.node))) {
@@ -161,6 +186,7 @@ public final class GroupHistory {
       trace.count(RarePath.ELECTED_IN_JOINT_CONFIGURATION);
     }
     leader = replica;
+    leaderTerm = replica.term();
     String other = leaders.putIfAbsent(replica.term(), replica.toString());
     if (other != null) {
       violated(
@@ -258,6 +284,9 @@ public final class GroupHistory {
 
   private void countMove(List<PeerId> before) {
     changesOfVoters.add(committedIndex);
+    if (mostChangesMissed() > 1) {
+      trace.count(RarePath.VOTER_MISSED_TWO_MOVES);
+    }
     trace.count(RarePath.VOTERS_CHANGED);
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
