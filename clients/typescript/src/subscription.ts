@@ -23,6 +23,10 @@ export interface SubscribeOptions<Event> {
    * state here. Without this handler, a reset ends the subscription with an error.
    */
   onReset?(seq: number): void;
+  /** The object has sent this to this socket in particular. It is not kept, and may be lost. */
+  onMessage?(data: any): void;
+  /** For the object's `onConnect`. They travel in the URL. */
+  parameters?: Record<string, string>;
   /** Giving this handler makes the subscription a viewer, which the other viewers see. */
   onPresence?(presence: Presence): void;
   /** Gets the edge's URL whenever a connection is made, and null whenever it is lost. */
@@ -31,8 +35,8 @@ export interface SubscribeOptions<Event> {
 
 export interface Subscription {
   /**
-   * Resolves after `close`. It rejects with a `RefusedError` if the cluster refuses the
-   * subscription for good, or with whatever a handler threw. Lost connections never end it.
+   * Resolves after `close`. It rejects with a `RefusedError` if the cluster or the object
+   * refuses the subscription for good, or with whatever a handler threw. Lost connections never end it.
    */
   readonly closed: Promise<void>;
   /** Shows the other viewers up to 1 KiB of JSON, such as a cursor. It outlasts reconnections. */
@@ -142,6 +146,9 @@ export class ResumingSubscription<Event> implements Subscription {
 
   #urlAt(edge: string): string {
     const url = new URL(edge.replace(/^http/, "ws") + this.#path);
+    for (const [name, value] of Object.entries(this.#options.parameters ?? {})) {
+      url.searchParams.set(name, value);
+    }
     if (this.#lastSeq !== undefined) {
       url.searchParams.set("after", String(this.#lastSeq));
     }
@@ -171,6 +178,11 @@ export class ResumingSubscription<Event> implements Subscription {
           throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);
         }
         break;
+      case "message":
+        this.#options.onMessage?.(frame.data);
+        break;
+      case "refused":
+        throw new RefusedError(frame.error);
       case "presence":
         this.#options.onPresence?.({ id: this.#live!.id, count: frame.count, peers: frame.peers });
         break;

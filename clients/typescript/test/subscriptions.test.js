@@ -100,3 +100,24 @@ test("a token expires, and the subscription resumes at the same edge with a new 
 
   assert.deepEqual(offers, [["tenure", "bearer.t2"]]);
 });
+
+test("an object's messages are delivered, and its refusal ends the subscription", async (t) => {
+  const error = { code: "rejected", detail: "goodbye", rejection: { code: "kicked", data: null } };
+  const edge = await socketEdge(t, (send, socket) => {
+    [hello(0), { t: "message", data: "psst" }, { t: "refused", error }].forEach(send);
+    socket.close(4409);
+  });
+  const seen = [];
+
+  const subscription = chatAt([edge.url]).subscribe({
+    parameters: { name: "a&b" },
+    onMessage: (data) => seen.push(data),
+  });
+
+  await assert.rejects(subscription.closed, (e) => e.problem.rejection.code === "kicked");
+  assert.deepEqual(seen, ["psst"]);
+  assert.deepEqual(
+    edge.urls.map((url) => url.split("?")[1]),
+    ["name=a%26b"],
+  );
+});

@@ -2,6 +2,8 @@ package io.tenure.api;
 
 import io.tenure.api.spi.ObjectContext;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -114,6 +116,41 @@ public abstract class DurableObject {
    */
   protected final void deleteObject() {
     context.deleteObject();
+  }
+
+  /**
+   * Override this to decide who may open a socket, and throw {@link Rejected} to refuse one. It
+   * runs as an ordinary turn, once for each socket, before that gets any event or makes any call.
+   */
+  protected void onConnect(Connection connection) {}
+
+  /**
+   * The id of the socket on which the present call came, if it came on one. A {@link ReadOnly}
+   * method may not ask, because one run of it may answer many sockets.
+   */
+  protected final Optional<String> callingSocket() {
+    return context.callingSocket();
+  }
+
+  /**
+   * Sends {@code data}, as JSON, to one socket once the turn is saved. Unlike an event it is not
+   * kept, and a failover may lose it. A socket that has gone is passed over.
+   */
+  protected final void sendTo(String socket, Object data) {
+    context.sendTo(List.of(socket), data);
+  }
+
+  /** The same, to several. */
+  protected final void sendTo(Collection<String> sockets, Object data) {
+    context.sendTo(sockets, data);
+  }
+
+  /**
+   * Closes a socket once the turn is saved. Its client is told the code and the reason, as for a
+   * {@link Rejected}. Like a message, this may be lost in a failover.
+   */
+  protected final void closeSocket(String socket, String code, String reason) {
+    context.closeSocket(socket, new Rejected(code, Objects.requireNonNull(reason, "reason")));
   }
 
   /** Declares a cell of the initial value's class, which must not be generic. */

@@ -1,6 +1,7 @@
 package io.tenure.junit;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ final class MemoryState implements TurnState {
   /** What each key that the turn has changed held before; null if it held nothing. */
   private final Map<ByteString, ByteString> undo = new HashMap<>();
 
+  /** What the running turn has for particular sockets. */
+  private final List<SocketOutput> socketOutputs = new ArrayList<>();
+
   private int committedEvents;
 
   MemoryState copy() {
@@ -32,12 +36,18 @@ final class MemoryState implements TurnState {
     return List.copyOf(events);
   }
 
+  List<SocketOutput> socketOutputs() {
+    return List.copyOf(socketOutputs);
+  }
+
   void commit() {
+    socketOutputs.clear();
     undo.clear();
     committedEvents = events.size();
   }
 
   void rollBack() {
+    socketOutputs.clear();
     undo.forEach((key, before) -> entries.compute(key, (_, _) -> before));
     undo.clear();
     events.subList(committedEvents, events.size()).clear();
@@ -87,6 +97,11 @@ final class MemoryState implements TurnState {
   public long emit(ByteString json) {
     events.add(json);
     return events.size();
+  }
+
+  @Override
+  public void send(SocketOutput output) {
+    socketOutputs.add(output);
   }
 
   @Override

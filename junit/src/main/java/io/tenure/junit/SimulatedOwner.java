@@ -2,11 +2,13 @@ package io.tenure.junit;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
+import io.tenure.api.Connection;
 import io.tenure.api.Json;
 import io.tenure.api.Presence;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.alarms.AlarmTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,11 @@ final class SimulatedOwner {
   private final Supplier<Optional<Caller>> caller;
   private final List<String> sockets = new ArrayList<>();
   private MemoryState state = new MemoryState();
+  private final List<SocketOutput> socketOutputs = new ArrayList<>();
   private long socketCount;
+
+  /** 0 unless a test is making calls on a socket. */
+  private long callingSocket;
 
   /** Null while the object is not active. */
   private ObjectType.Instance instance;
@@ -49,7 +55,8 @@ final class SimulatedOwner {
       return new Outcome.BadArguments(
           "there is no method '%s'; there are %s".formatted(method, new TreeSet<>(type.methods())));
     }
-    var arguments = new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false, caller);
+    var arguments =
+        new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false, caller, callingSocket);
     if (waking != null) {
       waking.instance.run(method, arguments, waking.state);
       waking = null;
@@ -62,18 +69,63 @@ final class SimulatedOwner {
     return state.events();
   }
 
-  synchronized String connect() {
+  /** Returns the socket's id as the outcome's value, if it is admitted. */
+  synchronized Outcome connect(Map<String, String> parameters) {
     activate();
     String id = "%016x".formatted(++socketCount);
+    if (type.hasConnectHook()) {
+      var json = Json.of(Map.of("connection", new Connection(id, parameters))).toString();
+      var arguments = new Arguments(ByteString.copyFromUtf8(json), false, caller, socketCount);
+      Outcome outcome = runTurn(ObjectType.CONNECT_HOOK, arguments);
+      if (!(outcome instanceof Outcome.Returned)) {
+        return outcome;
+      }
+    }
     sockets.add(id);
     tell(new Presence(false, List.of(id), List.of(), sockets.size()));
-    return id;
+    dropClosedSockets();
+    return new Outcome.Returned(ByteString.copyFromUtf8(id));
+  }
+
+  synchronized boolean isOpen(String socket) {
+    return sockets.contains(socket);
+  }
+
+  synchronized <R> R callOn(String socket, Supplier<R> call) {
+    requireOpen(socket);
+    callingSocket = Long.parseLong(socket, 16);
+    try {
+      return call.get();
+    } finally {
+      callingSocket = 0;
+    }
+  }
+
+  synchronized List<ByteString> messagesTo(String socket) {
+    return socketOutputs.stream()
+        .filter(
+            output -> output instanceof SocketOutput.Message && output.sockets().contains(socket))
+        .map(output -> ((SocketOutput.Message) output).json())
+        .toList();
+  }
+
+  private void dropClosedSockets() {
+    for (SocketOutput output : List.copyOf(socketOutputs)) {
+      if (output instanceof SocketOutput.Close && isOpen(output.sockets().getFirst())) {
+        disconnect(output.sockets().getFirst());
+      }
+    }
+  }
+
+  private void requireOpen(String socket) {
+    if (!isOpen(socket)) {
+      throw new IllegalArgumentException("no socket with the id " + socket + " is open");
+    }
   }
 
   synchronized void disconnect(String id) {
-    if (!sockets.remove(id)) {
-      throw new IllegalArgumentException("no socket with the id " + id + " is open");
-    }
+    requireOpen(id);
+    sockets.remove(id);
     tell(new Presence(false, List.of(), List.of(id), sockets.size()));
   }
 
@@ -139,6 +191,7 @@ final class SimulatedOwner {
     state = new MemoryState();
     instance = null;
     sockets.clear();
+    socketOutputs.clear();
   }
 
   private void activate() {
@@ -170,7 +223,9 @@ final class SimulatedOwner {
     }
     Outcome outcome = instance.run(method, arguments, state);
     if (outcome instanceof Outcome.Returned) {
+      socketOutputs.addAll(state.socketOutputs());
       state.commit();
+      dropClosedSockets();
     } else {
       state.rollBack();
     }

@@ -75,7 +75,41 @@ public final class TestObject<T extends DurableObject> {
 
   /** Opens a socket on the object, tells its {@code onPresence}, and returns the socket's id. */
   public String connect() {
-    return owner.connect();
+    return connect(Map.of());
+  }
+
+  /**
+   * The same, with parameters for {@code onConnect}, which may refuse it with a {@link Rejected}.
+   */
+  public String connect(Map<String, String> parameters) {
+    return valueOf(owner.connect(parameters)).toStringUtf8();
+  }
+
+  /** Makes a call on a socket, as in {@code callOn(socket, () -> room.call(Room::leave))}. */
+  public <R> R callOn(String socketId, Supplier<R> call) {
+    return owner.callOn(socketId, call);
+  }
+
+  /** The same, for a call that returns nothing. */
+  public void callOn(String socketId, Runnable call) {
+    owner.callOn(
+        socketId,
+        () -> {
+          call.run();
+          return null;
+        });
+  }
+
+  /** All that the object has sent to this socket with {@code sendTo}, oldest first. */
+  public <M> List<M> messages(String socketId, Class<M> messageType) {
+    return owner.messagesTo(socketId).stream()
+        .map(json -> this.<M>decode(json, messageType))
+        .toList();
+  }
+
+  /** False once the test or the object has closed the socket. */
+  public boolean isOpen(String socketId) {
+    return owner.isOpen(socketId);
   }
 
   /** Closes the socket, and tells the object's {@code onPresence}. */
@@ -142,7 +176,11 @@ public final class TestObject<T extends DurableObject> {
   }
 
   private ByteString run(String method, Map<String, ?> arguments) {
-    return switch (owner.call(method, JsonMapping.VALUES.writeValueAsString(arguments))) {
+    return valueOf(owner.call(method, JsonMapping.VALUES.writeValueAsString(arguments)));
+  }
+
+  private static ByteString valueOf(Outcome outcome) {
+    return switch (outcome) {
       case Outcome.Returned returned -> returned.json();
       case Outcome.Rejected(String detail, String code, String data) ->
           throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));

@@ -36,9 +36,6 @@ public record Invocation(
     this(object, method, arguments, fromQuery, key, home, quorum, CallerInfo.getDefaultInstance());
   }
 
-  /** Only {@link #delete} may use it: a client that may call an object may not also delete it. */
-  public static final String DELETE_METHOD = Methods.DELETE;
-
   /** Runs no code: it creates the object if need be, and learns the number of its last event. */
   public static Invocation join(String object, String home) {
     return new Invocation(object, "", ByteString.EMPTY, false, "", home, false);
@@ -46,7 +43,7 @@ public record Invocation(
 
   /** An operator's deletion of the object. The key may be empty. */
   public static Invocation delete(String object, String key) {
-    return new Invocation(object, DELETE_METHOD, ByteString.EMPTY, false, key, "", false);
+    return new Invocation(object, Methods.DELETE, ByteString.EMPTY, false, key, "", false);
   }
 
   public boolean mayWrite() {

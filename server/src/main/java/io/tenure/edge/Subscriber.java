@@ -1,5 +1,8 @@
 package io.tenure.edge;
 
+import com.google.protobuf.ByteString;
+import io.tenure.wire.CallerInfo;
+
 /** A client's connection to a room. None of these methods may call back into the lane. */
 public interface Subscriber {
   /** The first call, unless it is {@link #refused}. Events follow from the next number. */
@@ -20,6 +23,22 @@ public interface Subscriber {
 
   /** Whether it could take old events now. New ones come regardless. */
   boolean isReady();
+
+  /** Who it is, for an object that admits sockets. */
+  default CallerInfo caller() {
+    return CallerInfo.getDefaultInstance();
+  }
+
+  /** A JSON object of strings, for the same. */
+  default ByteString parameters() {
+    return ByteString.copyFromUtf8("{}");
+  }
+
+  /** JSON that the object has sent to this subscriber in particular. */
+  default void message(ByteString json) {}
+
+  /** The object wants it gone. It is to tell its client why, and leave. */
+  default void expelled(Result why) {}
 
   /** Whether it takes part in presence. The answer never changes. */
   default boolean wantsViews() {

@@ -181,7 +181,12 @@ public final class Host implements Receiver {
     if (type == null) {
       return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
     }
-    if (!method.isEmpty() && !type.methods().contains(method) && !method.equals(Methods.DELETE)) {
+    if (method.equals(Methods.DELETE)
+        || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
+      // The edge has decided who may do these. A token that only reads may still open a socket.
+      return null;
+    }
+    if (!method.isEmpty() && !type.methods().contains(method)) {
       return Replies.error(
           Status.UNKNOWN_METHOD,
           "%s has no method '%s'; it has %s"

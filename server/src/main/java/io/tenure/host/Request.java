@@ -83,7 +83,7 @@ public final class Request {
   public Arguments arguments() {
     return alarm != null
         ? alarm.arguments()
-        : new Arguments(call.getArguments(), call.getFromQuery(), this::caller);
+        : new Arguments(call.getArguments(), call.getFromQuery(), this::caller, call.getSocket());
   }
 
   private Optional<Caller> caller() {

@@ -13,10 +13,12 @@ import tools.jackson.core.JsonParser;
  * @param fromQuery whether they came from a URL's query, where every value is a string that still
  *     has to be read as its parameter's type
  * @param caller is asked only if the object's code wants to know, since that parses the claims
+ * @param socket the id of the socket that made the call, or 0
  */
-public record Arguments(ByteString json, boolean fromQuery, Supplier<Optional<Caller>> caller) {
+public record Arguments(
+    ByteString json, boolean fromQuery, Supplier<Optional<Caller>> caller, long socket) {
   public Arguments(ByteString json, boolean fromQuery) {
-    this(json, fromQuery, Optional::empty);
+    this(json, fromQuery, Optional::empty, 0);
   }
 
   /** Whoever reads arguments needs the same limits, or would take sound ones for malformed. */

@@ -11,11 +11,18 @@ public interface ObjectType {
   /** The same, with an {@code Alarm} named "alarm". */
   String ALARM_HOOK = "onAlarm(Alarm)";
 
+  /** The same, with a {@code Connection} named "connection". */
+  String CONNECT_HOOK = "onConnect(Connection)";
+
   Set<String> methods();
 
   Set<String> readOnlyMethods();
 
   boolean hasPresenceHook();
+
+  default boolean hasConnectHook() {
+    return false;
+  }
 
   default boolean hasAlarmHook() {
     return false;

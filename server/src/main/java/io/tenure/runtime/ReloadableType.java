@@ -41,6 +41,11 @@ final class ReloadableType implements ObjectType {
   }
 
   @Override
+  public boolean hasConnectHook() {
+    return present.hasConnectHook();
+  }
+
+  @Override
   public boolean hasAlarmHook() {
     return present.hasAlarmHook();
   }

@@ -32,6 +32,8 @@ public interface TurnState {
   /** Adds an event for the object's subscribers, and returns its number. */
   long emit(ByteString json);
 
+  void send(SocketOutput output);
+
   /** The number of the object's latest event, or 0. */
   long lastEvent();
 

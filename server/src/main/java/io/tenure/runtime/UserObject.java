@@ -4,6 +4,7 @@ import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
+import io.tenure.api.Rejected;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.binding.JsonEncoder;
@@ -14,7 +15,10 @@ import io.tenure.runtime.loading.JarLoader;
 import java.lang.reflect.Type;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -179,6 +183,28 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   @Override
   public void deleteObject() {
     state().deleteObject();
+  }
+
+  @Override
+  public Optional<String> callingSocket() {
+    if (!state().isWritable()) {
+      throw new Violation(
+          "a constructor or a @ReadOnly method may serve many sockets, and so may not ask which");
+    }
+    long socket = running.socket();
+    return socket == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(socket));
+  }
+
+  @Override
+  public void sendTo(Collection<String> sockets, Object data) {
+    state().send(new SocketOutput.Message(List.copyOf(sockets), JsonEncoder.MESSAGES.encode(data)));
+  }
+
+  @Override
+  public void closeSocket(String socket, Rejected why) {
+    var rejected =
+        new Outcome.Rejected(Limits.shorten(why.getMessage()), why.code().orElse(""), "null");
+    state().send(new SocketOutput.Close(List.of(socket), rejected));
   }
 
   /** The maker of this object's fields, which may be used only while it is constructed. */

@@ -38,12 +38,12 @@ final class UserType implements ObjectType {
     methodNames = Set.copyOf(methods.keySet());
     readOnlyNames =
         methodNames.stream().filter(m -> methods.get(m).readOnly()).collect(toUnmodifiableSet());
-    if (Signatures.overrides(type, Signatures.PRESENCE_HOOK)) {
-      methods.put(PRESENCE_HOOK, new UserMethod(name, type, Signatures.PRESENCE_HOOK));
-    }
-    if (Signatures.overrides(type, Signatures.ALARM_HOOK)) {
-      methods.put(ALARM_HOOK, new UserMethod(name, type, Signatures.ALARM_HOOK));
-    }
+    Signatures.HOOKS.forEach(
+        (hookName, hook) -> {
+          if (Signatures.overrides(type, hook)) {
+            methods.put(hookName, new UserMethod(name, type, hook));
+          }
+        });
   }
 
   @Override
@@ -59,6 +59,11 @@ final class UserType implements ObjectType {
   @Override
   public boolean hasPresenceHook() {
     return methods.containsKey(PRESENCE_HOOK);
+  }
+
+  @Override
+  public boolean hasConnectHook() {
+    return methods.containsKey(CONNECT_HOOK);
   }
 
   @Override

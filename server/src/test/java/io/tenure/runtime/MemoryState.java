@@ -60,6 +60,9 @@ class MemoryState implements TurnState {
   }
 
   @Override
+  public void send(SocketOutput output) {}
+
+  @Override
   public long lastEvent() {
     return events.size();
   }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.edge.Code;
-import io.tenure.edge.Invocation;
 import io.tenure.edge.ObjectLister.Page;
 import io.tenure.edge.Result;
 import io.tenure.simulation.Shelf.Receipt;
+import io.tenure.wire.Methods;
 import io.tenure.wire.WakeUp;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -112,7 +112,7 @@ class LifeCycleTest {
     Result first = bench.await(X, "put", Map.of("id", "a"), "key");
     bench.call(X, "remind", Map.of());
 
-    bench.call(X, Invocation.DELETE_METHOD, Map.of());
+    bench.call(X, Methods.DELETE, Map.of());
     List<Object> sent = new ArrayList<>();
     bench.cluster.network.tap = sent::add;
     bench.world.runFor(200_000);

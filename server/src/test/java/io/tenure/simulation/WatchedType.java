@@ -25,6 +25,11 @@ record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectTy
   }
 
   @Override
+  public boolean hasConnectHook() {
+    return type.hasConnectHook();
+  }
+
+  @Override
   public boolean hasAlarmHook() {
     return type.hasAlarmHook();
   }

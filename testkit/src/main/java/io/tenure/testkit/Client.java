@@ -88,7 +88,7 @@ public record Client(URI url) {
     return openAt(object.path() + "?presence");
   }
 
-  private Socket openAt(String path) {
+  public Socket openAt(String path) {
     return Socket.open(socketBuilder(), socketUrl(path));
   }
 

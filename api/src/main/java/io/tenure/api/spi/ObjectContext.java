@@ -4,8 +4,10 @@ import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
+import io.tenure.api.Rejected;
 import java.lang.reflect.Type;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -43,6 +45,12 @@ public interface ObjectContext {
   long lastEvent();
 
   void deleteObject();
+
+  Optional<String> callingSocket();
+
+  void sendTo(Collection<String> sockets, Object data);
+
+  void closeSocket(String socket, Rejected why);
 
   void setAlarm(String name, Instant time);
 

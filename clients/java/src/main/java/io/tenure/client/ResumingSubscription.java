@@ -5,13 +5,14 @@ import java.net.URI;
 import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
 /** Opens one socket after another, each starting after the last event that was delivered. */
 final class ResumingSubscription<E> implements Subscription {
-  private record Frame(String t, Long seq, Json data) {}
+  private record Frame(String t, Long seq, Json data, Json error) {}
 
   private final Caller caller;
   private final String path;
@@ -90,7 +91,9 @@ final class ResumingSubscription<E> implements Subscription {
 
   /** Delivers events until the connection is lost, and returns how long it lasted. */
   private Duration follow(URI edge, FrameReader reader) throws InterruptedException {
-    String query = lastSeq.isPresent() ? "?after=" + lastSeq.getAsLong() : "";
+    var parameters = new LinkedHashMap<String, Object>(subscriber.parameters());
+    lastSeq.ifPresent(seq -> parameters.put("after", seq));
+    String query = Encoding.asQuery(parameters);
     CompletableFuture<WebSocket> opening = caller.transport.openSocket(edge, path + query, reader);
     try {
       WebSocket socket = opening.get();
@@ -134,6 +137,8 @@ final class ResumingSubscription<E> implements Subscription {
         lastSeq = OptionalLong.of(frame.seq);
         subscriber.onReset(frame.seq);
       }
+      case "message" -> subscriber.onMessage(frame.data);
+      case "refused" -> throw new RefusedException(Problem.in(409, frame.error.toString()));
       default -> {}
     }
   }

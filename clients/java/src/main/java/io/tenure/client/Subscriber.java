@@ -1,6 +1,8 @@
 package io.tenure.client;
 
+import io.tenure.api.Json;
 import java.net.URI;
+import java.util.Map;
 
 /**
  * Receives an object's events. Its methods are called one at a time, on the subscription's own
@@ -16,6 +18,14 @@ public interface Subscriber<E> {
    */
   default void onReset(long seq) {
     throw new IllegalStateException("events up to " + seq + " were missed; override onReset");
+  }
+
+  /** The object has sent this to this socket in particular. It is not kept, and may be lost. */
+  default void onMessage(Json data) {}
+
+  /** What the object's {@code onConnect} is given, at each connection. They travel in the URL. */
+  default Map<String, String> parameters() {
+    return Map.of();
   }
 
   /** A connection was made, for the first time or again. Events follow from {@code seq + 1}. */

@@ -35,6 +35,12 @@ final class Frames {
     return SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, NOTHING);
   }
 
+  static final String MESSAGE_START = "{\"t\":\"message\",\"data\":";
+
+  static ByteBuffer refused(Result why) {
+    return SocketWriter.frame("{\"t\":\"refused\",\"error\":", Responses.problem(why));
+  }
+
   static ByteBuffer pong() {
     return SocketWriter.frame("{\"t\":\"pong\"", NOTHING);
   }

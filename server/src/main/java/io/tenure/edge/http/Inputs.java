@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.edge.Code;
-import io.tenure.edge.Invocation;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,9 +39,10 @@ final class Inputs {
   }
 
   static String method(String method) throws Refusal {
+    // A parenthesis marks a call that only the edge may make, such as a deletion.
     // JSON can spell a lone surrogate, which no link can carry.
     if (method.isEmpty()
-        || method.equals(Invocation.DELETE_METHOD)
+        || method.indexOf('(') >= 0
         || method.length() > MAX_NAME_BYTES
         || (!isPlain(method) && !UTF_8.newEncoder().canEncode(method))) {
       throw new Refusal(Code.UNKNOWN_METHOD, "there is no such method");
@@ -109,6 +109,13 @@ final class Inputs {
     return query.isEmpty()
         ? ByteString.EMPTY
         : UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(parameters(query)));
+  }
+
+  /** The parameters of a socket's URL that are meant for its object, as a JSON object. */
+  static ByteString socketParameters(String query) throws Refusal {
+    Map<String, String> parameters = parameters(query);
+    parameters.keySet().removeAll(Set.of("after", "presence", "access_token"));
+    return UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(parameters));
   }
 
   static Map<String, String> parameters(String query) throws Refusal {

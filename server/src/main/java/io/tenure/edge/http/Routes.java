@@ -157,6 +157,7 @@ final class Routes {
     if (segments.length == 2) {
       OptionalLong after = Inputs.after(query);
       var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
+      socket.setParameters(Inputs.socketParameters(query));
       socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
       socket.seated(edge.join(object, home, after, socket));
       return;

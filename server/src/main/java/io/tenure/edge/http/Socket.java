@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -38,9 +39,12 @@ import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
 
-/** One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. */
+/**
+ * One WebSocket. It is upgraded only once it has its seat, so most refusals are plain HTTP errors.
+ */
 final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
@@ -63,6 +67,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
           WebSocketCloseStatus.TRY_AGAIN_LATER.code(),
           "this edge cannot reach the object; resume at another with ?after=");
 
+  private static final WebSocketCloseStatus EXPELLED =
+      new WebSocketCloseStatus(4409, "the object has refused this socket");
+
   private final Channel channel;
   private final Holding holding;
   private final Flusher flusher;
@@ -73,6 +80,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private SocketWriter writer;
   private SocketSession session;
   private RoomMember seat;
+  private ByteString parameters;
+
+  /** Null unless the object has refused or closed this socket. */
+  private Result expulsion;
+
   private int unanswered;
   private long restNanos;
   private boolean isResting;
@@ -118,6 +130,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void joined(long number) {
+    open(() -> write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number)));
+  }
+
+  private void open(Runnable greet) {
     ChannelPipeline pipeline = channel.pipeline();
     if (channel.isActive()) {
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
@@ -135,15 +151,20 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       writer =
           new SocketWriter(
               pipeline.context(WebSocketFrameEncoder.class), flusher, holding, seat::resume);
-      write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number));
+      greet.run();
       session.begin(() -> dismiss(SocketSession.EXPIRED));
     }
     upgrade = null;
     connection = null;
   }
 
+  /** A browser cannot read why an upgrade failed, so the object's own refusal comes as a frame. */
   @Override
   public void refused(Result why) {
+    if (why.code() == Code.REJECTED) {
+      open(() -> expelled(why));
+      return;
+    }
     channel.closeFuture().removeListener(leaveOnClose);
     session.end();
     channel.eventLoop().execute(() -> connection.respond(Responses.of(why)));
@@ -151,14 +172,47 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void event(Event event) {
-    if (session.hasExpired()) {
+    if (!isListening()) {
       return;
     }
     if (event.json.size() <= Holdings.COPIED_BYTES) {
       write(event.encodedBy(Frames::event));
-    } else if (writer != null && !writer.write(Frames.eventStart(event), event.json)) {
+    } else if (!writer.write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
+  }
+
+  void setParameters(ByteString json) {
+    parameters = json;
+  }
+
+  @Override
+  public ByteString parameters() {
+    return parameters;
+  }
+
+  @Override
+  public CallerInfo caller() {
+    return session.caller();
+  }
+
+  @Override
+  public void message(ByteString json) {
+    if (isListening() && !writer.write(Frames.MESSAGE_START, json)) {
+      writer.closeAsTooSlow();
+    }
+  }
+
+  @Override
+  public void expelled(Result why) {
+    if (writer != null && expulsion == null) {
+      expulsion = why;
+      dismiss(EXPELLED);
+    }
+  }
+
+  private boolean isListening() {
+    return writer != null && expulsion == null && !session.hasExpired();
   }
 
   @Override
@@ -168,10 +222,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void view(View view) {
-    if (session.hasExpired()) {
+    if (!isListening()) {
       return;
     }
-    if (writer != null && !writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
+    if (!writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
       writer.closeAsTooSlow();
     }
   }
@@ -284,6 +338,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private void closeIfDismissed() {
     if (dismissal != null && unanswered == 0) {
+      if (expulsion != null) {
+        write(Frames.refused(expulsion));
+      }
       writer.close(dismissal, dismissal.reasonText());
     }
   }

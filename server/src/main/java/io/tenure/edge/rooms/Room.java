@@ -11,6 +11,7 @@ import io.tenure.edge.routing.Router;
 import io.tenure.wire.Events;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
+import io.tenure.wire.SocketIds;
 import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -36,6 +37,7 @@ public final class Room implements Hosts.Listener {
   private final UnreachableOwnerDetector stranding = new UnreachableOwnerDetector();
   private final Runnable onClose;
   private final Set<RoomMember> joining = new LinkedHashSet<>();
+  private final Membership membership = new Membership(this::seat);
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
 
@@ -55,7 +57,8 @@ public final class Room implements Hosts.Listener {
   }
 
   public RoomMember join(Subscriber subscriber, String home, OptionalLong after) {
-    var seat = new RoomMember(this, router.context.random().nextLong(), subscriber, home, after);
+    long id = SocketIds.create(router.context.address(), router.context.random().nextLong());
+    var seat = new RoomMember(this, id, subscriber, home, after);
     joining.add(seat);
     // Not within this call, so that the caller has its seat before it hears anything.
     router.context.loop().execute(this::proceed);
@@ -64,6 +67,7 @@ public final class Room implements Hosts.Listener {
 
   void leave(RoomMember seat) {
     joining.remove(seat);
+    membership.remove(seat);
     feed.remove(seat);
     edgePresence.remove(seat);
     proceed();
@@ -132,14 +136,22 @@ public final class Room implements Hosts.Listener {
       calls.subscribed(subscription, reply.getReadOnlyMethodsList());
     }
     feed.reached(route.shard(), reply.getLastEvent());
-    joiners.forEach(feed::add);
-    joiners.forEach(edgePresence::add);
+    joiners.forEach(joiner -> membership.add(joiner, reply.getAdmitsSockets()));
     feed.catchUp();
     asking = false;
     if (reply.getSubscribed() && router.rosters.hasEnded(route)) {
       lost(false);
     } else {
       proceed();
+    }
+  }
+
+  private void seat(RoomMember member) {
+    feed.add(member);
+    edgePresence.add(member);
+    if (!asking) {
+      // Those who join together are caught up together, once all are seated.
+      feed.catchUp();
     }
   }
 
@@ -158,6 +170,10 @@ public final class Room implements Hosts.Listener {
 
   @Override
   public void events(Events events) {
+    if (events.getDirectCount() > 0) {
+      events.getDirectList().forEach(membership::deliver);
+      return;
+    }
     feed.publish(events);
     pace.delivered(
             events.getDataCount(),

@@ -6,7 +6,7 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.wire.CallerInfo;
-import java.util.HexFormat;
+import io.tenure.wire.SocketIds;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -27,7 +27,7 @@ public final class RoomMember {
   Invocation gatheringRead;
 
   private final Room room;
-  private final long id;
+  final long id;
 
   RoomMember(Room room, long id, Subscriber subscriber, String home, OptionalLong after) {
     this.room = room;
@@ -39,7 +39,7 @@ public final class RoomMember {
 
   /** How others in the room, and the object, know it. */
   public String id() {
-    return HexFormat.of().toHexDigits(id);
+    return SocketIds.format(id);
   }
 
   /** Replaces the JSON that views show for it. */

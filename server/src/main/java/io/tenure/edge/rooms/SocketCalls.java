@@ -141,7 +141,8 @@ final class SocketCalls {
       Order.Builder order =
           Order.newBuilder().setSubscription(subscription.id()).setNumber(++lastOrder);
       Hint route = subscription.route();
-      sent = router.hosts.send(route, toCall(route.shard()).setOrder(order), this);
+      sent =
+          router.hosts.send(route, toCall(route.shard()).setOrder(order).setSocket(seat.id), this);
     }
 
     @Override

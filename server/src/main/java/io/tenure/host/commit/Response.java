@@ -3,7 +3,9 @@ package io.tenure.host.commit;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.object.Activation;
+import io.tenure.host.rooms.DirectMessages;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.runtime.SocketOutput;
 import io.tenure.wire.Events;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Reply;
@@ -14,6 +16,7 @@ import java.util.List;
  * What one call sends out: its events, to those who were subscribed when it ran, and its reply.
  *
  * @param events null if there are none
+ * @param direct what it has for particular sockets
  * @param commitBytes the size of its commit, or 0 if it changed nothing
  */
 public record Response(
@@ -21,6 +24,7 @@ public record Response(
     Reply.Builder reply,
     Activation activation,
     Events events,
+    List<SocketOutput> direct,
     List<Subscriptions.Id> subscribers,
     int commitBytes)
     implements OutputGate.Output {
@@ -28,7 +32,8 @@ public record Response(
   @Override
   public int bytes() {
     // A commit holds the same events, and under a key the same result.
-    return Math.max(commitBytes, reply.getValue().size());
+    return Math.max(commitBytes, reply.getValue().size())
+        + (direct.isEmpty() ? 0 : DirectMessages.bytesOf(direct));
   }
 
   @Override
@@ -39,6 +44,9 @@ public record Response(
         outbox.send(
             subscriber.edge(), events.toBuilder().setSubscription(subscriber.number()).build());
       }
+    }
+    if (!direct.isEmpty()) {
+      DirectMessages.send(direct, subscribers, outbox);
     }
     // Storage paces whatever is committed. Nothing paces reads and repeats, so they may be refused.
     request.reply(commitBytes > 0 ? reply : Replies.ifRoom(reply, outbox, request.edge));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.state.CachedRange;
 import io.tenure.host.state.StateCache;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
@@ -38,6 +39,7 @@ public final class Turn implements TurnState {
   private StateCache cache;
 
   private List<KeyRange> clears = List.of();
+  private List<SocketOutput> socketOutputs = List.of();
   private boolean deletesObject;
   private Load missing;
   private boolean calledOff;
@@ -152,7 +154,17 @@ public final class Turn implements TurnState {
     deletesObject = true;
   }
 
-  /** Adds all that the turn has done. */
+  @Override
+  public void send(SocketOutput output) {
+    socketOutputs = socketOutputs.isEmpty() ? new ArrayList<>() : socketOutputs;
+    socketOutputs.add(output);
+  }
+
+  List<SocketOutput> socketOutputs() {
+    return socketOutputs;
+  }
+
+  /** Adds all that the turn has done to the object. */
   public void addTo(Commit.Builder commit) {
     commit.addAllWrites(writes.values()).addAllEvents(events);
     if (deletesObject || !clears.isEmpty()) {

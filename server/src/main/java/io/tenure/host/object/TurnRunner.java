@@ -10,6 +10,7 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
@@ -20,6 +21,7 @@ import io.tenure.wire.Methods;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -91,7 +93,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         Reply.Builder refusal = repeat(request, seen);
         finish(live.nextCommit().setKey(recordOf(request, refusal)), refusal);
       } else if (seen.hasRecord() || seen.getExpired()) {
-        respond(repeat(request, seen), null, 0);
+        respond(repeat(request, seen));
       } else if (request.isJoin()) {
         join(request);
       } else if (request.call.getMethod().equals(Methods.DELETE)) {
@@ -183,12 +185,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void join(Request request) {
     Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK).setLastEvent(live.lastEvent());
+    reply.setAdmitsSockets(request.type.hasConnectHook());
     if (request.call.hasSubscribe()) {
       tenancy.shared.subscriptions().start(request, activation);
       reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
       reply.setWantsIds(request.type.hasPresenceHook());
     }
-    respond(reply, null, 0);
+    respond(reply);
   }
 
   /** It runs no code, and so works for an object that is quarantined or cannot read its state. */
@@ -203,7 +206,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Turn look = live.newTurn();
     try {
       if (!request.alarm.choose(look)) {
-        respond(Reply.newBuilder().setStatus(Status.OK), null, 0);
+        respond(Reply.newBuilder().setStatus(Status.OK));
       } else if (request.type.hasAlarmHook()) {
         return true;
       } else {
@@ -344,10 +347,16 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       }
     }
     live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
-    respond(reply, events, commitBytes);
+    boolean returned = outcome instanceof Outcome.Returned;
+    respond(reply, events, returned ? turn.socketOutputs() : List.of(), commitBytes);
   }
 
-  private void respond(Reply.Builder reply, Events events, int commitBytes) {
+  private void respond(Reply.Builder reply) {
+    respond(reply, null, List.of(), 0);
+  }
+
+  private void respond(
+      Reply.Builder reply, Events events, List<SocketOutput> direct, int commitBytes) {
     long nowNanos = tenancy.nanoTime();
     Request request = waiting.served(nowNanos);
     if (eventRate != null && events != null) {
@@ -356,10 +365,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     reply.setTenancy(tenancy.id()).setEpoch(live.epoch).setObjectPressure(waiting.pressure());
     // A later batch that is applied proves, without any clock, that the lease was still ours.
     // A write has such a batch already, and its events must not fall behind those of the next.
-    boolean confirm = request.call.getQuorum() && events == null;
+    boolean confirm = request.call.getQuorum() && events == null && direct.isEmpty();
     long batch = confirm ? tenancy.nextBatch() : live.lastBatch();
     var response =
-        new Response(request, reply, activation, events, activation.subscribers(), commitBytes);
+        new Response(
+            request, reply, activation, events, direct, activation.subscribers(), commitBytes);
     tenancy.shared.outputSizes().record(request, response.bytes());
     tenancy.hold(batch, response);
     waiting.takeExcess(nowNanos).forEach(activation::shed);

@@ -21,6 +21,9 @@ public final class JsonEncoder {
   public static final JsonEncoder EVENTS =
       new JsonEncoder(Object.class, "an event", Limits.VALUE_BYTES);
 
+  public static final JsonEncoder MESSAGES =
+      new JsonEncoder(Object.class, "a message", Limits.VALUE_BYTES);
+
   private final ObjectWriter writer;
   private final String what;
   private final int limitBytes;

@@ -2,6 +2,7 @@ package io.tenure.runtime.fields;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class GuardedState implements TurnState {
     writable = true;
   }
 
-  boolean isWritable() {
+  public boolean isWritable() {
     return writable;
   }
 
@@ -103,6 +104,17 @@ public final class GuardedState implements TurnState {
     admitWrite(json.size());
     try {
       return state.emit(json);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public void send(SocketOutput output) {
+    admitWrite(output instanceof SocketOutput.Message message ? message.json().size() : 0);
+    output.sockets().forEach(socket -> admitWrite(socket.length()));
+    try {
+      state.send(output);
     } catch (Error e) {
       throw remember(e);
     }

@@ -2,6 +2,7 @@ package io.tenure.runtime.loading;
 
 import io.tenure.api.DurableObject;
 import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.ObjectType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.Attributes;
@@ -23,8 +24,12 @@ import java.util.stream.Stream;
 
 /** Which methods of a class can be called, and what their parameters are named. */
 public final class Signatures {
-  public static final Method PRESENCE_HOOK = hookNamed("onPresence");
-  public static final Method ALARM_HOOK = hookNamed("onAlarm");
+  /** The methods that a host calls by itself, by the names that it calls them. */
+  public static final Map<String, Method> HOOKS =
+      Map.of(
+          ObjectType.PRESENCE_HOOK, hookNamed("onPresence"),
+          ObjectType.ALARM_HOOK, hookNamed("onAlarm"),
+          ObjectType.CONNECT_HOOK, hookNamed("onConnect"));
 
   private Signatures() {}
 
@@ -47,9 +52,7 @@ public final class Signatures {
     for (Method method : all) {
       if (Modifier.isStatic(method.getModifiers())
           || declaredLike(method, Object.class).isPresent()
-          || declaredLike(method, DurableObject.class)
-              .filter(List.of(PRESENCE_HOOK, ALARM_HOOK)::contains)
-              .isPresent()
+          || declaredLike(method, DurableObject.class).filter(HOOKS::containsValue).isPresent()
           || (method.isBridge() && bridgesToSibling(method, all))) {
         continue;
       }

@@ -4,8 +4,13 @@ import static io.tenure.system.Quillroom.assertEvent;
 import static io.tenure.system.Quillroom.assertHello;
 import static io.tenure.system.Quillroom.assertJson;
 import static io.tenure.system.Quillroom.textArguments;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.api.Json;
+import io.tenure.client.RefusedException;
+import io.tenure.client.Subscriber;
+import io.tenure.client.TenureClient;
 import io.tenure.system.Clusters;
 import io.tenure.system.TestJars;
 import io.tenure.testkit.Client;
@@ -20,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.MethodOrderer;
@@ -36,7 +42,7 @@ class PresenceTest {
 
   PresenceTest() throws IOException {
     Path folder = Clusters.emptyFolder("presence");
-    Path jar = TestJars.write(folder.resolve("lounge.jar"), Map.of(), Lounge.class);
+    Path jar = TestJars.write(folder.resolve("lounge.jar"), Map.of(), Lounge.class, Salon.class);
     cluster = Clusters.startIn(folder, "--app=" + jar, "--node-option=--idle-release=2s");
     edge = cluster.edge("b");
   }
@@ -72,6 +78,76 @@ class PresenceTest {
     try (Socket socket = edge.open(lounge)) {
       socket.call(1, "book", "{\"seat\": 7}");
       assertJson(socket.nextAnswer().at("/error/rejection"), expected);
+    }
+  }
+
+  @Test
+  void objectRefusesASocket_itGetsTheReasonInsteadOfAHello() {
+    try (Socket socket = edge.open(Name.fresh("salon"))) {
+      assertJson(socket.nextInFeed().at("/error/rejection/code"), "\"no_name\"");
+      assertThat(socket.awaitCloseCode()).isEqualTo(4409);
+    }
+    String hook = "onConnect(Connection)";
+    assertThat(edge.send(Name.fresh("salon").post(hook, "")).status()).isEqualTo(404);
+  }
+
+  @Test
+  void socketsOnTwoEdges_areToldApartAndSentToAndClosed() {
+    Name salon = Name.fresh("salon");
+    try (Socket ada = edge.openAt(salon.path() + "?name=ada&after=0");
+        Socket bob = cluster.edge("c").openAt(salon.path() + "?name=bob")) {
+      assertHello(ada, 0);
+      assertHello(bob, 0);
+      JsonNode welcome = ada.nextInFeed();
+      assertJson(welcome.at("/data/given"), "{\"name\": \"ada\"}");
+      JsonNode bobsId = bob.nextInFeed().at("/data/id");
+
+      ada.call(1, "whisper", "{\"to\": %s}".formatted(bobsId));
+      assertJson(
+          bob.nextInFeed(), "{\"t\": \"message\", \"data\": %s}".formatted(welcome.at("/data/id")));
+      bob.call(1, "kick", "{\"socket\": %s}".formatted(bobsId));
+
+      assertJson(bob.nextAnswer().path("value"), "\"done\"");
+      assertJson(bob.nextInFeed().at("/error/rejection/code"), "\"kicked\"");
+      assertThat(bob.awaitCloseCode()).isEqualTo(4409);
+      assertThat(ada.isOpen()).isTrue();
+    }
+  }
+
+  @Test
+  void javaClient_givesParametersAndHearsMessagesAndRefusals() {
+    Name salon = Name.fresh("salon");
+    var welcome = new CompletableFuture<Json>();
+    try (var client = TenureClient.of(edge.url().toString())) {
+      var object = client.object(salon.type(), salon.name());
+      var subscription =
+          object.subscribe(
+              Json.class,
+              new Subscriber<Json>() {
+                @Override
+                public void onEvent(Json data, long seq) {}
+
+                @Override
+                public Map<String, String> parameters() {
+                  return Map.of("name", "a&b");
+                }
+
+                @Override
+                public void onMessage(Json data) {
+                  welcome.complete(data);
+                }
+              });
+      Map<?, ?> told = welcome.orTimeout(90, SECONDS).join().as(Map.class);
+      assertThat(told.get("given")).isEqualTo(Map.of("name", "a&b"));
+
+      edge.insist(
+          salon.post("kick", "{\"socket\": \"%s\"}".formatted(told.get("id"))).withKey("k"));
+
+      assertThat(subscription.closed())
+          .failsWithin(Patience.LIMIT)
+          .withThrowableThat()
+          .withCauseInstanceOf(RefusedException.class)
+          .withMessageContaining("goodbye");
     }
   }
 

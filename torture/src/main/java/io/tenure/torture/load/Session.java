@@ -7,6 +7,7 @@ import io.tenure.torture.history.Entry.Frame;
 import io.tenure.torture.history.Entry.Frame.Kind;
 import io.tenure.torture.history.Json;
 import io.tenure.torture.history.Name;
+import io.tenure.torture.history.Promise;
 import io.tenure.torture.history.Recorder;
 import io.tenure.torture.history.Request;
 import java.net.URI;
@@ -37,6 +38,7 @@ final class Session implements WebSocket.Listener {
   private final Map<Integer, CompletableFuture<Answer>> unanswered = new ConcurrentHashMap<>();
   private final StringBuilder partialText = new StringBuilder();
   private WebSocket socket;
+  private JsonNode lastMessage;
   private int lastCallId;
   private volatile long lastSeq;
   private volatile boolean over;
@@ -146,10 +148,24 @@ final class Session implements WebSocket.Listener {
       case "hello" -> advance(Kind.HELLO, seq, null);
       case "event" -> advance(Kind.EVENT, seq, frame.get("data"));
       case "reset" -> advance(Kind.RESET, seq, null);
+      case "message" -> checkMessage(frame.get("data"));
       case "result" -> answer(frame, Answer.ok(frame.get("value")));
       case "error" -> answer(frame, Answer.problem(frame.path("error")));
       default -> broke("a frame of no known kind: " + frame);
     }
+  }
+
+  /** A scratchpad's messages name their socket, and carry rising numbers. Some may be lost. */
+  private void checkMessage(JsonNode message) {
+    boolean follows =
+        lastMessage == null
+            || (message.path("socket").equals(lastMessage.path("socket"))
+                && message.path("number").asLong() > lastMessage.path("number").asLong());
+    recorder.observe(
+        Promise.SOCKETS,
+        follows,
+        "on socket %d, %s follows %s".formatted(number, message, lastMessage));
+    lastMessage = message;
   }
 
   private void answer(JsonNode frame, Answer answer) {

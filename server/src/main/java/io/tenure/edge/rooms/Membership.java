@@ -1,0 +1,94 @@
+package io.tenure.edge.rooms;
+
+import com.google.protobuf.ByteString;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.wire.DirectMessage;
+import io.tenure.wire.Methods;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A room's members by their ids, for an object that admits sockets or sends to particular ones.
+ *
+ * <p>Asking for admission is the socket's first call, and so survives a failover as any other does.
+ * A socket gets no event until it is admitted.
+ */
+final class Membership {
+  /** What an object sends to a socket while it admits it has to wait for that socket's hello. */
+  private static final int MAX_EARLY_MESSAGES = 16;
+
+  private final Map<String, RoomMember> members = new HashMap<>();
+
+  /** The members whose admission is still open, with the messages that wait for them. */
+  private final Map<RoomMember, List<DirectMessage>> applicants = new HashMap<>();
+
+  private final Consumer<RoomMember> seat;
+
+  /** {@code seat} starts a member's events. */
+  Membership(Consumer<RoomMember> seat) {
+    this.seat = seat;
+  }
+
+  void add(RoomMember member, boolean objectDecides) {
+    members.put(member.id(), member);
+    if (!objectDecides) {
+      seat.accept(member);
+      return;
+    }
+    applicants.put(member, new ArrayList<>(0));
+    ByteString arguments =
+        ByteString.copyFromUtf8(
+                "{\"connection\":{\"socket\":\"" + member.id() + "\",\"parameters\":")
+            .concat(member.subscriber.parameters())
+            .concat(ByteString.copyFromUtf8("}}"));
+    member.call(
+        Methods.CONNECT,
+        arguments,
+        "",
+        member.subscriber.caller(),
+        result -> decided(member, result));
+  }
+
+  void remove(RoomMember member) {
+    members.remove(member.id());
+    applicants.remove(member);
+  }
+
+  void deliver(DirectMessage message) {
+    for (String id : message.getSocketsList()) {
+      RoomMember member = members.get(id);
+      List<DirectMessage> early = applicants.get(member);
+      if (early == null && member != null) {
+        deliver(message, member);
+      } else if (early != null && (early.size() < MAX_EARLY_MESSAGES || message.getCloses())) {
+        early.add(message);
+      }
+    }
+  }
+
+  private void decided(RoomMember member, Result result) {
+    List<DirectMessage> early = applicants.remove(member);
+    if (early == null) {
+      return;
+    }
+    if (result.code() == Code.OK) {
+      seat.accept(member);
+      early.forEach(message -> deliver(message, member));
+    } else {
+      members.remove(member.id());
+      member.subscriber.refused(result);
+    }
+  }
+
+  private static void deliver(DirectMessage message, RoomMember member) {
+    if (message.getCloses()) {
+      member.subscriber.expelled(new Result(Code.REJECTED, message.getPayload(), "", 0, false));
+    } else {
+      member.subscriber.message(message.getPayload());
+    }
+  }
+}

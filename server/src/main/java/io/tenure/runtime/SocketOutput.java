@@ -1,0 +1,13 @@
+package io.tenure.runtime;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** What a turn has for particular sockets. It is not stored, and leaves once the turn is saved. */
+public sealed interface SocketOutput {
+  List<String> sockets();
+
+  record Message(List<String> sockets, ByteString json) implements SocketOutput {}
+
+  record Close(List<String> sockets, Outcome.Rejected why) implements SocketOutput {}
+}

@@ -1,0 +1,30 @@
+package io.tenure.wire;
+
+import java.util.HexFormat;
+
+/**
+ * A socket's id starts with a hash of the lane that it is on, and the rest is random. So an owner
+ * can send to one socket without a table of them all, and without sending to every lane.
+ */
+public final class SocketIds {
+  private static final int RANDOM_BITS = 48;
+
+  private SocketIds() {}
+
+  public static long create(Address lane, long random) {
+    return (long) tagOf(lane) << RANDOM_BITS | random >>> (Long.SIZE - RANDOM_BITS);
+  }
+
+  public static String format(long id) {
+    return HexFormat.of().toHexDigits(id);
+  }
+
+  /** The start of every id on this lane. Now and then two lanes have the same. */
+  public static String prefixOf(Address lane) {
+    return HexFormat.of().toHexDigits(tagOf(lane));
+  }
+
+  private static short tagOf(Address lane) {
+    return (short) Hashes.mix(Hashes.of(lane.node()) + lane.mailbox());
+  }
+}
