@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import com.google.protobuf.ByteString;
 import io.tenure.flow.Limiter;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
@@ -9,11 +10,13 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -30,6 +33,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private static final Outcome READS_TOO_MUCH =
       new Outcome.Failed("the call reads more state than one turn may hold in memory");
+
+  private static final Outcome NO_ALARM_HOOK = new Outcome.Failed("this jar has no onAlarm for it");
+
+  private static final Outcome DELETED = new Outcome.Returned(ByteString.copyFromUtf8("null"));
 
   final CallQueue waiting = new CallQueue();
   public final Activation activation;
@@ -87,7 +94,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         respond(repeat(request, seen), null, 0);
       } else if (request.isJoin()) {
         join(request);
-      } else {
+      } else if (request.call.getMethod().equals(Methods.DELETE)) {
+        delete();
+      } else if (request.alarm == null || chooseAlarm(request)) {
         live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
@@ -182,9 +191,37 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     respond(reply, null, 0);
   }
 
+  /** It runs no code, and so works for an object that is quarantined or cannot read its state. */
+  private void delete() {
+    Turn turn = live.newTurn();
+    turn.deleteObject();
+    commit(turn, DELETED);
+  }
+
+  /** Returns whether there is an alarm to run the object's code for. */
+  private boolean chooseAlarm(Request request) {
+    Turn look = live.newTurn();
+    try {
+      if (!request.alarm.choose(look)) {
+        respond(Reply.newBuilder().setStatus(Status.OK), null, 0);
+      } else if (request.type.hasAlarmHook()) {
+        return true;
+      } else {
+        commit(look, NO_ALARM_HOOK);
+      }
+    } catch (TurnState.NotLoaded _) {
+      busy = true;
+      load(look);
+    }
+    return false;
+  }
+
   private void run(Request request) {
     busy = true;
     Turn turn = live.newTurn();
+    if (request.alarm != null) {
+      request.alarm.removeIn(turn);
+    }
     Supplier<Outcome> code = live.code(request, turn);
     int expectedBytes = expectedBytes();
     tenancy
@@ -249,9 +286,14 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Reply.Builder reply = Replies.of(outcome);
     Commit.Builder commit = live.nextCommit();
     if (outcome instanceof Outcome.Returned) {
-      commit.addAllWrites(turn.writes()).addAllEvents(turn.events());
+      turn.addTo(commit);
     } else {
       live.discardInstance();
+      if (request.alarm != null) {
+        Turn retry = live.newTurn();
+        request.alarm.postponeIn(retry, tenancy.shared.context().random().nextDouble());
+        commit.addAllWrites(retry.writes());
+      }
     }
     if (outcome instanceof Outcome.Harmed harm) {
       tenancy.shared.strikes().increment();
@@ -288,6 +330,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     if (commit.hasKey()
         || commit.hasStrikes()
+        || commit.getDeletesObject()
+        || commit.getClearsCount() > 0
         || commit.getWritesCount() > 0
         || commit.getEventsCount() > 0) {
       Commit built = commit.build();

@@ -10,6 +10,12 @@ public record Name(String type, String name) {
   /** A counter whose additions take real work. */
   public static final String MILL = "mill";
 
+  /** A counter that sets an alarm for each addition. */
+  public static final String TIMER = "timer";
+
+  /** A counter that keeps clearing a map, and deleting itself. */
+  public static final String SCRATCHPAD = "scratchpad";
+
   public boolean is(String otherType) {
     return type.equals(otherType);
   }
