@@ -91,7 +91,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         // If the key clock is later set back, a resend must not apply behind the socket's next
         // call.
         Reply.Builder refusal = repeat(request, seen);
-        finish(live.nextCommit().setKey(recordOf(request, refusal)), refusal);
+        finish(live.nextCommit().setKey(recordOf(request, refusal)), refusal, List.of());
       } else if (seen.hasRecord() || seen.getExpired()) {
         respond(repeat(request, seen));
       } else if (request.isJoin()) {
@@ -307,7 +307,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
       commit.setKey(recordOf(request, reply));
     }
-    finish(commit, reply);
+    finish(commit, reply, outcome instanceof Outcome.Returned ? turn.socketOutputs() : List.of());
   }
 
   private KeyRecord.Builder recordOf(Request request, Reply.Builder reply) {
@@ -320,7 +320,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   /** Sends the first call's commit, unless it is empty, and has its reply wait for that. */
-  private void finish(Commit.Builder commit, Reply.Builder reply) {
+  private void finish(Commit.Builder commit, Reply.Builder reply, List<SocketOutput> direct) {
     Request request = waiting.first();
     Events events = null;
     int commitBytes = 0;
@@ -347,8 +347,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       }
     }
     live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
-    boolean returned = outcome instanceof Outcome.Returned;
-    respond(reply, events, returned ? turn.socketOutputs() : List.of(), commitBytes);
+    respond(reply, events, direct, commitBytes);
   }
 
   private void respond(Reply.Builder reply) {

@@ -7,7 +7,6 @@ import static io.tenure.system.Quillroom.textArguments;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.api.Json;
 import io.tenure.client.RefusedException;
 import io.tenure.client.Subscriber;
 import io.tenure.client.TenureClient;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 
+/** What an object's code can know of its sockets, and do with them. The tests share a cluster. */
 @Order(2)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PresenceTest {
@@ -117,15 +117,15 @@ class PresenceTest {
   @Test
   void javaClient_givesParametersAndHearsMessagesAndRefusals() {
     Name salon = Name.fresh("salon");
-    var welcome = new CompletableFuture<Json>();
+    var welcome = new CompletableFuture<Map<?, ?>>();
     try (var client = TenureClient.of(edge.url().toString())) {
       var object = client.object(salon.type(), salon.name());
       var subscription =
           object.subscribe(
-              Json.class,
-              new Subscriber<Json>() {
+              String.class,
+              new Subscriber<String>() {
                 @Override
-                public void onEvent(Json data, long seq) {}
+                public void onEvent(String data, long seq) {}
 
                 @Override
                 public Map<String, String> parameters() {
@@ -133,11 +133,11 @@ class PresenceTest {
                 }
 
                 @Override
-                public void onMessage(Json data) {
-                  welcome.complete(data);
+                public void onMessage(io.tenure.api.Json data) {
+                  welcome.complete(data.as(Map.class));
                 }
               });
-      Map<?, ?> told = welcome.orTimeout(90, SECONDS).join().as(Map.class);
+      Map<?, ?> told = welcome.orTimeout(90, SECONDS).join();
       assertThat(told.get("given")).isEqualTo(Map.of("name", "a&b"));
 
       edge.insist(
