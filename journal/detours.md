@@ -56,12 +56,25 @@ for each version. The time is until every probed counter had taken a write throu
 
 With TLS, silent cuts between regions took 3.4 and 4.0 s, and a one-way cut 4.4 s. After the cuts in the table healed no probe failed, and the slowest took 0.4 s.
 
+Those runs had a tenancy of 2.5 s. At a1079df, where it is 1.5 s, two regions were bridged after 3.8 s when the cut was silent, 4.0 s when it was one-way, and
+1.6 s with resets, all with TLS and with no failed probe. A host that silently lost the stores was replaced or bridged after 2.4 s.
+
+**A real failover is no slower.** We ran the same seed at a1079df with and without `--no-detours`, side by side. It cut a region off six times, and then lost one for good.
+
+| Until all were served again, in seconds | | | | | | | Lost |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| With detours | 3.4 | 3.2 | 2.2 | 2.2 | 2.8 | 2.0 | 2.4 |
+| Without | 4.0 | 3.4 | 2.6 | 2.2 | 3.0 | 2.2 | 2.4 |
+
+Torture looks every 0.2 s and the machine was noisy, so we read no gain into this.
+
 In a trial of the transport alone, one node talked to 300 in another region, with 19 others as possible relays, all in one process.
 
 | | |
 |---|---|
 | The regions are cut: all 300 answer again after | 4.1, 3.7 and 3.8 s |
 | The cut heals: all are direct again after | 0.5, 3.2 and 3.3 s |
+| Losses that were reported on those returns, of 300 links | 6, 0 and 0 |
 | The 300 are lost altogether: the node's probes in 30 s | 243, and no tunnel |
 | One tunnel over a round trip of 230 ms carries | 14.5 MiB/s |
 
@@ -79,6 +92,8 @@ In a trial of the transport alone, one node talked to 300 in another region, wit
 
 - We had hoped to delete the edge's `contests` and `UnreachableOwnerDetector`. They stay, because they are all that helps when no single relay joins two nodes.
 - A node that starts, or returns from isolation, is sometimes reached through a relay a moment before it is reached directly. That costs one more report of a lost link.
+- Noticing a silent cut takes two to three seconds, counted in the connections' ticks of a second. That is longer than a tenancy, so a host that is cut from its shard's
+  leader may lose its objects before its detour is there.
 - A link that loses many packets but never falls silent takes no detour.
 - Relays are chosen without regard to their load, and the third region carries all that crosses the cut. We have not measured a cut at full load.
 - The simulation replaces `net`, so it has no detours, and its cuts are those that no relay bridges.
