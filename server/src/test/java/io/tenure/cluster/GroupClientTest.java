@@ -1,0 +1,74 @@
+package io.tenure.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Leader;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Plain;
+import io.tenure.wire.Question;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class GroupClientTest {
+  private final ManualLoop loop = new ManualLoop();
+  private final List<String> asked = new ArrayList<>();
+  private final GroupClient client = new GroupClient(context());
+  private long lastId;
+
+  @Test
+  void theNearestReplicaIsSilent_aLookupGoesToTheNext() {
+    lookUp();
+    tickAfter(1_100);
+
+    assertThat(asked).containsExactly("near", "far");
+  }
+
+  @Test
+  void theNearestReplicaDeclinesOneQuestion_itStillGetsTheLookups() {
+    lookUp();
+    client.answered(
+        Answer.newBuilder().setId(lastId).setDeclined(Leader.getDefaultInstance()).build());
+    tickAfter(200);
+    lookUp();
+
+    assertThat(asked).containsExactly("near", "near", "near");
+  }
+
+  private void lookUp() {
+    client.ask(
+        0, Question.newBuilder().setFindHome(Plain.getDefaultInstance()), () -> true, _ -> {});
+  }
+
+  private void tickAfter(int millis) {
+    loop.runFor(millis);
+    client.tick();
+  }
+
+  private Context context() {
+    NodeInfo near = NodeInfo.newBuilder().setId("near").setRegion("a").build();
+    ClusterMap.Builder map = ClusterMap.newBuilder().addNodes(near);
+    map.addNodesBuilder().setId("far").setRegion("b");
+    map.addDistancesBuilder().setFromRegion("a").setToRegion("b").setRoundTripMillis(150);
+    map.addGroupsBuilder().addMembers("far").addMembers("near");
+    var layout = new Layout(map.build());
+    return new Context(
+        near,
+        Address.host("near"),
+        loop,
+        (to, message) -> {
+          if (message instanceof Question question) {
+            asked.add(to.node());
+            lastId = question.getId();
+          }
+        },
+        new SplittableRandom(1),
+        () -> layout,
+        null);
+  }
+}
