@@ -8,7 +8,6 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Leader;
 import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Plain;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,10 @@ class GroupClientTest {
 
   private void lookUp() {
     client.ask(
-        0, Question.newBuilder().setFindHome(Plain.getDefaultInstance()), () -> true, _ -> {});
+        0,
+        Question.newBuilder().setFindHome(Question.Plain.getDefaultInstance()),
+        () -> true,
+        _ -> {});
   }
 
   private void tickAfter(int millis) {
