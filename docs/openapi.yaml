@@ -182,6 +182,11 @@ paths:
       responses:
         "200": {description: Every role of this node can serve.}
         "503": {description: "What it is waiting for, as text."}
+  /readyz/edge:
+    get:
+      responses:
+        "200": {description: This edge serves most shards. Any others are listed as text.}
+        "503": {description: "Why clients should go to another edge, as text."}
   /metrics:
     get:
       responses:
