@@ -48,6 +48,7 @@ final class Problems {
     findTroubledReplicas();
     findWeakGroups();
     findInNodes();
+    DifferingJars.among(this.nodes).ifPresent(warnings::add);
   }
 
   List<String> all() {

@@ -1,0 +1,178 @@
+package io.tenure.schedules.fault;
+
+import io.tenure.schedules.check.Observer;
+import io.tenure.schedules.check.Workload;
+import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Scheduler;
+import io.tenure.schedules.trace.RarePath;
+import io.tenure.schedules.trace.Trace;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Starts one fault after another, each on a thread of its own that also ends it.
+ *
+ * <p>Faults that come and go independently find little, because a group recovers between them. So
+ * there are three ways of crowding them. A <em>volley</em> starts several at once. An
+ * <em>ambush</em> waits for the cluster to begin something delicate. A <em>reversal</em> ends the
+ * present faults and at the same instant strikes the voters that are up to date, which leaves the
+ * group to those that have missed something.
+ */
+public final class Nemesis {
+  private static final Duration LENGTH = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(6);
+  private static final Duration LONGEST_CALM_AFTER_REVERSAL = Duration.ofSeconds(25);
+  private static final int VOLLEY_PERCENT = 30;
+  private static final Set<RarePath> DELICATE_MOMENTS =
+      EnumSet.of(
+          RarePath.LEADER_ELECTED,
+          RarePath.LEADERSHIP_HANDED_OVER,
+          RarePath.CHECKPOINT_OFFERED,
+          RarePath.MOVE_BEGUN,
+          RarePath.MOVE_CALLED_OFF,
+          RarePath.JOINT_CONFIGURATION_APPENDED,
+          RarePath.VOTERS_CHANGED);
+
+  private final Stage stage;
+  private final Workload workload;
+  private int faultsUnderWay;
+  private Set<RarePath> awaitedMoments = Set.of();
+  private CompletableFuture<Void> ambush = new CompletableFuture<>();
+
+  /**
+   * @param keepsToTheModel if not, the only faults are old disks, and any number at once
+   */
+  public Nemesis(
+      Cluster cluster,
+      Observer observer,
+      Workload workload,
+      Trace trace,
+      RandomGenerator random,
+      boolean keepsToTheModel) {
+    var model = new FaultModel(cluster, observer, keepsToTheModel);
+    var dice = new Dice(random);
+    FaultMix mix = keepsToTheModel ? FaultMix.draw(dice) : FaultMix.AMNESIA;
+    this.stage = new Stage(cluster, observer, trace, dice, mix, model, LENGTH);
+    this.workload = workload;
+    trace.onRarePath(
+        path -> {
+          if (awaitedMoments.contains(path)) {
+            ambush.complete(null);
+          }
+        });
+  }
+
+  /** Returns once every fault has ended, or safety is broken. */
+  public void run() {
+    stage.trace.event("%s", stage.mix);
+    boolean mayJoinLater = stage.mix.faults().contains(Fault.JOIN);
+    for (Node spare : stage.cluster.nodes(node -> !node.wasEverStarted())) {
+      if (!mayJoinLater || stage.dice.percent(50)) {
+        new OperatorActions(stage).join(spare);
+      }
+    }
+    if (stage.mix.faults().contains(Fault.OLD_DISK)) {
+      Scheduler.currentProcess().start("backups", () -> ProcessFaults.keepTakingBackups(stage));
+    }
+    for (awaitTurn(); !stage.isOver(); awaitTurn()) {
+      if (isReversalDue()) {
+        reverse();
+      } else {
+        addFault();
+      }
+    }
+    while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
+      Scheduler.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** It is worth most when a voter has missed a change of voters, and more if it missed several. */
+  private boolean isReversalDue() {
+    int missed = stage.mostUnevenGroup().mostChangesMissed();
+    return stage.dice.percent(stage.mix.reversalPercent() * (1 + 2 * missed * missed));
+  }
+
+  private void awaitTurn() {
+    if (stage.dice.percent(VOLLEY_PERCENT)) {
+      stage.sleep(briefDelay());
+    } else if (stage.dice.percent(stage.mix.ambushPercent())) {
+      var sprung = new CompletableFuture<Void>();
+      ambush = sprung;
+      awaitedMoments =
+          stage.dice.percent(40) ? Set.of(RarePath.JOINT_CONFIGURATION_APPENDED) : DELICATE_MOMENTS;
+      Scheduler.after(LONGEST_AMBUSH.toNanos(), () -> sprung.complete(null));
+      sprung.join();
+      stage.sleep(briefDelay());
+    } else {
+      stage.sleep(stage.dice.upTo(stage.mix.meanGap().multipliedBy(2)));
+    }
+  }
+
+  /** From less than a sync to several round trips. */
+  private Duration briefDelay() {
+    return Duration.ofNanos(stage.dice.between(100_000, 500_000_000));
+  }
+
+  private void addFault() {
+    if (faultsUnderWay >= stage.mix.mostAtOnce()) {
+      stage.endAnyFault();
+    }
+    start(stage.dice.anyOf(stage.mix.faults()), new Aim(_ -> true, stage.drawLength()));
+  }
+
+  private void reverse() {
+    List<Node> upToDate = stage.mostUnevenGroup().upToDateVoters();
+    List<Fault> faults = stage.mix.faults().stream().filter(Fault::disablesANode).toList();
+    stage.trace.fault("the faults change sides");
+    stage.endMostFaults();
+    Duration calm = stage.dice.upTo(LONGEST_CALM_AFTER_REVERSAL);
+    for (Node victim : stage.dice.someOf(upToDate)) {
+      Duration length = stage.dice.percent(75) ? calm : stage.drawLength();
+      start(stage.dice.anyOf(faults), new Aim(victim::equals, length));
+    }
+    stage.sleep(calm);
+  }
+
+  private void start(Fault fault, Aim aim) {
+    faultsUnderWay++;
+    Scheduler.currentProcess()
+        .start(
+            fault.name(),
+            () -> {
+              play(fault, aim);
+              faultsUnderWay--;
+            });
+  }
+
+  private void play(Fault fault, Aim aim) {
+    var processes = new ProcessFaults(stage, aim);
+    var network = new NetworkFaults(stage, workload, aim);
+    var operator = new OperatorActions(stage);
+    switch (fault) {
+      case CRASH -> processes.crash();
+      case CRASH_SEVERAL -> processes.crashSeveral();
+      case STOP -> processes.stop();
+      case EMPTY_DISK -> processes.emptyDisk();
+      case OLD_DISK -> processes.oldDisk();
+      case PAUSE -> processes.pause();
+      case STUTTER -> processes.stutter();
+      case SLOW_DISK -> processes.slowDisk();
+      case ISOLATE -> network.isolate();
+      case SPLIT -> network.split();
+      case PARTIAL_CUT -> network.cutPartly();
+      case ONE_WAY_CUT -> network.cutOneWay();
+      case SLOW_LINKS -> network.slowLinks();
+      case RESET_CONNECTIONS -> network.resetConnections();
+      case BURST -> network.burst();
+      case DRAIN -> operator.drain();
+      case REMOVE -> operator.remove();
+      case JOIN -> operator.join();
+    }
+  }
+}
