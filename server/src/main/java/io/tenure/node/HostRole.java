@@ -8,6 +8,8 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.ApplicationDescription;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
@@ -30,10 +32,12 @@ final class HostRole {
   private record Running(Host host, Loop loop) {}
 
   private final Application types;
+  private final Map<String, ObjectType> builtInTypes;
   private final List<Running> running = new ArrayList<>();
 
   HostRole(NodeOptions options, Wiring wiring, Application types, HeapMonitor heap) {
     this.types = types;
+    this.builtInTypes = Map.of(ApplicationDescription.TYPE, new ApplicationDescription(types));
     HostOptions own = options.host;
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
@@ -49,7 +53,7 @@ final class HostRole {
               address,
               loop,
               tagged(wiring.meters, number),
-              context -> new Host(context, types::type, loop, own.idleRelease, memory));
+              context -> new Host(context, this::typeNamed, loop, own.idleRelease, memory));
       running.add(new Running(host, loop));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));
     }
@@ -58,6 +62,11 @@ final class HostRole {
         address,
         new HostDispatcher(
             running.stream().map(it -> wiring.newMailbox(it.loop(), it.host())).toList()));
+  }
+
+  private Optional<ObjectType> typeNamed(String name) {
+    Optional<ObjectType> own = types.type(name);
+    return own.isPresent() ? own : Optional.ofNullable(builtInTypes.get(name));
   }
 
   Optional<String> obstacle() {

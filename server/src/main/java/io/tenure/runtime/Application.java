@@ -18,6 +18,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 
@@ -96,6 +98,13 @@ public final class Application {
 
   public Set<String> typeNames() {
     return Collections.unmodifiableSet(new TreeSet<>(types.keySet()));
+  }
+
+  /** The present classes, by their type names. */
+  SortedMap<String, Class<?>> classes() {
+    var classes = new TreeMap<String, Class<?>>();
+    types.forEach((name, type) -> classes.put(name, type.present().javaClass()));
+    return classes;
   }
 
   /**

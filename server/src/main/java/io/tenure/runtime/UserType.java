@@ -101,6 +101,10 @@ final class UserType implements ObjectType {
     return type.getClassLoader();
   }
 
+  Class<?> javaClass() {
+    return type;
+  }
+
   String className() {
     return type.getName();
   }

@@ -32,6 +32,10 @@ final class Routes {
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
   private static final AsciiString READ = AsciiString.cached("tenure-read");
 
+  /** A read of the type that every host has built in for this purpose. */
+  private static final Invocation DESCRIBE_APPLICATION =
+      new Invocation(".application/any", "openapi", ByteString.EMPTY, true, "", "", false);
+
   final EventLoop loop;
   final Holdings holdings;
   final OriginPolicy origins;
@@ -83,6 +87,10 @@ final class Routes {
         client.respond(readiness(node.edgeObstacles()));
       }
       case "/metrics" -> client.respond(Responses.text(200, node.metrics()));
+      case "/v1/openapi.json" -> {
+        allow(request, GET, HEAD);
+        edge().call(client.share, DESCRIBE_APPLICATION, client::answer);
+      }
       case "/v1/admin/shards" -> {
         allow(request, GET, HEAD);
         answer(client, edge().inspector().shards());

@@ -1,0 +1,131 @@
+package io.tenure.runtime.openapi;
+
+import io.tenure.api.ReadOnly;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.loading.Signatures;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.type.TypeBindings;
+import tools.jackson.databind.type.TypeFactory;
+
+/** Adds a path for each method of each type to {@code base.json}, which holds what they share. */
+public final class OpenApiDocument {
+  private record Signature(Map<String, JavaType> parameters, JavaType result) {}
+
+  private final ObjectNode document = readBase();
+  private final JsonSchemas schemas = new JsonSchemas(document.withObject("/components/schemas"));
+
+  private OpenApiDocument() {}
+
+  /** Takes the classes by their type names, and returns JSON. */
+  public static String of(SortedMap<String, Class<?>> types) {
+    var builder = new OpenApiDocument();
+    types.forEach(builder::addType);
+    return builder.document.toString();
+  }
+
+  private void addType(String name, Class<?> type) {
+    document
+        .withArrayProperty("tags")
+        .addObject()
+        .put("name", name)
+        .put("description", "Objects of the class " + type.getSimpleName() + ".");
+    Signatures.callableMethods(type).stream()
+        .sorted(Comparator.comparing(Method::getName))
+        .forEach(method -> addMethod(name, method, signatureOf(type, method)));
+  }
+
+  /** A read-only method answers POST too, but is described once, as the cheaper GET. */
+  private void addMethod(String typeName, Method method, Signature signature) {
+    boolean isRead = method.isAnnotationPresent(ReadOnly.class);
+    ObjectNode operation =
+        document
+            .withObjectProperty("paths")
+            .putObject("/v1/objects/%s/{object}/%s".formatted(typeName, method.getName()))
+            .putObject(isRead ? "get" : "post")
+            .put("operationId", typeName + "." + method.getName())
+            .put("summary", "Calls %s on one %s.".formatted(method.getName(), typeName));
+    operation.putArray("tags").add(typeName);
+    ArrayNode parameters = operation.putArray("parameters");
+    for (String shared : isRead ? List.of("Object", "Read") : List.of("Object", "Key", "Home")) {
+      parameters.addObject().put("$ref", "#/components/parameters/" + shared);
+    }
+    if (isRead) {
+      signature.parameters.forEach((name, type) -> addToQuery(parameters, name, type));
+    } else if (!signature.parameters.isEmpty()) {
+      operation.putObject("requestBody").put("required", true);
+      setJsonContent(operation.withObjectProperty("requestBody"), bodyOf(signature));
+    }
+    ObjectNode responses = operation.putObject("responses");
+    setJsonContent(
+        responses.putObject("200").put("description", "The result."),
+        schemas.nullable(signature.result));
+    responses.putObject("4XX").put("$ref", "#/components/responses/Problem");
+    responses.putObject("5XX").put("$ref", "#/components/responses/Problem");
+  }
+
+  private void addToQuery(ArrayNode parameters, String name, JavaType type) {
+    ObjectNode parameter =
+        parameters.addObject().put("name", name).put("in", "query").put("required", isNeeded(type));
+    ObjectNode schema = schemas.of(type);
+    if (schema.path("type").asString("").matches("string|integer|number|boolean")) {
+      parameter.set("schema", schema);
+    } else {
+      setJsonContent(parameter, schema);
+    }
+  }
+
+  private ObjectNode bodyOf(Signature signature) {
+    ObjectNode body =
+        document.objectNode().put("type", "object").put("additionalProperties", false);
+    signature.parameters.forEach(
+        (name, type) -> {
+          body.withObjectProperty("properties").set(name, schemas.of(type));
+          if (isNeeded(type)) {
+            body.withArrayProperty("required").add(name);
+          }
+        });
+    return body;
+  }
+
+  private static boolean isNeeded(JavaType parameter) {
+    return !parameter.hasRawClass(Optional.class);
+  }
+
+  private static void setJsonContent(ObjectNode holder, ObjectNode schema) {
+    holder.putObject("content").putObject("application/json").set("schema", schema);
+  }
+
+  /** The method may be inherited from a generic class, whose variables the type has bound. */
+  private static Signature signatureOf(Class<?> type, Method method) {
+    TypeFactory types = JsonMapping.VALUES.getTypeFactory();
+    TypeBindings generics =
+        types.constructType(type).findSuperType(method.getDeclaringClass()).getBindings();
+    var parameters = new LinkedHashMap<String, JavaType>();
+    for (String name : Signatures.parameterNames(method)) {
+      var declared = method.getGenericParameterTypes()[parameters.size()];
+      parameters.put(name, types.resolveMemberType(declared, generics));
+    }
+    return new Signature(
+        parameters, types.resolveMemberType(method.getGenericReturnType(), generics));
+  }
+
+  private static ObjectNode readBase() {
+    try (InputStream in = OpenApiDocument.class.getResourceAsStream("base.json")) {
+      return (ObjectNode) JsonMapping.VALUES.readTree(in.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

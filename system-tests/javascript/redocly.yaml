@@ -1,0 +1,4 @@
+# Every recommended rule, with its warnings as errors. The licence of an application is its author's affair.
+extends: [recommended-strict]
+rules:
+  info-license: off
