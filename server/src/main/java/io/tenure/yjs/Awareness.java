@@ -1,0 +1,122 @@
+package io.tenure.yjs;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Translates between one client's awareness messages and the room's presence.
+ *
+ * <p>A y-websocket client sends back every state that it receives. A server that relayed those
+ * would send each change to everybody once for every client. Here a socket speaks for one client
+ * only, whose state becomes the socket's presence, and all else that it sends is dropped. In the
+ * other direction, a whole view of the room is reduced to the states that have changed.
+ */
+public final class Awareness {
+  /** A client's id, the number of its latest change, and its state: JSON, or "null" if it left. */
+  private record Entry(long client, long clock, String state) {}
+
+  private record Peer(ByteString presence, Entry entry) {}
+
+  private static final int MAX_PRESENCE_BYTES = 1 << 10;
+  private static final int MOST_REMEMBERED = 1_000;
+  private static final String GONE = "null";
+  private static final Pattern PRESENCE = Pattern.compile("(?s)\\[(\\d{1,15}),(\\d{1,15}),(.*)]");
+
+  /** What this client has been told, by socket id. */
+  private final Map<String, Peer> shown = new HashMap<>();
+
+  /** The clients that it was lately told of, whose states it may therefore send back. */
+  private final SequencedSet<Long> others = new LinkedHashSet<>();
+
+  private Map<String, ByteString> view = Map.of();
+  private Long ownClient;
+
+  /** Takes a client's message, and returns its new presence if that has changed. */
+  public Optional<ByteString> received(ByteString message) {
+    var in = new Decoder(message);
+    ByteString presence = null;
+    for (long count = in.number(); count > 0; count--) {
+      var entry = new Entry(in.number(), in.number(), in.string());
+      if (ownClient == null && !entry.state.equals(GONE) && !others.contains(entry.client)) {
+        ownClient = entry.client;
+      }
+      if (ownClient != null && ownClient == entry.client) {
+        Decoder.requireJson(entry.state);
+        presence = ByteString.copyFromUtf8("[" + entry.client + "," + entry.clock + "," + entry.state + "]");
+      }
+    }
+    return Optional.ofNullable(presence).filter(json -> json.size() <= MAX_PRESENCE_BYTES);
+  }
+
+  /** Takes a whole view by socket id, and returns a message with what is new in it, if anything. */
+  public Optional<ByteString> show(Map<String, ByteString> peers) {
+    view = peers;
+    var changes = new ArrayList<Entry>();
+    peers.forEach(
+        (socket, presence) -> {
+          Peer before = shown.get(socket);
+          if (before == null || !before.presence.equals(presence)) {
+            parse(presence).ifPresent(entry -> changes.add(remember(socket, presence, entry)));
+          }
+        });
+    return encode(changes);
+  }
+
+  /** Whether the latest view lacks a socket that this client was told of. */
+  public boolean missesSomebody() {
+    return !view.keySet().containsAll(shown.keySet());
+  }
+
+  /** Returns a message that says that those whom the latest view lacks have left, if any have. */
+  public Optional<ByteString> dropMissing() {
+    var changes = new ArrayList<Entry>();
+    for (String socket : List.copyOf(shown.keySet())) {
+      if (!view.containsKey(socket)) {
+        Entry last = shown.remove(socket).entry;
+        // It may have come back on another socket.
+        if (shown.values().stream().noneMatch(peer -> peer.entry.client == last.client)) {
+          changes.add(new Entry(last.client, last.clock, GONE));
+        }
+      }
+    }
+    return encode(changes);
+  }
+
+  private Entry remember(String socket, ByteString presence, Entry entry) {
+    shown.put(socket, new Peer(presence, entry));
+    others.addLast(entry.client);
+    if (others.size() > MOST_REMEMBERED) {
+      others.removeFirst();
+    }
+    return entry;
+  }
+
+  /** An ordinary socket on the same object may have any JSON as its presence. */
+  private Optional<Entry> parse(ByteString presence) {
+    Matcher parts = PRESENCE.matcher(presence.toStringUtf8());
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    try {
+      String state = Decoder.requireJson(parts.group(3));
+      return Optional.of(new Entry(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), state))
+          .filter(entry -> ownClient == null || ownClient != entry.client);
+    } catch (MalformedException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<ByteString> encode(List<Entry> entries) {
+    Encoder out = new Encoder().number(entries.size());
+    entries.forEach(entry -> out.number(entry.client).number(entry.clock).string(entry.state));
+    return entries.isEmpty() ? Optional.empty() : Optional.of(out.finish());
+  }
+}

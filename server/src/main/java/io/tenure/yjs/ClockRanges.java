@@ -1,0 +1,42 @@
+package io.tenure.yjs;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A set of one client's clock values, as ranges that neither overlap nor touch. */
+final class ClockRanges {
+  private final NavigableMap<Long, Long> endByStart = new TreeMap<>();
+
+  /** Returns whether any of it was new. */
+  boolean add(long start, long end) {
+    Map.Entry<Long, Long> before = endByStart.floorEntry(start);
+    if (start == end || (before != null && before.getValue() >= end)) {
+      return false;
+    }
+    long from = before != null && before.getValue() >= start ? before.getKey() : start;
+    NavigableMap<Long, Long> absorbed = endByStart.subMap(from, true, end, true);
+    long to = absorbed.isEmpty() ? end : Math.max(end, absorbed.lastEntry().getValue());
+    absorbed.clear();
+    endByStart.put(from, to);
+    return true;
+  }
+
+  boolean contains(long clock) {
+    Map.Entry<Long, Long> range = endByStart.floorEntry(clock);
+    return range != null && clock < range.getValue();
+  }
+
+  /** The next clock at which {@link #contains} changes its answer. */
+  long nextChangeAfter(long clock) {
+    if (contains(clock)) {
+      return endByStart.floorEntry(clock).getValue();
+    }
+    Long start = endByStart.higherKey(clock);
+    return start == null ? Long.MAX_VALUE : start;
+  }
+
+  NavigableMap<Long, Long> endByStart() {
+    return endByStart;
+  }
+}

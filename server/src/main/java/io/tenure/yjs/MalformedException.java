@@ -1,0 +1,10 @@
+package io.tenure.yjs;
+
+/** The bytes are not in Yjs's format. */
+public final class MalformedException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  MalformedException(String what) {
+    super("not Yjs's format: " + what, null, false, false);
+  }
+}

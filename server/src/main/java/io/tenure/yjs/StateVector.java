@@ -1,0 +1,33 @@
+package io.tenure.yjs;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+
+/** For each client, the clock from which somebody still needs that client's structs. */
+final class StateVector {
+  private final Map<Long, Long> clocks = new HashMap<>();
+
+  static StateVector decode(ByteString bytes) {
+    var vector = new StateVector();
+    var in = new Decoder(bytes);
+    for (long count = in.number(); count > 0; count--) {
+      vector.clocks.put(in.number(), in.number());
+    }
+    return vector;
+  }
+
+  ByteString encode() {
+    Encoder out = new Encoder().number(clocks.size());
+    clocks.forEach((client, clock) -> out.number(client).number(clock));
+    return out.finish();
+  }
+
+  long clockOf(long client) {
+    return clocks.getOrDefault(client, 0L);
+  }
+
+  void advance(long client, long clock) {
+    clocks.put(client, clock);
+  }
+}
