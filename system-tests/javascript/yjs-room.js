@@ -83,7 +83,7 @@ export function editAtRandom(doc, below) {
   const [text, array, map] = [doc.getText("text"), doc.getArray("array"), doc.getMap("map")];
   const xml = doc.getXmlFragment("xml");
   const scalar = () =>
-    pick([null, true, -7, 2 ** 31 - 1, 1.5, 0.1, 2n ** 60n, "é", { a: [1, undefined] }]);
+    pick([null, true, -7, 2 ** 31 - 1, 1.5, 0.1, "é", { a: [2n ** 60n, undefined] }]);
   const value = () =>
     pick([
       scalar,
@@ -111,7 +111,8 @@ export function editAtRandom(doc, below) {
     () => deleteFrom(text),
     () => deleteFrom(text),
     () => text.insertEmbed(below(text.length + 1), { image: below(9) }),
-    () => text.length > 2 && text.format(below(text.length - 2), 2, { bold: pick([true, null]) }),
+    // Each format is new. One that changed nothing could cut an emoji in two in this copy alone.
+    () => text.length > 2 && text.format(below(text.length - 2), 2, { shade: below(2 ** 30) }),
     () => array.insert(below(array.length + 1), [scalar(), value(), scalar()]),
     () => deleteFrom(array),
     () => map.set(`key${below(4)}`, value()),

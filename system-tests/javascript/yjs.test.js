@@ -139,6 +139,8 @@ describe("yjs", { concurrency: true }, () => {
       const enter = newRoom(t);
       const clients = Array.from({ length: 12 }, () => enter());
       const [mover, ...others] = clients;
+      // Yjs ignores the empty state that a client starts with.
+      clients.forEach((client) => client.awareness.setLocalState({ x: 0 }));
       await until("everybody", () => clients.every((it) => it.awareness.getStates().size === 12));
       const received = () => others.reduce((sum, it) => sum + it.seen.awarenessMessages, 0);
       // Each client also renews its own state every 15 s, and those are changes too.

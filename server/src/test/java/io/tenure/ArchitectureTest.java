@@ -34,12 +34,14 @@ class ArchitectureTest {
           Map.entry("host", "wire loop cluster flow runtime"),
           Map.entry("edge", "wire loop cluster flow"),
           Map.entry("admin", "wire loop cluster"),
-          Map.entry("edge.http", "edge flow net loop admin"));
+          Map.entry("yjs", "api"),
+          Map.entry("edge.http", "yjs edge flow net loop admin"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",
     "io.tenure.cluster",
     "io.tenure.flow",
+    "io.tenure.yjs",
     "io.tenure.store.directory",
     "io.tenure.store.shard",
     "io.tenure.coordinator..",

@@ -8,6 +8,7 @@ import java.util.function.Function;
 public final class Event {
   public final long number;
   public final ByteString json;
+  private Function<Event, ByteBuffer> lastEncoder;
   private ByteBuffer encoded;
 
   public Event(long number, ByteString json) {
@@ -15,10 +16,11 @@ public final class Event {
     this.json = json;
   }
 
-  /** Encodes once, however many members there are. */
+  /** Encodes once, however many members there are, unless they speak different protocols. */
   public ByteBuffer encodedBy(Function<Event, ByteBuffer> encoder) {
-    if (encoded == null) {
+    if (!encoder.equals(lastEncoder)) {
       encoded = encoder.apply(this);
+      lastEncoder = encoder;
     }
     return encoded;
   }

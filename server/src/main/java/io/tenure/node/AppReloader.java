@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationException;
+import io.tenure.yjs.Yjs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,7 +39,7 @@ final class AppReloader {
 
   Application load() {
     if (!options.reloads) {
-      return Application.load(options.jars, options.readEnvironment());
+      return loadFrom(options.jars);
     }
     loadedStamps = stamps();
     var fresh = new ArrayList<Path>();
@@ -47,7 +48,7 @@ final class AppReloader {
         fresh.add(Files.createTempFile("tenure-", "-" + jar.getFileName()));
         Files.write(fresh.getLast(), Files.readAllBytes(jar));
       }
-      Application loaded = Application.load(fresh, options.readEnvironment());
+      Application loaded = loadFrom(fresh);
       // Turns that still run the old version have its jars open, and do not need their names.
       delete(copies);
       copies = List.copyOf(fresh);
@@ -60,6 +61,14 @@ final class AppReloader {
     } finally {
       delete(fresh);
     }
+  }
+
+  private Application loadFrom(List<Path> jars) {
+    Application loaded = Application.load(jars, options.readEnvironment());
+    if (loaded.type(Yjs.TYPE).isPresent()) {
+      throw new ApplicationException("the type 'yjs' is built in, so rename your class");
+    }
+    return loaded;
   }
 
   /** Passes each new version to {@code deploy}, on a thread of its own. */

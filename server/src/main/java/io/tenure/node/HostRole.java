@@ -13,6 +13,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
+import io.tenure.yjs.Yjs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,12 @@ final class HostRole {
 
   HostRole(NodeOptions options, Wiring wiring, Application types, HeapMonitor heap) {
     this.types = types;
-    this.builtInTypes = Map.of(ApplicationDescription.TYPE, new ApplicationDescription(types));
+    this.builtInTypes =
+        Map.of(
+            ApplicationDescription.TYPE,
+            new ApplicationDescription(types),
+            Yjs.TYPE,
+            Application.of(Yjs.class).type(Yjs.TYPE).orElseThrow());
     HostOptions own = options.host;
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;

@@ -50,7 +50,9 @@ public final class Awareness {
       }
       if (ownClient != null && ownClient == entry.client) {
         Decoder.requireJson(entry.state);
-        presence = ByteString.copyFromUtf8("[" + entry.client + "," + entry.clock + "," + entry.state + "]");
+        presence =
+            ByteString.copyFromUtf8(
+                "[" + entry.client + "," + entry.clock + "," + entry.state + "]");
       }
     }
     return Optional.ofNullable(presence).filter(json -> json.size() <= MAX_PRESENCE_BYTES);
@@ -107,7 +109,8 @@ public final class Awareness {
     }
     try {
       String state = Decoder.requireJson(parts.group(3));
-      return Optional.of(new Entry(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), state))
+      return Optional.of(
+              new Entry(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), state))
           .filter(entry -> ownClient == null || ownClient != entry.client);
     } catch (MalformedException _) {
       return Optional.empty();

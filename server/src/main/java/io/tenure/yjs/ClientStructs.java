@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** What is known of one client's structs. They never overlap, but there may be gaps between them. */
+/**
+ * What is known of one client's structs. They never overlap, but there may be gaps between them.
+ */
 final class ClientStructs {
   final ClockRanges deleted = new ClockRanges();
 

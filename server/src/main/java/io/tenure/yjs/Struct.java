@@ -104,12 +104,15 @@ record Struct(Id id, Id left, Id right, ByteString parent, boolean isInMap, Cont
     return start() + half + (cutsPair ? 1 : 0);
   }
 
-  /** Whether this is exactly what {@link #slice} would make of a run that went on from the other. */
+  /**
+   * Whether this is exactly what {@link #slice} would make of a run that went on from the other.
+   */
   boolean continues(Struct before) {
     return before.end() == start()
         && before.content.kind() == content.kind()
         && (content.kind() == Content.COLLECTED
-            || (new Id(id.client, start() - 1).equals(left) && Objects.equals(right, before.right)));
+            || (new Id(id.client, start() - 1).equals(left)
+                && Objects.equals(right, before.right)));
   }
 
   /** Its place has to stay when it is deleted, because later structs may refer to it. */

@@ -17,15 +17,20 @@ import java.util.function.Supplier;
  * what the document holds: a client's copy may lack other people's edits.
  */
 public final class Yjs extends DurableObject {
-  /** A page, the state with which to ask for the next (null after the last), and the object's own. */
+  /**
+   * A page, the state with which to ask for the next (null after the last), and the object's own.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It only ever becomes JSON, and is never compared.
   public record Page(byte[] update, byte[] next, byte[] state) {}
 
   private record Size(int snapshotBytes, int updates, int updateBytes) {}
 
-  /** The same as the largest frame, so that one client can always restore a whole document. */
-  public static final int MAX_DOCUMENT_BYTES = 4 << 20;
+  public static final String TYPE = "yjs";
 
-  public static final int PAGE_BYTES = 512 << 10;
+  /** The same as the largest frame, so that one client can always restore a whole document. */
+  private static final int MAX_DOCUMENT_BYTES = 4 << 20;
+
+  static final int PAGE_BYTES = 512 << 10;
 
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int MOST_UPDATES = 1_000;
@@ -83,7 +88,9 @@ public final class Yjs extends DurableObject {
     for (int index = 0; index < before.updates; index++) {
       updates.remove(keyOf(index));
     }
-    for (int start = 0; start < Math.max(before.snapshotBytes, merged.size()); start += CHUNK_BYTES) {
+    for (int start = 0;
+        start < Math.max(before.snapshotBytes, merged.size());
+        start += CHUNK_BYTES) {
       if (start < merged.size()) {
         int end = Math.min(merged.size(), start + CHUNK_BYTES);
         snapshot.put(keyOf(start), merged.substring(start, end).toByteArray());

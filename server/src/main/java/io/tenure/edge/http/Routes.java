@@ -18,6 +18,7 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.yjs.Yjs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 /** Says what each path means, for the connections of one event loop. */
 final class Routes {
   private static final String OBJECTS = "/v1/objects/";
+  private static final String YJS = "/yjs/";
   private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
@@ -66,6 +68,11 @@ final class Routes {
     String query = mark < 0 ? "" : uri.substring(mark + 1);
     if (path.startsWith(OBJECTS)) {
       serveObject(request, path.substring(OBJECTS.length()).split("/", -1), query, client);
+      return;
+    }
+    if (path.startsWith(YJS)) {
+      // The client puts a room's name into the path as it is, slashes included.
+      serveObject(request, new String[] {Yjs.TYPE, path.substring(YJS.length())}, query, client);
       return;
     }
     if (ClusterRoutes.has(path)) {
@@ -127,7 +134,10 @@ final class Routes {
     String home = headers.get(HOME, "");
     Lane edge = edge();
     if (segments.length == 2) {
-      var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
+      var socket =
+          request.uri().startsWith(YJS)
+              ? new YjsSocket(request, client, flusher)
+              : new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.seated(edge.join(object, home, Inputs.after(query), socket));
       return;
     }

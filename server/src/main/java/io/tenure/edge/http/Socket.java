@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -39,9 +40,14 @@ import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.rooms.RoomMember;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
-/** One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. */
-final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber {
+/**
+ * One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. It
+ * speaks JSON; the methods that are not private let a subclass speak something else.
+ */
+sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber
+    permits YjsSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
@@ -128,11 +134,25 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       channel.config().setAutoRead(true);
       writer =
           new SocketWriter(
-              pipeline.context(WebSocketFrameEncoder.class), flusher, holding, seat::resume);
-      write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number));
+              pipeline.context(WebSocketFrameEncoder.class), flusher, holding, this::drained);
+      greet(number);
     }
     upgrade = null;
     connection = null;
+  }
+
+  void greet(long lastEvent) {
+    write(wantsViews ? Frames.hello(lastEvent, seat.id()) : Frames.hello(lastEvent));
+  }
+
+  /** The client has read enough to be {@link #isReady ready} again. */
+  void drained() {
+    seat.resume();
+  }
+
+  /** Null if the connection closed before it was upgraded. */
+  final SocketWriter writer() {
+    return writer;
   }
 
   @Override
@@ -143,9 +163,15 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void event(Event event) {
+    if (writer != null) {
+      deliver(event);
+    }
+  }
+
+  void deliver(Event event) {
     if (event.json.size() <= Holdings.COPIED_BYTES) {
       write(event.encodedBy(Frames::event));
-    } else if (writer != null && !writer.write(Frames.eventStart(event), event.json)) {
+    } else if (!writer.write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
   }
@@ -157,7 +183,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void view(View view) {
-    if (writer != null && !writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
+    if (writer != null) {
+      deliver(view);
+    }
+  }
+
+  void deliver(View view) {
+    if (!writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
       writer.closeAsTooSlow();
     }
   }
@@ -199,9 +231,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         }
       }
       case PongWebSocketFrame _ -> {}
-      default ->
-          answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
+      default -> receiveBinary(ByteBufUtil.getBytes(frame.content()));
     }
+  }
+
+  void receiveBinary(byte[] bytes) {
+    answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
   }
 
   /** Under a flood most frames end here, and parsing them would be most of what they cost. */
@@ -214,7 +249,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     return id != null;
   }
 
-  private void receive(byte[] text) {
+  void receive(byte[] text) {
     var frame = new CallFrame();
     try {
       frame.read(text);
@@ -247,6 +282,23 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
           countUnanswered(-1);
         });
+  }
+
+  /** Makes a call that has no frame, and so no key, of its own. */
+  final void call(String method, ByteString arguments, Consumer<Result> then) {
+    countUnanswered(1);
+    seat.call(
+        method,
+        arguments,
+        "",
+        result -> {
+          then.accept(result);
+          countUnanswered(-1);
+        });
+  }
+
+  final void present(ByteString json) {
+    seat.present(json);
   }
 
   private void countUnanswered(int change) {

@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Writes text frames to one socket. They are encoded here rather than by Netty, so that a room
- * encodes an event once, and all that a socket is owed in one pass goes out in one write.
+ * Writes frames to one socket. They are encoded here rather than by Netty, so that a room encodes
+ * an event once, and all that a socket is owed in one pass goes out in one write.
  */
 final class SocketWriter {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
@@ -25,6 +25,10 @@ final class SocketWriter {
 
   /** Frames are counted only once they are flushed, so no larger one is made and left to wait. */
   private static final int GATHERED_BYTES = 1 << 10;
+
+  // The first byte of a frame that is a whole message.
+  private static final byte TEXT = (byte) 0x81;
+  private static final byte BINARY = (byte) 0x82;
 
   private static final ByteBuffer END = ByteBuffer.wrap(new byte[] {'}'});
 
@@ -60,16 +64,25 @@ final class SocketWriter {
   /** A frame up to its JSON value, in a buffer with room for so much more. */
   private static ByteBuffer begin(String start, int jsonBytes, int spareBytes) {
     byte[] head = start.getBytes(UTF_8);
-    int length = head.length + jsonBytes + 1;
+    return header(TEXT, head.length + jsonBytes + 1, head.length + spareBytes).put(head);
+  }
+
+  static ByteBuffer binaryFrame(ByteString message) {
+    ByteBuffer frame = header(BINARY, message.size(), message.size());
+    message.copyTo(frame);
+    return frame.flip();
+  }
+
+  private static ByteBuffer header(byte kind, int length, int spareBytes) {
     int lengthBytes = length < 126 ? 0 : length <= 0xffff ? Short.BYTES : Long.BYTES;
-    ByteBuffer frame = ByteBuffer.allocate(2 + lengthBytes + head.length + spareBytes);
-    frame.put((byte) 0x81);
+    ByteBuffer frame = ByteBuffer.allocate(2 + lengthBytes + spareBytes);
+    frame.put(kind);
     switch (lengthBytes) {
       case 0 -> frame.put((byte) length);
       case Short.BYTES -> frame.put((byte) 126).putShort((short) length);
       default -> frame.put((byte) 127).putLong(length);
     }
-    return frame.put(head);
+    return frame;
   }
 
   boolean isReady() {
@@ -88,15 +101,20 @@ final class SocketWriter {
     }
   }
 
+  /** A frame that is not small is passed on at once, so that it counts toward the edge's memory. */
+  void writeAnySize(ByteBuffer frame) {
+    write(frame);
+    if (frame.remaining() > GATHERED_BYTES) {
+      passOnOwed();
+      wire.flush();
+      holding.report();
+    }
+  }
+
   /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
   boolean write(String start, ByteString json) {
     if (json.size() <= Holdings.COPIED_BYTES) {
-      write(frame(start, json.toByteArray()));
-      if (json.size() > GATHERED_BYTES) {
-        passOnOwed();
-        wire.flush();
-        holding.report();
-      }
+      writeAnySize(frame(start, json.toByteArray()));
       return true;
     }
     if (isOpenForMore()) {

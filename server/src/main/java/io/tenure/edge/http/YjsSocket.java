@@ -27,8 +27,6 @@ import java.util.Map;
  * either side lacks. That is why no update is ever lost without anybody noticing.
  */
 final class YjsSocket extends Socket {
-  static final String TYPE = "yjs";
-
   /** A client gives up on a socket that has been silent for 30 s. */
   private static final int KEEP_ALIVE_SECONDS = 10;
 
@@ -167,7 +165,9 @@ final class YjsSocket extends Socket {
 
   @Override
   public void reset(long number) {
-    close(Code.UNAVAILABLE, "updates were missed");
+    if (writer() != null) {
+      close(Code.UNAVAILABLE, "updates were missed");
+    }
   }
 
   @Override
