@@ -107,16 +107,32 @@ describe("yjs", { concurrency: true }, () => {
       await synced(reader);
       assert.ok(textOf(listener) === text && textOf(reader) === text);
 
-      // Together the two texts would pass the limit of a document.
+      // Each compaction cleans a part of the document, and this is enough for all of it.
       doc.getText("text").delete(0, text.length);
       await until("the deletion", () => textOf(listener) === "");
-      doc.getText("text").insert(0, "b".repeat(2_000_000));
-      await until("the next text", () => listener.doc.getText("text").length === 2_000_000);
+      doc.getText("text").insert(0, "b".repeat(1_000_000));
+      await until("the next text", () => listener.doc.getText("text").length === 1_000_000);
 
       const late = enter();
       await synced(late);
-      assert.ok(late.seen.bytes < 2_100_000, `${late.seen.bytes} bytes`);
-      assert.equal(textOf(late), textOf(writer));
+      assert.ok(late.seen.bytes < 1_100_000, `${late.seen.bytes} bytes`);
+      assert.ok(textOf(late) === textOf(writer));
+    });
+
+    test("a document of 170,000 small entries fits into a host's turns", async (t) => {
+      const enter = newRoom(t);
+      const doc = new Y.Doc();
+      doc.transact(() => {
+        for (let index = 0; index < 170_000; index++) {
+          doc.getMap("map").set(`key${index}`, index);
+        }
+      });
+      const [, listener] = [enter(doc), enter()];
+      await until("every entry", () => listener.doc.getMap("map").size === 170_000);
+
+      const late = enter();
+      await synced(late);
+      assert.equal(late.doc.getMap("map").size, 170_000);
     });
 
     test("what cannot be saved closes its socket for good, and reaches nobody", async (t) => {

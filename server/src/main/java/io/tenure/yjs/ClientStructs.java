@@ -11,8 +11,8 @@ import java.util.TreeMap;
  */
 final class ClientStructs {
   final ClockRanges deleted = new ClockRanges();
+  final ClockRanges known = new ClockRanges();
 
-  private final ClockRanges known = new ClockRanges();
   private NavigableMap<Long, Struct> byStart = new TreeMap<>();
 
   /** Takes the parts that are new, and returns whether there were any. Nothing is overwritten. */

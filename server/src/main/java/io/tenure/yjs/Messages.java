@@ -2,7 +2,6 @@ package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The messages of the y-websocket protocol. Each is one binary frame. */
@@ -64,20 +63,13 @@ public final class Messages {
     return new Decoder(update).number() > 0;
   }
 
-  /** Divides an update that is too large for one call into several that mean the same together. */
+  /** Divides a large update into several that mean the same together, so that turns stay short. */
   public static List<ByteString> inParts(ByteString update) {
-    if (update.size() <= MAX_PART_BYTES) {
+    if (update.size() <= Yjs.CHUNK_BYTES / 2 || !insertsAnything(update)) {
       return List.of(update);
     }
-    var whole = new MergedUpdates();
-    whole.add(update);
-    var parts = new ArrayList<ByteString>();
-    var sent = new StateVector();
-    MergedUpdates.Page page;
-    do {
-      page = whole.nextPage(sent, Yjs.PAGE_BYTES);
-      parts.add(page.update());
-    } while (!page.isLast());
-    return parts;
+    var parts = new UpdateWriter(Yjs.CHUNK_BYTES);
+    UpdateReader.read(update, parts::add, parts::add);
+    return parts.finish();
   }
 }

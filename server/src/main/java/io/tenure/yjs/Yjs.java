@@ -6,38 +6,52 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 
 /**
  * One Yjs document, as an ordinary object that every host runs. Each update is stored, and is
  * emitted as an event, so nobody receives one before it is durable.
  *
- * <p>Now and then the object merges its updates into a snapshot. It never takes a client's word for
- * what the document holds: a client's copy may lack other people's edits.
+ * <p>The document is a queue of chunks, followed by the recent updates. A compaction merges those
+ * updates with the oldest few chunks, drops what was deleted, and puts the result at the end of the
+ * queue. So every chunk is cleaned in its turn, and no turn handles the whole document. Only what
+ * is stored here is merged: a client's own snapshot is never trusted, as it may lack others' edits.
  */
 public final class Yjs extends DurableObject {
   /**
-   * A page, the state with which to ask for the next (null after the last), and the object's own.
+   * A part of what a client lacks.
+   *
+   * @param next the chunk from which to go on, or null if this is the last page
+   * @param state the document's own state vector if this is the last page, and otherwise null
    */
   @SuppressWarnings("ArrayRecordComponent") // It only ever becomes JSON, and is never compared.
-  public record Page(byte[] update, byte[] next, byte[] state) {}
+  public record Page(byte[] update, Long next, byte[] state) {}
 
-  private record Size(int snapshotBytes, int updates, int updateBytes) {}
+  private record Tally(int updates, int updateBytes, long nextChunk) {}
 
   public static final String TYPE = "yjs";
 
-  /** The same as the largest frame, so that one client can always restore a whole document. */
-  private static final int MAX_DOCUMENT_BYTES = 4 << 20;
+  /** An upper estimate. Most chunks come to between a sixth and a third of it. */
+  static final int CHUNK_BYTES = 256 << 10;
 
-  static final int PAGE_BYTES = 512 << 10;
-
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int CHUNKS_PER_TURN = 6;
   private static final int MOST_UPDATES = 1_000;
 
-  private final DurableMap<byte[]> snapshot = map("snapshot", byte[].class);
+  /** Well below what a compaction reads of the chunks, so that cleaning outpaces writing. */
+  private static final int MOST_UPDATE_BYTES = 64 << 10;
+
+  private final DurableMap<byte[]> chunks = map("chunks", byte[].class);
   private final DurableMap<byte[]> updates = map("updates", byte[].class);
-  private final Cell<Size> size = cell("size", new Size(0, 0, 0));
+  private final Cell<Tally> tally = cell("tally", new Tally(0, 0, 0));
+
+  /**
+   * The {@link MergedUpdates#outline outline} of all chunks. Their deletions are kept only here.
+   */
+  private final Cell<byte[]> outline = cell("outline", new byte[] {0, 0});
 
   /** Takes an edit. It usually reads nothing of the document. */
   public void edit(byte[] update) {
@@ -48,73 +62,76 @@ public final class Yjs extends DurableObject {
 
   /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
   public void restore(byte[] update) {
-    MergedUpdates document = load();
-    if (unlessMalformed(() -> document.add(ByteString.copyFrom(update)))) {
+    MergedUpdates known = outlineWith(updates.all().values());
+    if (unlessMalformed(() -> known.add(ByteString.copyFrom(update)))) {
       store(update);
     }
   }
 
-  /** The next of what a client with this state vector lacks. */
+  /**
+   * What a client with this state vector lacks, from a chunk on. A compaction between two pages
+   * hides nothing, because it moves structs only to later chunks.
+   */
   @ReadOnly
-  public Page since(byte[] state) {
+  public Page since(byte[] state, long chunk) {
     StateVector theirs = unlessMalformed(() -> StateVector.decode(ByteString.copyFrom(state)));
-    MergedUpdates document = load();
-    MergedUpdates.Page page = document.nextPage(theirs, PAGE_BYTES);
+    SequencedMap<String, byte[]> some = chunks.from(keyOf(chunk)).first(CHUNKS_PER_TURN);
+    long next =
+        some.isEmpty() ? chunk : HexFormat.fromHexDigitsToLong(some.lastEntry().getKey()) + 1;
+    if (next < tally.get().nextChunk && !some.isEmpty()) {
+      return new Page(merge(some.values(), List.of()).since(theirs).toByteArray(), next, null);
+    }
+    Collection<byte[]> recent = updates.all().values();
     return new Page(
-        page.update().toByteArray(),
-        page.isLast() ? null : theirs.encode().toByteArray(),
-        document.state().encode().toByteArray());
+        merge(some.values(), recent).since(theirs).toByteArray(),
+        null,
+        outlineWith(recent).state().encode().toByteArray());
   }
 
   private void store(byte[] update) {
-    Size before = size.get();
-    var after =
-        new Size(before.snapshotBytes, before.updates + 1, before.updateBytes + update.length);
+    Tally before = tally.get();
     updates.put(keyOf(before.updates), update);
-    size.set(after);
-    if (after.updates >= MOST_UPDATES
-        || after.updateBytes > Math.max(CHUNK_BYTES, after.snapshotBytes)
-        || after.snapshotBytes + after.updateBytes > MAX_DOCUMENT_BYTES) {
-      compact(after);
-    }
+    var after = new Tally(before.updates + 1, before.updateBytes + update.length, before.nextChunk);
+    boolean isDue = after.updates >= MOST_UPDATES || after.updateBytes >= MOST_UPDATE_BYTES;
+    tally.set(isDue ? compact(after.nextChunk) : after);
     emit(update);
   }
 
-  private void compact(Size before) {
-    ByteString merged = load().compacted();
-    if (merged.size() > MAX_DOCUMENT_BYTES) {
-      throw new Rejected("the document would be larger than 4 MiB");
+  private Tally compact(long firstNewChunk) {
+    SequencedMap<String, byte[]> oldest = chunks.first(CHUNKS_PER_TURN);
+    SequencedMap<String, byte[]> recent = updates.all();
+    ByteString newOutline = outlineWith(recent.values()).outline();
+    if (newOutline.size() > Messages.MAX_PART_BYTES) {
+      throw new Rejected("the document has too many separate deletions");
     }
-    for (int index = 0; index < before.updates; index++) {
-      updates.remove(keyOf(index));
+    List<ByteString> merged = merge(oldest.values(), recent.values()).compactedStructs(CHUNK_BYTES);
+    oldest.keySet().forEach(chunks::remove);
+    recent.keySet().forEach(updates::remove);
+    long next = firstNewChunk;
+    for (ByteString chunk : merged) {
+      chunks.put(keyOf(next++), chunk.toByteArray());
     }
-    for (int start = 0;
-        start < Math.max(before.snapshotBytes, merged.size());
-        start += CHUNK_BYTES) {
-      if (start < merged.size()) {
-        int end = Math.min(merged.size(), start + CHUNK_BYTES);
-        snapshot.put(keyOf(start), merged.substring(start, end).toByteArray());
-      } else {
-        snapshot.remove(keyOf(start));
-      }
-    }
-    size.set(new Size(merged.size(), 0, 0));
+    outline.set(newOutline.toByteArray());
+    return new Tally(0, 0, next);
   }
 
-  private MergedUpdates load() {
-    var whole = new Encoder();
-    snapshot.all().values().forEach(chunk -> whole.raw(ByteString.copyFrom(chunk)));
-    // Both are read before either is parsed, because a read may start the turn again.
-    var later = updates.all().values();
-    var document = new MergedUpdates();
-    if (!whole.finish().isEmpty()) {
-      document.add(whole.finish());
-    }
-    later.forEach(update -> document.add(ByteString.copyFrom(update)));
-    return document;
+  /** With all of the document's deletions. */
+  private MergedUpdates merge(Collection<byte[]> someChunks, Collection<byte[]> recent) {
+    var merged = new MergedUpdates();
+    merged.addDeletionsOf(ByteString.copyFrom(outline.get()));
+    someChunks.forEach(chunk -> merged.add(ByteString.copyFrom(chunk)));
+    recent.forEach(update -> merged.add(ByteString.copyFrom(update)));
+    return merged;
   }
 
-  private static String keyOf(int number) {
+  private MergedUpdates outlineWith(Collection<byte[]> recent) {
+    var merged = new MergedUpdates();
+    merged.add(ByteString.copyFrom(outline.get()));
+    recent.forEach(update -> merged.add(ByteString.copyFrom(update)));
+    return merged;
+  }
+
+  private static String keyOf(long number) {
     return HexFormat.of().toHexDigits(number);
   }
 

@@ -43,11 +43,13 @@ final class YjsSocket extends Socket {
   /** Until it has, it is shown nobody, so that the first state which it sends must be its own. */
   private boolean hasAnsweredHandshake;
 
-  private boolean isSendingDocument;
   private boolean isAwaitingAbsence;
 
   /** Null unless the next page is waiting for the client to read the last. */
-  private byte[] pausedAt;
+  private Long nextChunk;
+
+  /** Null unless the document is being sent. */
+  private byte[] clientState;
 
   YjsSocket(FullHttpRequest request, HttpConnection connection, Flusher flusher) throws Refusal {
     super(request, connection, flusher, /* wantsViews= */ true);
@@ -100,7 +102,7 @@ final class YjsSocket extends Socket {
       }
       call(
           parts.size() == 1 ? method : "edit",
-          argument("update", part.toByteArray()),
+          json(Map.of("update", part.toByteArray())),
           result -> {
             if (result.code() != Code.OK && !(mayBeRefused && result.code() == Code.FORBIDDEN)) {
               close(result);
@@ -110,40 +112,40 @@ final class YjsSocket extends Socket {
   }
 
   /** The socket has joined its room already, so whatever the pages miss comes as an event. */
-  private void beginDocument(ByteString clientState) {
-    if (!isSendingDocument) {
-      isSendingDocument = true;
-      sendPage(clientState.toByteArray(), /* isFirst= */ true);
+  private void beginDocument(ByteString state) {
+    if (clientState == null) {
+      clientState = state.toByteArray();
+      askForPage(0);
     }
   }
 
-  private void sendPage(byte[] state, boolean isFirst) {
-    call(
-        "since",
-        argument("state", state),
-        result -> {
-          if (result.code() != Code.OK) {
-            close(result);
-            return;
-          }
-          Yjs.Page page = Responses.JSON.readValue(result.value().toByteArray(), Yjs.Page.class);
-          if (isFirst) {
-            send(Messages.of(Messages.Kind.STATE, page.state()));
-          }
-          isSendingDocument = page.next() != null;
-          var kind = isSendingDocument ? Messages.Kind.UPDATE : Messages.Kind.MISSING_UPDATES;
-          send(Messages.of(kind, page.update()));
-          pausedAt = page.next();
-          // Later, because the room is in the middle of answering.
-          channel.eventLoop().execute(this::continueDocument);
-        });
+  private void askForPage(long chunk) {
+    call("since", json(Map.of("state", clientState, "chunk", chunk)), this::sendPage);
+  }
+
+  private void sendPage(Result result) {
+    if (result.code() != Code.OK) {
+      close(result);
+      return;
+    }
+    Yjs.Page page = Responses.JSON.readValue(result.value().toByteArray(), Yjs.Page.class);
+    if (page.next() == null) {
+      clientState = null;
+      send(Messages.of(Messages.Kind.STATE, page.state()));
+      send(Messages.of(Messages.Kind.MISSING_UPDATES, page.update()));
+    } else {
+      send(Messages.of(Messages.Kind.UPDATE, page.update()));
+      nextChunk = page.next();
+      // Later, because the room is in the middle of answering.
+      channel.eventLoop().execute(this::continueDocument);
+    }
   }
 
   private void continueDocument() {
-    if (pausedAt != null && isReady()) {
-      byte[] state = pausedAt;
-      pausedAt = null;
-      sendPage(state, /* isFirst= */ false);
+    if (nextChunk != null && isReady()) {
+      long chunk = nextChunk;
+      nextChunk = null;
+      askForPage(chunk);
     }
   }
 
@@ -200,8 +202,8 @@ final class YjsSocket extends Socket {
     writer().writeAnySize(SocketWriter.binaryFrame(message));
   }
 
-  private static ByteString argument(String name, byte[] value) {
-    return ByteString.copyFrom(Responses.JSON.writeValueAsBytes(Map.of(name, value)));
+  private static ByteString json(Map<String, ?> arguments) {
+    return ByteString.copyFrom(Responses.JSON.writeValueAsBytes(arguments));
   }
 
   private void close(Result failure) {
