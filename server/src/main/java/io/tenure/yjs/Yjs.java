@@ -78,7 +78,7 @@ public final class Yjs extends DurableObject {
     SequencedMap<String, byte[]> some = chunks.from(keyOf(chunk)).first(CHUNKS_PER_TURN);
     long next =
         some.isEmpty() ? chunk : HexFormat.fromHexDigitsToLong(some.lastEntry().getKey()) + 1;
-    if (next < tally.get().nextChunk && !some.isEmpty()) {
+    if (next < tally.get().nextChunk) {
       return new Page(merge(some.values(), List.of()).since(theirs).toByteArray(), next, null);
     }
     Collection<byte[]> recent = updates.all().values();
