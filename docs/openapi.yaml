@@ -6,6 +6,9 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
+security:
+  - {}
+  - bearer: []
 paths:
   /v1/objects/{type}/{name}/{method}:
     parameters:
@@ -49,6 +52,20 @@ paths:
         - $ref: "#/components/parameters/Name"
         - {name: after, in: query, schema: {type: integer, minimum: 0}}
         - {name: presence, in: query, allowEmptyValue: true, schema: {type: boolean}}
+      responses:
+        "101": {description: Upgraded.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.json:
+    get:
+      summary: Describe the deployed types, with a path for each method
+      responses:
+        "200": {description: An OpenAPI document.}
+        default: {$ref: "#/components/responses/Problem"}
+  /yjs/{room}:
+    get:
+      summary: Open a WebSocket that speaks the y-websocket protocol
+      parameters:
+        - {name: room, in: path, required: true, schema: {type: string}}
       responses:
         "101": {description: Upgraded.}
         default: {$ref: "#/components/responses/Problem"}
@@ -176,23 +193,32 @@ paths:
         "200": {description: The groups that were waiting for a silent peer.}
   /healthz:
     get:
+      summary: Say whether the process runs
       responses:
         "200": {description: The process runs.}
   /readyz:
     get:
+      summary: Say whether every role can serve
       responses:
         "200": {description: Every role of this node can serve.}
         "503": {description: "What it is waiting for, as text."}
   /readyz/edge:
     get:
+      summary: Say whether clients should use this edge
       responses:
         "200": {description: This edge serves most shards. Any others are listed as text.}
         "503": {description: "Why clients should go to another edge, as text."}
   /metrics:
     get:
+      summary: Give the metrics
       responses:
         "200": {description: Prometheus text.}
 components:
+  securitySchemes:
+    bearer:
+      type: http
+      scheme: bearer
+      description: A JWT for objects, and an admin token for the other paths, where a node asks for them. See security.md.
   parameters:
     Type: {name: type, in: path, required: true, schema: {type: string}}
     Name:
@@ -224,5 +250,5 @@ components:
               retryable: {type: boolean}
               applied: {enum: ["no", unknown]}
               code:
-                enum: [bad_request, forbidden, not_found, unknown_type, unknown_method, not_read_only, rejected,
+                enum: [bad_request, unauthenticated, forbidden, not_found, unknown_type, unknown_method, not_read_only, rejected,
                   too_large, key_reused, key_expired, overloaded, object_failed, unavailable, timeout]

@@ -10,7 +10,7 @@ const PATIENCE_MS = 80_000;
 process.setMaxListeners(0);
 
 /** An unmodified client. Only its socket is watched, to count what passes. */
-export function join(edge, room, doc = new Y.Doc()) {
+export function join(edge, room, doc = new Y.Doc(), params = {}) {
   const seen = { connections: 0, awarenessMessages: 0, bytes: 0, closeCodes: [] };
   class WatchedSocket extends WebSocket {
     constructor(...parameters) {
@@ -25,7 +25,7 @@ export function join(edge, room, doc = new Y.Doc()) {
     }
   }
   // Without disableBc, clients in one process would reach each other behind the cluster's back.
-  const options = { WebSocketPolyfill: WatchedSocket, disableBc: true };
+  const options = { WebSocketPolyfill: WatchedSocket, disableBc: true, params };
   const provider = new WebsocketProvider(`${edge.replace("http", "ws")}/yjs`, room, doc, options);
   const leave = () => {
     provider.destroy();

@@ -37,7 +37,7 @@ export class EdgeSelector {
   async #probe(url: string, index: number): Promise<void> {
     try {
       const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
-      if ((await fetch(`${url}/readyz`, { method: "HEAD", signal })).ok) {
+      if ((await fetch(`${url}/readyz/edge`, { method: "HEAD", signal })).ok) {
         this.#index = Math.min(this.#index, index);
       }
     } catch {

@@ -16,11 +16,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.URI;
 
 /** Netty's set-up: epoll where there is one, whose timers are finer than a millisecond. */
@@ -42,10 +44,14 @@ public final class Transport {
   /** Opens a WebSocket, whose messages go to {@code receiver}. */
   public static ChannelFuture connectSocket(
       EventLoop loop, URI edge, String path, String home, ChannelHandler receiver) {
+    HttpHeaders headers = new DefaultHttpHeaders().set("Tenure-Home", home);
+    Credentials.current()
+        .socketAuthorization()
+        .ifPresent(value -> headers.set("Authorization", value));
     WebSocketClientProtocolConfig config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri("ws://" + edge.getAuthority() + path)
-            .customHeaders(new DefaultHttpHeaders().set("Tenure-Home", home))
+            .customHeaders(headers)
             .generateOriginHeader(false)
             .maxFramePayloadLength(LARGEST_ANSWER_BYTES)
             .withUTF8Validator(false)
@@ -75,6 +81,8 @@ public final class Transport {
   }
 
   public static ChannelFuture connect(EventLoop loop, URI edge, ChannelHandler... handlers) {
+    boolean usesTls = edge.getScheme().equals("https");
+    int port = edge.getPort() >= 0 ? edge.getPort() : usesTls ? 443 : 80;
     return new Bootstrap()
         .group(loop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -85,10 +93,15 @@ public final class Transport {
         .handler(
             new ChannelInitializer<>() {
               @Override
-              protected void initChannel(Channel channel) {
+              protected void initChannel(Channel channel) throws IOException {
+                if (usesTls) {
+                  channel
+                      .pipeline()
+                      .addLast(Credentials.current().newTlsHandler(channel.alloc(), edge, port));
+                }
                 channel.pipeline().addLast(handlers);
               }
             })
-        .connect(edge.getHost(), edge.getPort() < 0 ? 80 : edge.getPort());
+        .connect(edge.getHost(), port);
   }
 }

@@ -96,7 +96,8 @@ final class Transport {
   }
 
   CompletableFuture<Boolean> isReady(URI edge) {
-    var request = HttpRequest.newBuilder(URI.create(edge + "/readyz")).timeout(CONNECT_TIMEOUT);
+    var request =
+        HttpRequest.newBuilder(URI.create(edge + "/readyz/edge")).timeout(CONNECT_TIMEOUT);
     return http.sendAsync(request.build(), BodyHandlers.discarding())
         .handle((response, _) -> response != null && response.statusCode() == 200);
   }

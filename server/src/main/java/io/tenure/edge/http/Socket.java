@@ -77,6 +77,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private FullHttpRequest upgrade;
   private HttpConnection connection;
   private SocketWriter writer;
+  private SocketSession session;
   private RoomMember seat;
   private int unanswered;
   private long restNanos;
@@ -107,6 +108,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
   }
 
+  void admitted(SocketSession session) {
+    this.session = session;
+  }
+
   void seated(RoomMember seat) {
     this.seat = seat;
     channel.closeFuture().addListener(leaveOnClose);
@@ -126,7 +131,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
       pipeline.remove(HttpRequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), null, DECODING).handshake(channel, upgrade);
+      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, DECODING)
+          .handshake(channel, upgrade);
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
@@ -136,6 +142,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
           new SocketWriter(
               pipeline.context(WebSocketFrameEncoder.class), flusher, holding, this::drained);
       greet(number);
+      session.begin(() -> dismiss(SocketSession.EXPIRED));
     }
     upgrade = null;
     connection = null;
@@ -158,12 +165,13 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   @Override
   public void refused(Result why) {
     channel.closeFuture().removeListener(leaveOnClose);
+    session.end();
     channel.eventLoop().execute(() -> connection.respond(Responses.of(why)));
   }
 
   @Override
   public void event(Event event) {
-    if (writer != null) {
+    if (writer != null && !session.hasExpired()) {
       deliver(event);
     }
   }
@@ -183,7 +191,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   @Override
   public void view(View view) {
-    if (writer != null) {
+    if (writer != null && !session.hasExpired()) {
       deliver(view);
     }
   }
@@ -253,6 +261,13 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     var frame = new CallFrame();
     try {
       frame.read(text);
+      if (!frame.isPing()) {
+        session.takeFromRate();
+      }
+      if (frame.isAuth()) {
+        answer(frame.id, session.refresh(frame.newToken));
+        return;
+      }
     } catch (Refusal refusal) {
       answer(frame.id, refusal.result());
       return;
@@ -276,7 +291,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     seat.call(
         frame.method,
         frame.arguments,
-        frame.key,
+        AccessControl.keyFor(session.caller(), frame.key),
+        session.caller(),
         result -> {
           answer(id, result);
 
@@ -291,14 +307,25 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
         method,
         arguments,
         "",
+        session.caller(),
         result -> {
           then.accept(result);
           countUnanswered(-1);
         });
   }
 
+  /** Presence is only a hint, so what is over the caller's rate is dropped. */
   final void present(ByteString json) {
-    seat.present(json);
+    try {
+      takeFromRate();
+      seat.present(json);
+    } catch (Refusal _) {
+      // The next change, or the client's periodic renewal, takes its place.
+    }
+  }
+
+  final void takeFromRate() throws Refusal {
+    session.takeFromRate();
   }
 
   private void countUnanswered(int change) {

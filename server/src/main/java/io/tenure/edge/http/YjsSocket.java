@@ -75,6 +75,9 @@ final class YjsSocket extends Socket {
   void receiveBinary(byte[] bytes) {
     try {
       Messages.Message message = Messages.parse(ByteString.copyFrom(bytes));
+      if (message.kind() != Messages.Kind.AWARENESS) {
+        takeFromRate();
+      }
       switch (message.kind()) {
         case STATE -> beginDocument(message.body());
         case MISSING_UPDATES -> {
@@ -88,6 +91,8 @@ final class YjsSocket extends Socket {
       }
     } catch (MalformedException e) {
       close(Code.BAD_REQUEST, e.getMessage());
+    } catch (Refusal refusal) {
+      close(refusal.result());
     }
   }
 

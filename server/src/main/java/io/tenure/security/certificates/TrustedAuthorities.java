@@ -9,6 +9,7 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -46,10 +47,12 @@ public final class TrustedAuthorities {
         PemFiles.revocationLists(folder.resolve(REVOCATIONS_FILE)));
   }
 
-  /** For a client, which checks only who signed a server's certificate. */
-  public static TrustManagerFactory trustIn(Path file)
-      throws IOException, GeneralSecurityException {
-    return new TrustedAuthorities(PemFiles.certificates(file), List.of()).trust;
+  /** For a client of HTTPS that trusts only the authorities in this file. */
+  public static SSLContext clientContext(Path file) throws IOException, GeneralSecurityException {
+    var authorities = new TrustedAuthorities(PemFiles.certificates(file), List.of());
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, authorities.trust.getTrustManagers(), null);
+    return context;
   }
 
   public TrustManagerFactory trust() {

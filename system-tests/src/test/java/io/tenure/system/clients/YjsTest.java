@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
+import io.tenure.system.Markdown;
 import io.tenure.system.NodeJs;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Name;
@@ -73,6 +74,24 @@ class YjsTest {
     restartEverything();
     try (Program newcomer = run("check", room, result, "b")) {
       assertThat(newcomer.awaitExit()).as(newcomer.output()).isZero();
+    }
+  }
+
+  @Test
+  void exampleInTheDocsIsRun_itSynchronises() throws IOException {
+    String example = Markdown.firstBlock("docs/yjs.md", "js", cluster.edge("a").url().getPort());
+    // A browser has its own WebSocket, and would not have to be told when to stop.
+    String inNode =
+        "import WebSocket from 'ws'; globalThis.WebSocket = WebSocket;\n"
+            + example
+            + "provider.on('sync', () => process.exit(0));";
+    Path script = Files.createDirectories(scripts.resolve("target")).resolve("example.js");
+    Files.writeString(script, inNode);
+
+    Path log = cluster.folder().resolve("example.log");
+    try (Program node = Program.start(log, List.of("node", script.toString()))) {
+      assertThat(node.awaitExit()).as(node.output()).isZero();
+      assertThat(node.output()).contains("hello");
     }
   }
 

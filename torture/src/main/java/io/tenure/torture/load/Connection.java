@@ -3,6 +3,7 @@ package io.tenure.torture.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.testkit.Call;
+import io.tenure.testkit.Credentials;
 import io.tenure.testkit.Reply;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.SocketFactory;
 
 /**
  * One kept-alive HTTP/1.1 connection, for one thread. The JDK's client slows to a crawl with
@@ -35,7 +37,11 @@ final class Connection implements AutoCloseable {
   Reply send(Call call) {
     try {
       if (socket == null) {
-        socket = new Socket(url.getHost(), url.getPort());
+        socket =
+            Credentials.at(url)
+                .<SocketFactory>map(known -> known.tls().getSocketFactory())
+                .orElse(SocketFactory.getDefault())
+                .createSocket(url.getHost(), url.getPort());
         socket.setSoTimeout((int) timeout.toMillis());
         in = new BufferedInputStream(socket.getInputStream(), 1024);
       }
@@ -50,6 +56,9 @@ final class Connection implements AutoCloseable {
   private byte[] encode(Call call) {
     var text = new StringBuilder(call.verb() + " " + call.path() + " HTTP/1.1\r\n");
     text.append("Host: " + url.getAuthority() + "\r\n");
+    Credentials.at(url)
+        .ifPresent(
+            known -> text.append("Authorization: " + known.authorizationFor(call.path()) + "\r\n"));
     call.headers().forEach((name, value) -> text.append(name + ": " + value + "\r\n"));
     text.append("Content-Length: " + call.body().getBytes(UTF_8).length + "\r\n\r\n");
     return text.append(call.body()).toString().getBytes(UTF_8);
