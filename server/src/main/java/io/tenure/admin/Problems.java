@@ -158,6 +158,7 @@ final class Problems {
     if (nodes.stream().anyMatch(node -> isSilent(node.id()))) {
       warnings.add("Restart what is silent. If a node is gone for good, see ./tenure remove.");
     }
+    findDetours();
     tellSome(nodes.stream().flatMap(node -> node.hindrances().stream()).toList(), warnings);
     tellSome(
         nodes.stream()
@@ -167,6 +168,16 @@ final class Problems {
         warnings);
     if (!isComplete()) {
       warnings.add("The coordinator has not heard from every node yet. Ask again in a moment.");
+    }
+  }
+
+  /** Detours hide a cut from clients, so this may be the operator's only sign of it. */
+  private void findDetours() {
+    List<String> ids = nodes.stream().filter(node -> node.detours() > 0).map(Node::id).toList();
+    if (!ids.isEmpty()) {
+      warnings.add(
+          "The network has a cut. Some peers of %s can be reached only through other nodes."
+              .formatted(Words.some(ids)));
     }
   }
 

@@ -58,6 +58,14 @@ class StatusTest {
   }
 
   @Test
+  void aNodeIsOnADetour_theCutIsNamedButEverythingIsServed() {
+    sighting("b-7").getVitalsBuilder().setDetours(2);
+
+    assertThat(status().ok()).isTrue();
+    assertThat(text()).contains("The network has a cut. Some peers of b-7");
+  }
+
+  @Test
   void hostsServeDifferentJars_saysWhichServeWhich() {
     for (String host : List.of("d-0", "e-0", "d-7")) {
       sighting(host).getVitalsBuilder().setApplication(host.equals("d-7") ? "0ld" : "new");
