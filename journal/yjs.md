@@ -18,7 +18,9 @@ document. And one damaged update would be sent to every client from then on. So 
 
 The risk of 3 is a subtle difference from Yjs, so the real package is the judge. A test makes 2,500 random updates of every kind in three
 documents, and sends them to a cluster late, repeated and out of order, through several compactions. A new client, and one that returns
-with half of the document, must then see what Yjs itself makes of the three. The ordinary run takes three seeds.
+with half of the document, must then see what Yjs itself makes of the three. The ordinary run takes three seeds, and 25 have passed.
+It is not a proof: with a bug planted that joins two keystrokes although somebody inserted between them, three seeds still passed. That rule
+has a unit test of its own.
 
 That test failed at first in 11 seeds of 12, always by an emoji that was whole in our result and broken in Yjs's. The fault was in the test.
 A formatting call that changes nothing can cut a surrogate pair in the local copy without producing an update. Two Yjs documents with no
@@ -34,7 +36,14 @@ Now a document is a queue of chunks. A compaction merges the recent updates with
 log-structured file system cleans its segments. A small document is still compacted whole, a large one a part at a time, and no turn handles more than
 that. The same map is now a test.
 
-MEASURE
+One run of each, on one busy machine with heaps of 1 GiB and no distance between regions:
+
+| | Whole snapshot | Queue of chunks |
+|---|---|---|
+| 50,000 keystrokes, 1,318,634 bytes of updates: sent to a new client | 228,403 bytes | 228,386 bytes |
+| The same document as Yjs itself encodes it | 242,454 bytes | 242,454 bytes |
+| The map of 170,000 entries: until another client has it all | the host gave up on a turn | 2.4 s |
+| The same: until a new client has it all | never, within 80 s | 1.5 s |
 
 ## Awareness
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,27 @@ class MergedUpdatesTest {
 
     assertThat(merged.state().clockOf(7)).isEqualTo(4);
     assertThat(merged.compactedStructs(1_000)).containsExactly(typed(0, "abcd"));
+  }
+
+  @Test
+  void somebodyInsertedBetweenTwoKeystrokes_theyAreNotJoined() {
+    var others = new Struct.Id(9, 0);
+    var beforeTheirs =
+        new Struct(
+            new Struct.Id(7, 1),
+            new Struct.Id(7, 0),
+            others,
+            ByteString.EMPTY,
+            false,
+            new Content.Text("b"));
+    var merged = new MergedUpdates();
+    merged.add(typed(0, "a"));
+    merged.add(updateOf(beforeTheirs));
+    var compacted = new ArrayList<Struct>();
+
+    UpdateReader.read(merged.compactedStructs(1_000).getFirst(), compacted::add, _ -> {});
+
+    assertThat(compacted).hasSize(2).endsWith(beforeTheirs);
   }
 
   @Test
