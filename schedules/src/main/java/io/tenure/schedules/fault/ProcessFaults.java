@@ -30,12 +30,12 @@ record ProcessFaults(Stage stage, Aim aim) {
   }
 
   void emptyDisk() {
-    victim(this::mayLoseDisk).ifPresent(node -> replaceDisk(node, () -> empty(node)));
+    victim(this::mayLoseDisk).ifPresent(node -> replaceDisk(node, Optional.empty()));
   }
 
   void oldDisk() {
     victim(node -> mayLoseDisk(node) && !node.disk().backups().isEmpty())
-        .ifPresent(node -> replaceDisk(node, () -> rollBack(node)));
+        .ifPresent(node -> replaceDisk(node, Optional.of(stage.dice.anyOf(node.disk().backups()))));
   }
 
   /** Copies every node's folder now and then, and keeps a few copies of various ages. */
@@ -46,7 +46,7 @@ record ProcessFaults(Stage stage, Aim aim) {
         if (disk.backups().size() == MOST_BACKUPS) {
           disk.discard(stage.dice.anyOf(disk.backups()));
         }
-        disk.backUp();
+        stage.model.backedUp(node, disk.backUp());
       }
       stage.sleep(stage.dice.upTo(Duration.ofSeconds(30)));
     }
@@ -54,7 +54,7 @@ record ProcessFaults(Stage stage, Aim aim) {
 
   void pause() {
     victim(Node::isRunning)
-        .ifPresent(node -> stage.lastAndUndo(aim.length(), node + " is paused", node.pause()));
+        .ifPresent(node -> stage.lastAndUndo(aim, node + " is paused", node.pause()));
   }
 
   /** Pauses of about an election time-out, again and again. */
@@ -64,8 +64,7 @@ record ProcessFaults(Stage stage, Aim aim) {
 
   void slowDisk() {
     victim(Node::isRunning)
-        .ifPresent(
-            node -> stage.lastAndUndo(aim.length(), node + " has a slow disk", node.slowDisk()));
+        .ifPresent(node -> stage.lastAndUndo(aim, node + " has a slow disk", node.slowDisk()));
   }
 
   private void stutter(Node node) {
@@ -92,8 +91,8 @@ record ProcessFaults(Stage stage, Aim aim) {
     restartLater(List.of(node));
   }
 
-  private void replaceDisk(Node node, Runnable change) {
-    if (!stage.model.mayForget(node)) {
+  private void replaceDisk(Node node, Optional<Disk.Backup> backup) {
+    if (!stage.model.mayForget(node, backup)) {
       trace().count(RarePath.DISK_FAULT_BEYOND_THE_MODEL_SKIPPED);
       return;
     }
@@ -104,8 +103,8 @@ record ProcessFaults(Stage stage, Aim aim) {
     if (wasRunning) {
       kill(node);
     }
-    change.run();
-    stage.model.forgot(node);
+    backup.ifPresentOrElse(old -> rollBack(node, old), () -> empty(node));
+    stage.model.forgot(node, backup);
     if (wasRunning) {
       restartLater(List.of(node));
     }
@@ -117,8 +116,7 @@ record ProcessFaults(Stage stage, Aim aim) {
     node.disk().wipe();
   }
 
-  private void rollBack(Node node) {
-    Disk.Backup backup = stage.dice.anyOf(node.disk().backups());
+  private void rollBack(Node node, Disk.Backup backup) {
     trace().fault("%s's disk is rolled back to %s s", node, Trace.seconds(backup.takenNanos()));
     trace().count(RarePath.DISK_ROLLED_BACK);
     node.disk().restore(backup);
@@ -129,8 +127,8 @@ record ProcessFaults(Stage stage, Aim aim) {
       trace().fault("%s crashes", node);
       stage.cluster.kill(node);
     } else {
-      trace().fault("%s crashes silently", node);
-      stage.cluster.killSilently(node);
+      trace().fault("%s loses power", node);
+      stage.cluster.cutPower(node);
     }
     return node;
   }
