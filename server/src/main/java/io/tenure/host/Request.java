@@ -3,6 +3,7 @@ package io.tenure.host;
 import io.tenure.api.Caller;
 import io.tenure.api.Json;
 import io.tenure.flow.Limiter;
+import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -42,6 +43,9 @@ public final class Request {
 
   public long queuedNanos;
 
+  /** Null unless this is a turn for an alarm. */
+  public AlarmAttempt alarm;
+
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
 
@@ -77,7 +81,9 @@ public final class Request {
   }
 
   public Arguments arguments() {
-    return new Arguments(call.getArguments(), call.getFromQuery(), this::caller);
+    return alarm != null
+        ? alarm.arguments()
+        : new Arguments(call.getArguments(), call.getFromQuery(), this::caller);
   }
 
   private Optional<Caller> caller() {

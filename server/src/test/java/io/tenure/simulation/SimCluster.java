@@ -19,6 +19,7 @@ import io.tenure.runtime.Turns;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
+import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.Distance;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Three regions: a store in each, four hosts and two edges; one partition and two shards. */
@@ -55,6 +57,9 @@ final class SimCluster {
 
   /** By node, for those that have heard of one. */
   final Map<String, Layout> laterLayouts = new HashMap<>();
+
+  /** The types that hosts serve besides the tape and the lobby. */
+  Function<String, Optional<ObjectType>> otherTypes = _ -> Optional.empty();
 
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
@@ -146,7 +151,14 @@ final class SimCluster {
             members,
             parts ->
                 new Shard(
-                    parts, weather.keyWindow(), weather.eventsKept(), () -> ROOM_FOR_A_FEW_LEASES),
+                    parts,
+                    weather.keyWindow(),
+                    weather.eventsKept(),
+                    () -> ROOM_FOR_A_FEW_LEASES,
+                    (object, isUsable) ->
+                        layoutAt(network.nodes.get(parts.node()))
+                            .crew(id)
+                            .choose(object, isUsable)),
             oracle::committed));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }
@@ -188,7 +200,15 @@ final class SimCluster {
                     });
     return new Host(
         context,
-        type -> Optional.of(type.equals("lobby") ? LOBBY : watched),
+        type ->
+            switch (type) {
+              case "lobby" -> Optional.of(LOBBY);
+              case "tape" -> Optional.of(watched);
+              default ->
+                  otherTypes
+                      .apply(type)
+                      .map(it -> new WatchedType(it, object -> turnStarts(node, object)));
+            },
         turns,
         IdleRelease.after(weather.idleRelease()),
         MemoryBudget.of(() -> objectBytes));
@@ -203,6 +223,15 @@ final class SimCluster {
   /** Whether a shard that did not become the name's home has granted a lease on it. */
   boolean wasClaimedInVain(String object) {
     return oracles.values().stream().filter(oracle -> oracle.hasGranted(object)).count() > 1;
+  }
+
+  /** The edge tells the host to claim an object, if the object has a home by now. */
+  void claimAhead(String object, SimNode edge, SimNode host) {
+    Integer home = homes.get(object);
+    if (home != null) {
+      ClaimAhead claim = ClaimAhead.newBuilder().setShard(home).setObject(object).build();
+      network.outbox(Address.edgeLane(edge.id(), 0)).send(Address.host(host.id()), claim);
+    }
   }
 
   /** Only a lease in the name's home counts, and so none before it has one. */

@@ -82,6 +82,8 @@ record Run(
         var load =
             new Workload(recorder, Cluster.edgesAmong(cluster.nodes()), "s" + seed, random.split());
         load.start(objectsPerType);
+        load.startTimers();
+        load.startScratchpads();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(List.of());
       }

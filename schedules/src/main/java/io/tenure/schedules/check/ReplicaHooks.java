@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.storage.LogManager;
 import io.tenure.raft.api.Machine;
+import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
 import java.util.List;
 
@@ -30,6 +31,7 @@ public final class ReplicaHooks {
   }
 
   public static void isHandedLeadership(NodeImpl raft) {
+    observer.replicaOf(raft).ifPresent(replica -> replica.group.handOverNanos = Clock.nowNanos());
     observer.trace.count(RarePath.LEADERSHIP_HANDED_OVER);
   }
 
