@@ -42,7 +42,7 @@ test("the client returns to the nearest edge once that is ready again", async (t
   t.mock.method(performance, "now", () => now() + 10_000);
   while ((await counter.call("add")) === "far");
 
-  assert.equal(near.requests[1].url, "/readyz");
+  assert.equal(near.requests[1].url, "/readyz/edge");
 });
 
 for (const [story, answers, expected] of [

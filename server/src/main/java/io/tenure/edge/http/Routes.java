@@ -20,6 +20,7 @@ import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.wire.CallerInfo;
+import io.tenure.yjs.Yjs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,10 +31,15 @@ import java.util.concurrent.CompletableFuture;
 /** Says what each path means, for the connections of one event loop. */
 final class Routes {
   private static final String OBJECTS = "/v1/objects/";
+  private static final String YJS = "/yjs/";
   private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
   private static final AsciiString READ = AsciiString.cached("tenure-read");
+
+  /** A read of the type that every host has built in for this purpose. */
+  private static final Invocation DESCRIBE_APPLICATION =
+      new Invocation(".application/any", "openapi", ByteString.EMPTY, true, "", "", false);
 
   final EventLoop loop;
   final Holdings holdings;
@@ -69,6 +75,11 @@ final class Routes {
       serveObject(request, path.substring(OBJECTS.length()).split("/", -1), query, client);
       return;
     }
+    if (path.startsWith(YJS)) {
+      // The client puts a room's name into the path as it is, slashes included.
+      serveObject(request, new String[] {Yjs.TYPE, path.substring(YJS.length())}, query, client);
+      return;
+    }
     access.admitOther(request, path);
     if (ClusterRoutes.has(path)) {
       ClusterControls cluster =
@@ -89,6 +100,10 @@ final class Routes {
         client.respond(readiness(node.edgeObstacles()));
       }
       case "/metrics" -> client.respond(Responses.text(200, node.metrics()));
+      case "/v1/openapi.json" -> {
+        allow(request, GET, HEAD);
+        edge().call(client.share, DESCRIBE_APPLICATION, client::answer);
+      }
       case "/v1/admin/shards" -> {
         allow(request, GET, HEAD);
         answer(client, edge().inspector().shards());
@@ -156,7 +171,10 @@ final class Routes {
     Lane edge = edge();
     if (segments.length == 2) {
       OptionalLong after = Inputs.after(query);
-      var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
+      var socket =
+          request.uri().startsWith(YJS)
+              ? new YjsSocket(request, client, flusher)
+              : new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.setParameters(Inputs.socketParameters(query));
       socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
       socket.seated(edge.join(object, home, after, socket));

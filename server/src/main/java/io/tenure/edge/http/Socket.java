@@ -41,11 +41,14 @@ import io.tenure.edge.View;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /**
  * One WebSocket. It is upgraded only once it has its seat, so most refusals are plain HTTP errors.
+ * It speaks JSON; the methods that are not private let a subclass speak something else.
  */
-final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber {
+sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber
+    permits YjsSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
@@ -130,10 +133,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void joined(long number) {
-    open(() -> write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number)));
+    open(() -> greet(number));
   }
 
-  private void open(Runnable greet) {
+  private void open(Runnable firstWords) {
     ChannelPipeline pipeline = channel.pipeline();
     if (channel.isActive()) {
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
@@ -150,12 +153,26 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       channel.config().setAutoRead(true);
       writer =
           new SocketWriter(
-              pipeline.context(WebSocketFrameEncoder.class), flusher, holding, seat::resume);
-      greet.run();
+              pipeline.context(WebSocketFrameEncoder.class), flusher, holding, this::drained);
+      firstWords.run();
       session.begin(() -> dismiss(SocketSession.EXPIRED));
     }
     upgrade = null;
     connection = null;
+  }
+
+  void greet(long lastEvent) {
+    write(wantsViews ? Frames.hello(lastEvent, seat.id()) : Frames.hello(lastEvent));
+  }
+
+  /** The client has read enough to be {@link #isReady ready} again. */
+  void drained() {
+    seat.resume();
+  }
+
+  /** Null if the connection closed before it was upgraded. */
+  final SocketWriter writer() {
+    return writer;
   }
 
   /** A browser cannot read why an upgrade failed, so the object's own refusal comes as a frame. */
@@ -172,9 +189,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void event(Event event) {
-    if (!isListening()) {
-      return;
+    if (isListening()) {
+      deliver(event);
     }
+  }
+
+  void deliver(Event event) {
     if (event.json.size() <= Holdings.COPIED_BYTES) {
       write(event.encodedBy(Frames::event));
     } else if (!writer.write(Frames.eventStart(event), event.json)) {
@@ -222,9 +242,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void view(View view) {
-    if (!isListening()) {
-      return;
+    if (isListening()) {
+      deliver(view);
     }
+  }
+
+  void deliver(View view) {
     if (!writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
       writer.closeAsTooSlow();
     }
@@ -267,9 +290,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         }
       }
       case PongWebSocketFrame _ -> {}
-      default ->
-          answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
+      default -> receiveBinary(ByteBufUtil.getBytes(frame.content()));
     }
+  }
+
+  void receiveBinary(byte[] bytes) {
+    answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
   }
 
   /** Under a flood most frames end here, and parsing them would be most of what they cost. */
@@ -282,7 +308,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     return id != null;
   }
 
-  private void receive(byte[] text) {
+  void receive(byte[] text) {
     var frame = new CallFrame();
     try {
       frame.read(text);
@@ -323,6 +349,34 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
           countUnanswered(-1);
         });
+  }
+
+  /** Makes a call that has no frame, and so no key, of its own. */
+  final void call(String method, ByteString arguments, Consumer<Result> then) {
+    countUnanswered(1);
+    seat.call(
+        method,
+        arguments,
+        "",
+        session.caller(),
+        result -> {
+          then.accept(result);
+          countUnanswered(-1);
+        });
+  }
+
+  /** Presence is only a hint, so what is over the caller's rate is dropped. */
+  final void present(ByteString json) {
+    try {
+      takeFromRate();
+      seat.present(json);
+    } catch (Refusal _) {
+      // The next change, or the client's periodic renewal, takes its place.
+    }
+  }
+
+  final void takeFromRate() throws Refusal {
+    session.takeFromRate();
   }
 
   private void countUnanswered(int change) {
