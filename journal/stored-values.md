@@ -40,6 +40,8 @@ judged for each value, no schema is stored, and a member of type `Object` needs 
 - **Sharing is kept, and cycles are refused.** A cycle through a record cannot be rebuilt, and one through a hash set is rebuilt wrongly.
 - **A map now has a head key**, written with its first entry. With it, a field that changes its kind is noticed from the keys that come with
   the activation. The price is that the first `set` or `put` of an activation reads one key, which is a load if the object's cells are large.
+- **A cell is read before its first `set`**, so that an older jar cannot overwrite what it does not understand. A map's `put` is not held to
+  that, because it would cost a load for each cold key.
 - **A `Json` field stays plain text.** It has nothing to gain, and an old host passes those bytes on without parsing them.
 - **Arguments, results and events stay with Jackson**, since their annotations are the user's to choose. A wrapper around the parser
   refuses numbers that would change. Private fields are now shown: refusing them instead would have failed most plain classes.

@@ -10,6 +10,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.TypeOf;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +135,12 @@ class ShapeChangeTest {
     public void go() {}
   }
 
+  record Nest<T>(Nest<List<T>> left, Nest<Optional<T>> right) {}
+
+  public static final class Expanding extends DurableObject {
+    final DurableLog<Nest<Long>> nests = log("nests", new TypeOf<>() {});
+  }
+
   private MemoryState state = new MemoryState();
 
   private String run(Class<?> version, String method, String arguments) {
@@ -170,6 +177,18 @@ class ShapeChangeTest {
     assertThat(run(Rescaled.class, "rewrite", "")).isEqualTo("100");
     assertThat(run(Rescaled.class, "rewrite", "")).isEqualTo("100");
     assertThat(run(AsCell.class, "read", "")).contains("version 2 is stored");
+  }
+
+  @Test
+  void olderCodeSetsACellWithoutReadingIt_theNewerValueIsNotDropped() {
+    run(Rescaled.class, "rewrite", "");
+    assertThat(run(AsCell.class, "write", "")).contains("version 2 is stored");
+    assertThat(run(Rescaled.class, "rewrite", "")).isEqualTo("5");
+  }
+
+  @Test
+  void typeThatExpandsForEver_doesNotHoldUpStartUp() {
+    assertThat(Application.of(Expanding.class).typeNames()).hasSize(1);
   }
 
   @Test

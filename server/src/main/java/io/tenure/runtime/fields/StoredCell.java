@@ -4,9 +4,15 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Cell;
 import io.tenure.runtime.UserObject;
 
-/** A cell is one key, absent until it is first set. */
+/**
+ * A cell is one key, absent until it is first set. Code that could not read the stored value may
+ * not replace it either, since that would drop the members which it does not know.
+ */
 final class StoredCell<T> extends StoredField<T, Cell<T>> implements Cell<T> {
   private final ByteString initial;
+
+  /** Once it is true it stays so, because only this instance writes the cell while it lives. */
+  private boolean isKnownReadable;
 
   StoredCell(UserObject object, ByteString key, FieldCodec codec, T initial, Fields fields) {
     super(object, key, codec);
@@ -17,13 +23,19 @@ final class StoredCell<T> extends StoredField<T, Cell<T>> implements Cell<T> {
   public T get() {
     ByteString stored = state().get(headKey);
     if (stored != null) {
-      return decode(stored);
+      T value = decode(stored);
+      isKnownReadable = true;
+      return value;
     }
     return initial == null ? null : decodeInitial(initial);
   }
 
   @Override
   public void set(T value) {
+    if (!isKnownReadable) {
+      get();
+    }
     state().put(headKey, encode(value));
+    isKnownReadable = true;
   }
 }

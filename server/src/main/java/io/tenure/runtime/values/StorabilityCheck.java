@@ -11,6 +11,11 @@ final class StorabilityCheck {
   /** A generic class may mention itself with ever longer type arguments. */
   private static final int MAX_DEPTH = 32;
 
+  /**
+   * If it does so twice, the types double at each level. What is left out is checked on writing.
+   */
+  private static final int MAX_TYPES = 5_000;
+
   private final Set<DeclaredType> visited = new HashSet<>();
 
   void check(DeclaredType type) {
@@ -18,7 +23,7 @@ final class StorabilityCheck {
   }
 
   private void check(DeclaredType type, int depth) {
-    if (depth > MAX_DEPTH || !visited.add(type)) {
+    if (depth > MAX_DEPTH || visited.size() == MAX_TYPES || !visited.add(type)) {
       return;
     }
     switch (type.layout()) {
