@@ -2,3 +2,9 @@
 extends: [recommended-strict]
 rules:
   info-license: off
+apis:
+  server:
+    root: ../../docs/openapi.yaml
+    rules:
+      operation-operationId: off
+      operation-4xx-response: off
