@@ -18,6 +18,10 @@
       <version>${project.version}</version>
       <exclusions>
         <exclusion>
+          <groupId>com.nimbusds</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
           <groupId>com.alipay.sofa</groupId>
           <artifactId>*</artifactId>
         </exclusion>
