@@ -52,7 +52,7 @@ public final class Reloading<T> implements Supplier<T> {
     try {
       loadedContents = contents();
       value = loader.load();
-    } catch (IOException | GeneralSecurityException e) {
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
       throw new IllegalArgumentException("cannot use " + description + ": " + reasonOf(e), e);
     }
   }
