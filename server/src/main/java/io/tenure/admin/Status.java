@@ -27,6 +27,7 @@ public record Status(
    * @param obstacle why it is not ready, or null
    * @param application a digest of the jars that it serves as a host, or null
    * @param shards those that it serves as a host
+   * @param detours how many of its connections go through a third node
    * @param hindrances why its duties cannot be taken off it, if they should be
    */
   public record Node(
@@ -45,6 +46,7 @@ public record Status(
       int shards,
       int replicas,
       int leading,
+      int detours,
       List<String> hindrances,
       List<Replica> troubledReplicas) {
 
