@@ -4,6 +4,7 @@ import io.tenure.torture.history.Entry.Call;
 import io.tenure.torture.history.Json;
 import io.tenure.torture.history.Name;
 import io.tenure.torture.history.Request;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class Subject {
   private static final int SHAPES = 6;
+  private static final int LATEST_ALARM_MILLIS = 6_000;
 
   private final Name name;
   private final List<String> shapeIds = new ArrayList<>();
@@ -42,7 +44,8 @@ public final class Subject {
   public synchronized Request write(RandomGenerator random) {
     String unique = "w" + ++writes;
     return switch (name.type()) {
-      case Name.COUNTER -> request("add", Json.object().put("by", 1));
+      case Name.COUNTER, Name.SCRATCHPAD -> request("add", Json.object().put("by", 1));
+      case Name.TIMER -> addWithAlarm(1, random.nextInt(LATEST_ALARM_MILLIS));
       case Name.REGISTER ->
           random.nextBoolean()
               ? request("set", Json.object().put("value", unique))
@@ -59,11 +62,17 @@ public final class Subject {
   /** A write unlike any other, to be sent under a key that is taken. It must never apply. */
   Request impostor() {
     return switch (name.type()) {
-      case Name.COUNTER -> request("add", Json.object().put("by", 1_000_000));
+      case Name.COUNTER, Name.SCRATCHPAD -> request("add", Json.object().put("by", 1_000_000));
+      case Name.TIMER -> addWithAlarm(1_000_000, 0);
       case Name.REGISTER -> request("set", Json.object().put("value", "impostor"));
       case Name.CHAT -> request("post", Json.object().put("text", "impostor"));
       default -> request("put", Json.object().put("id", "impostor").put("shape", "impostor"));
     };
+  }
+
+  private Request addWithAlarm(int by, int inMillis) {
+    String at = Instant.now().plusMillis(inMillis).toString();
+    return request("add", Json.object().put("by", by).put("at", at));
   }
 
   private Request draw(String unique, RandomGenerator random) {
