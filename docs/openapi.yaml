@@ -55,6 +55,20 @@ paths:
       responses:
         "101": {description: Upgraded.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.json:
+    get:
+      summary: Describe the deployed types, with a path for each method
+      responses:
+        "200": {description: An OpenAPI document.}
+        default: {$ref: "#/components/responses/Problem"}
+  /yjs/{room}:
+    get:
+      summary: Open a WebSocket that speaks the y-websocket protocol
+      parameters:
+        - {name: room, in: path, required: true, schema: {type: string}}
+      responses:
+        "101": {description: Upgraded.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/objects/{type}:
     get:
       summary: List the objects of a type, in the order of their names' UTF-8 bytes
@@ -208,20 +222,24 @@ paths:
         "200": {description: The groups that were waiting for a silent peer.}
   /healthz:
     get:
+      summary: Say whether the process runs
       responses:
         "200": {description: The process runs.}
   /readyz:
     get:
+      summary: Say whether every role can serve
       responses:
         "200": {description: Every role of this node can serve.}
         "503": {description: "What it is waiting for, as text."}
   /readyz/edge:
     get:
+      summary: Say whether clients should use this edge
       responses:
         "200": {description: This edge serves most shards. Any others are listed as text.}
         "503": {description: "Why clients should go to another edge, as text."}
   /metrics:
     get:
+      summary: Give the metrics
       responses:
         "200": {description: Prometheus text.}
 components:

@@ -317,7 +317,7 @@ class TokensTest extends OnSecureCluster {
     return signed(claims(subject, scope, HOUR));
   }
 
-  private static String signed(ObjectNode claims) throws Exception {
+  static String signed(ObjectNode claims) throws Exception {
     return Tokens.signed(firstLine("jwt.secret").getBytes(UTF_8), claims);
   }
 

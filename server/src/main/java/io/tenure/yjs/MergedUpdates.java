@@ -1,0 +1,94 @@
+package io.tenure.yjs;
+
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The union of some updates. */
+final class MergedUpdates {
+  /** Yjs has least to put aside for later when the higher ids come first. */
+  private final Map<Long, ClientStructs> clients = new TreeMap<>(Comparator.reverseOrder());
+
+  private long additions;
+
+  /** Returns whether the update held anything new. Throws {@link MalformedException}. */
+  boolean add(ByteString update) {
+    long before = additions;
+    UpdateReader.read(update, this::add, this::add);
+    return additions > before;
+  }
+
+  void addDeletionsOf(ByteString update) {
+    UpdateReader.read(update, _ -> {}, this::add);
+  }
+
+  private void add(Struct struct) {
+    additions += of(struct.id().client()).add(struct) ? 1 : 0;
+  }
+
+  private void add(UpdateReader.Deletion deletion) {
+    additions += of(deletion.client()).deleted.add(deletion.start(), deletion.end()) ? 1 : 0;
+  }
+
+  /** What a client has to send: everything from the first gap on. */
+  StateVector state() {
+    var state = new StateVector();
+    clients.forEach((client, structs) -> state.advance(client, structs.nextClock()));
+    return state;
+  }
+
+  /** One update with the structs that somebody with this state lacks, and all the deletions. */
+  ByteString since(StateVector state) {
+    var out = new UpdateWriter(Long.MAX_VALUE);
+    clients.forEach(
+        (client, structs) -> {
+          long clock = state.clockOf(client);
+          for (Struct struct : structs.endingAfter(clock)) {
+            out.add(struct.slice(Math.max(struct.start(), clock), struct.end()));
+          }
+        });
+    return withDeletions(out);
+  }
+
+  /** The structs alone, without their deleted content, as updates of about this size. */
+  List<ByteString> compactedStructs(int mostBytes) {
+    var out = new UpdateWriter(mostBytes);
+    for (ClientStructs structs : clients.values()) {
+      structs.compact();
+      structs.endingAfter(0).forEach(out::add);
+    }
+    return out.finish();
+  }
+
+  /**
+   * An update with the same clocks and deletions, but no content. It is enough to tell what is new
+   * and what is missing, and must never reach a client.
+   */
+  ByteString outline() {
+    var out = new UpdateWriter(Long.MAX_VALUE);
+    clients.forEach(
+        (client, structs) -> {
+          for (var range : structs.known.endByStart().entrySet()) {
+            var nothing = new Content.Absent(Content.COLLECTED, range.getValue() - range.getKey());
+            out.add(Struct.placeless(new Struct.Id(client, range.getKey()), nothing));
+          }
+        });
+    return withDeletions(out);
+  }
+
+  private ByteString withDeletions(UpdateWriter out) {
+    clients.forEach(
+        (client, structs) -> {
+          for (var range : structs.deleted.endByStart().entrySet()) {
+            out.add(new UpdateReader.Deletion(client, range.getKey(), range.getValue()));
+          }
+        });
+    return out.finish().getFirst();
+  }
+
+  private ClientStructs of(long client) {
+    return clients.computeIfAbsent(client, _ -> new ClientStructs());
+  }
+}
