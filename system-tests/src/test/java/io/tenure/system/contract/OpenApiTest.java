@@ -22,6 +22,14 @@ class OpenApiTest extends OnSharedCluster {
         .contains("counter.add", "counter.get", "chat.history", "board.put", "register.cas");
   }
 
+  /** That of the server itself has to be valid, but need not follow the stricter rules of style. */
+  @Test
+  void handWrittenDocumentIsLinted_itHasNoError() {
+    NodeJs.prepare(TOOLS);
+
+    assertThat(NodeJs.npm(TOOLS, "run", "lint-openapi", "--", "server")).contains("valid");
+  }
+
   @Test
   void documentIsLinted_itHasNoErrorOrWarning() throws IOException {
     NodeJs.prepare(TOOLS);
