@@ -38,6 +38,12 @@ answer only if that leader has applied every batch that the host knows to be app
 
 The first code also used one hash for a name's shard and for its share, so a shard's names fell into few shares. `RefugesTest` noticed the uneven spread.
 
+## A host that never stopped making room
+
+A host that is short of memory releases its idle objects one by one, and assumes that each release frees something. An inherited object can be idle before
+its claim is committed, and cannot be released until then. It went back among the idle objects and was picked again, for ever, on the loop that would have read
+the claim's result. It now joins them only once its claim is committed. `MemoryTest` had no early answers, so it could not show this; it was found by reading.
+
 ## Measurements
 
 Each row is the time until the last of 30,000 otherwise idle objects had acknowledged a write. The whole cluster and the generator ran on one machine

@@ -84,6 +84,9 @@ public final class StubbedHost {
   /** Batches queue for the shard's link, unless this is 0. */
   public long shardBytesPerSecond;
 
+  /** Claims are then answered at once, as an heir's are, and their batches commit as usual. */
+  public boolean inheritsEverything;
+
   public Duration slowestBatch = Duration.ZERO;
 
   private long linkFreeNanos;
@@ -120,7 +123,12 @@ public final class StubbedHost {
     switch (message) {
       case Reply reply -> replies.accept(reply);
       case ClaimAhead claim -> invited.add(claim.getObject());
-      case Batch batch -> loop.after(commitNanos(batch), () -> host.receive(to, applied(batch)));
+      case Batch batch -> {
+        if (inheritsEverything) {
+          loop.execute(() -> host.receive(to, inherited(batch)));
+        }
+        loop.after(commitNanos(batch), () -> host.receive(to, applied(batch)));
+      }
       case Question question when question.hasFindKey() -> keysLookedUp.add(question.getFindKey());
       case Question question -> loop.execute(() -> host.receive(to, answer(question)));
       case Echo echo when !mailboxLag.isZero() ->
@@ -139,6 +147,13 @@ public final class StubbedHost {
     long nanos = linkFreeNanos - nowNanos + COMMIT_NANOS;
     slowestBatch = Duration.ofNanos(Math.max(slowestBatch.toNanos(), nanos));
     return nanos;
+  }
+
+  private BatchResult inherited(Batch batch) {
+    return applied(batch).toBuilder()
+        .setVerdict(BatchResult.Verdict.INHERITED)
+        .setLastAppliedBatch(batch.getNumber() - 1)
+        .build();
   }
 
   private BatchResult applied(Batch batch) {

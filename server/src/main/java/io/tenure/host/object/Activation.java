@@ -229,8 +229,12 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     joinIdleIfFree();
   }
 
+  /**
+   * An inherited object stays out until its claim is committed. It could not be released before
+   * then, and a host that is making room would pick it again and again.
+   */
   private void joinIdleIfFree() {
-    if (isGranted() && !hasCalls() && !closed) {
+    if (hasWonClaim && !hasCalls() && !closed) {
       tenancy.shared.memory().idle(this);
     }
   }

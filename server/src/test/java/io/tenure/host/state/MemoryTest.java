@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class MemoryTest {
   private static final int BUDGET_BYTES = 100 * Activation.OVERHEAD_BYTES;
@@ -41,6 +42,27 @@ class MemoryTest {
     assertThat(host.meters.counter("tenure.host.claims").count()).isEqualTo(1001);
     assertThat(host.meters.get("tenure.host.memory.bytes").gauge().value())
         .isLessThanOrEqualTo(BUDGET_BYTES);
+  }
+
+  /** The time limit ends a search for room that would otherwise go on for ever. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void fullOfInheritedObjectsWhoseClaimsAreNotCommitted_refusesMoreUntilTheyAre() {
+    call("counter/first");
+    loop.runFor(1000);
+    host.inheritsEverything = true;
+
+    for (int i = 0; i < 200; i++) {
+      call("counter/orphan-" + i);
+      loop.runFor(i % 10 == 0 ? 1 : 0);
+    }
+    loop.runFor(1000);
+
+    assertThat(host.meters.counter("tenure.host.memory.refusals").count()).isPositive();
+    assertThat(statuses).hasSize(201);
+    call("counter/last");
+    loop.runFor(1000);
+    assertThat(statuses).hasSize(202).last().isEqualTo(Status.OK);
   }
 
   @Test
