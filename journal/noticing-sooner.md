@@ -16,6 +16,9 @@ shorter than eight round trips. The upper bound of 3 s comes from P5, since a fa
 A new leader used to give every tenancy a second of grace, including those of the hosts that had died with the old leader. It now extends grace
 only to hosts that its node has heard from lately.
 
+At first a busy host got no grace either. Its last renewals are applied only after the election, and applying them set the time at which it was last heard back to
+their arrival. That time now only moves forward. `ShardTest` had a case with a late renewal and a case with a host that kept asking, but none with both.
+
 Safety does not depend on nodes agreeing about the setting, because a tenancy's length is fixed in the log when it opens.
 
 ## What it gained, and what is not known

@@ -49,6 +49,7 @@ final class Expiry {
         count = new Count();
         count.graceEndsNanos = arrivedNanos;
         count.steadySinceNanos = arrivedNanos;
+        count.heardNanos = arrivedNanos;
         count.endProposedNanos = arrivedNanos - PROPOSE_AGAIN_NANOS;
         counts.put(tenancy.getId(), count);
       } else if (count.batch == tenancy.getLastBatch()) {
@@ -58,7 +59,10 @@ final class Expiry {
       }
       count.batch = tenancy.getLastBatch();
       count.renewedNanos = arrivedNanos;
-      count.heardNanos = arrivedNanos;
+      // A renewal that is applied only after an election is older than what was heard during it.
+      if (arrivedNanos - count.heardNanos > 0) {
+        count.heardNanos = arrivedNanos;
+      }
     }
     if (counts.size() > alive.size()) {
       counts.keySet().retainAll(alive.stream().map(TenancyRecord::getId).toList());

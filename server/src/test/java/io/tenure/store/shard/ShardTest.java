@@ -200,6 +200,24 @@ class ShardTest {
   }
 
   @Test
+  void aLastRenewalIsAppliedOnlyAfterALongElection_aHostThatKeptAskingStillGetsGrace_butNoMore() {
+    long busy = open();
+    shard.receive(Address.host("host"), batch(busy, 1, claim()));
+    loop.runFor(10);
+    shard.leaderChanged("", 2);
+    loop.runFor(3000);
+    shard.receive(Address.host("host"), WhoLeads.getDefaultInstance());
+    pass(1);
+    shard.leaderChanged("store", 2);
+    Question.Builder roster = Question.newBuilder().setRoster(Question.Plain.getDefaultInstance());
+
+    pass(1500);
+    assertThat(ask(roster).getRoster().getAliveList()).containsExactly(busy);
+    pass(300);
+    assertThat(ask(roster).getRoster().getAliveList()).isEmpty();
+  }
+
+  @Test
   void whenATenancyRunsOutBetweenTwoTicks_itsEndIsProposedAtOnce() {
     send(open(), 1, claim());
     long renewedNanos = arrivedNanos;
