@@ -411,6 +411,9 @@ var ResumingSubscription = class {
   }
   #urlAt(edge) {
     const url = new URL(edge.replace(/^http/, "ws") + this.#path);
+    for (const [name, value] of Object.entries(this.#options.parameters ?? {})) {
+      url.searchParams.set(name, value);
+    }
     if (this.#lastSeq !== void 0) {
       url.searchParams.set("after", String(this.#lastSeq));
     }
@@ -439,6 +442,11 @@ var ResumingSubscription = class {
           throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);
         }
         break;
+      case "message":
+        this.#options.onMessage?.(frame.data);
+        break;
+      case "refused":
+        throw new RefusedError(frame.error);
       case "presence":
         this.#options.onPresence?.({ id: this.#live.id, count: frame.count, peers: frame.peers });
         break;
