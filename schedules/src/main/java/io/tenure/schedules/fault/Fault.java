@@ -17,7 +17,8 @@ public enum Fault {
   PARTIAL_CUT,
   ONE_WAY_CUT,
   SLOW_LINKS,
-  RESET_CONNECTIONS,
+FULL_LINKS,
+ RESET_CONNECTIONS,
   BURST,
   DRAIN,
   REMOVE,
@@ -25,7 +26,7 @@ public enum Fault {
 
   /** Whether it only makes work harder, and so may be the climate of a whole round. */
   boolean isHandicap() {
-    return this == SLOW_LINKS || this == BURST || this == STUTTER;
+    return this == SLOW_LINKS || this == FULL_LINKS || this == BURST || this == STUTTER;
   }
 
   /** Whether it takes one node away from its groups. */

@@ -175,7 +175,8 @@ public final class Nemesis {
       case PARTIAL_CUT -> network.cutPartly();
       case ONE_WAY_CUT -> network.cutOneWay();
       case SLOW_LINKS -> network.slowLinks();
-      case RESET_CONNECTIONS -> network.resetConnections();
+      case FULL_LINKS -> network.fullLinks();
+ case RESET_CONNECTIONS -> network.resetConnections();
       case BURST -> network.burst();
       case DRAIN -> operator.drain();
       case REMOVE -> operator.remove();

@@ -56,6 +56,27 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
         () -> routes.forEach(route -> route.removeLimit(bytesPerSecond)));
   }
 
+  /** A group is sent more than its voters' links can carry. Other groups share those links. */
+  void fullLinks() {
+    GroupHistory group = stage.anyGroup();
+    List<Node> voters = group.votingNodes().stream().map(stage.cluster::node).toList();
+    List<Route> routes = routes(voters, voters).toList();
+    long bytesPerSecond = stage.dice.between(SLOWEST_BYTES_PER_SECOND, 2 * SLOWEST_BYTES_PER_SECOND);
+    long perSecond = stage.dice.between(20, 100);
+    int bytes = (int) (stage.dice.between(2 * bytesPerSecond, 4 * bytesPerSecond) / perSecond);
+    routes.forEach(route -> route.limit(bytesPerSecond));
+    Runnable endBurst =
+        workload.burst(group, new Workload.Rate(Duration.ofSeconds(1).dividedBy(perSecond), bytes));
+    stage.lastAndUndo(
+        aim,
+        "the links between %s carry %d KiB/s, and %s is sent %d entries a second, of %d bytes"
+            .formatted(voters, bytesPerSecond >> 10, group, perSecond, bytes),
+        () -> {
+          endBurst.run();
+          routes.forEach(route -> route.removeLimit(bytesPerSecond));
+        });
+  }
+
   void resetConnections() {
     Node victim = anyNode().getFirst();
     stage.trace.fault("the connections of %s are reset", victim);

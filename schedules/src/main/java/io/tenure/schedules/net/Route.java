@@ -4,6 +4,9 @@ import io.tenure.schedules.jvm.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import io.tenure.schedules.jvm.Scheduler;
 
 /**
  * The way from one machine to another, in one direction. All their connections share it. Faults may
@@ -12,9 +15,12 @@ import java.util.List;
 public final class Route {
   private static final long USUAL_BYTES_PER_SECOND = 100 << 20;
 
-  final long delayNanos;
+  private static final long MOST_BACKLOG_NANOS = 1_000_000;
+
+ final long delayNanos;
   private final List<Long> limitsBytesPerSecond = new ArrayList<>();
-  private final List<Runnable> waitingForRepair = new ArrayList<>();
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
+ private boolean isTurnDue;
   private int cuts;
   private long busyUntilNanos;
   private long openSinceNanos;
@@ -32,9 +38,7 @@ public final class Route {
   public void repair() {
     cuts--;
     openSinceNanos = Clock.nowNanos();
-    List<Runnable> waiting = List.copyOf(waitingForRepair);
-    waitingForRepair.clear();
-    waiting.forEach(Runnable::run);
+    scheduleTurn();
   }
 
   public void limit(long bytesPerSecond) {
@@ -67,11 +71,32 @@ public final class Route {
     return cuts > 0;
   }
 
-  void afterRepair(Runnable task) {
-    waitingForRepair.add(task);
+  boolean isFree() {
+    return !isCut() && waiting.isEmpty() && backlogNanos() <= MOST_BACKLOG_NANOS;
   }
 
-  long backlogNanos() {
+  /** Connections take turns, a segment each, so that a busy one does not starve the others. */
+  void awaitTurn(Runnable turn) {
+    waiting.add(turn);
+    scheduleTurn();
+  }
+
+  private void scheduleTurn() {
+    if (!isTurnDue && !isCut() && !waiting.isEmpty()) {
+      isTurnDue = true;
+      Scheduler.after(backlogNanos(), this::giveTurn);
+    }
+  }
+
+  private void giveTurn() {
+    if (!isCut()) {
+      waiting.remove().run();
+    }
+    isTurnDue = false;
+    scheduleTurn();
+  }
+
+  private long backlogNanos() {
     return Math.max(0, busyUntilNanos - Clock.nowNanos());
   }
 

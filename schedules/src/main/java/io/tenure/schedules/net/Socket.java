@@ -16,7 +16,7 @@ public final class Socket {
   /** The most that may be under way or unread at the other end. */
   private static final int WINDOW_BYTES = 4 << 20;
 
-  private static final long MOST_BACKLOG_NANOS = 1_000_000;
+  
   private static final byte[] END = {};
 
   private final Route route;
@@ -102,18 +102,12 @@ public final class Socket {
   }
 
   private void send() {
-    while (!isWaitingForRoute && !unsent.isEmpty() && outstandingBytes < WINDOW_BYTES) {
-      if (route.isCut()) {
-        isWaitingForRoute = true;
-        route.afterRepair(this::routeIsFree);
-      } else if (route.backlogNanos() > MOST_BACKLOG_NANOS) {
-        isWaitingForRoute = true;
-        Scheduler.after(route.backlogNanos(), this::routeIsFree);
+    while (!isWaitingForRoute && hasSegmentToSend()) {
+      if (route.isFree()) {
+        transmitOne();
       } else {
-        byte[] segment = unsent.remove();
-        unsentBytes -= segment.length;
-        outstandingBytes += segment.length;
-        Scheduler.after(route.transmit(segment.length), () -> peer.arrive(segment));
+        isWaitingForRoute = true;
+        route.awaitTurn(this::takeTurn);
       }
     }
     if (wantsRoom && hasRoom()) {
@@ -121,9 +115,23 @@ public final class Socket {
     }
   }
 
-  private void routeIsFree() {
+  private void takeTurn() {
     isWaitingForRoute = false;
+    if (hasSegmentToSend()) {
+      transmitOne();
+    }
     send();
+  }
+
+  private boolean hasSegmentToSend() {
+    return !unsent.isEmpty() && outstandingBytes < WINDOW_BYTES;
+  }
+
+  private void transmitOne() {
+    byte[] segment = unsent.remove();
+    unsentBytes -= segment.length;
+    outstandingBytes += segment.length;
+    Scheduler.after(route.transmit(segment.length), () -> peer.arrive(segment));
   }
 
   private void acknowledged(byte[] segment) {
