@@ -26,3 +26,64 @@ Each schedule gets a JVM of its own. That costs the warm-up each time, but a see
 
 Because Netty's channels are replaced and not our transport, a node is started through `main` with ordinary flags. The harness knows four things about the server: its command line,
 its admin paths, the `Machine` interface and the cluster map. It does not know about placements, reports or the gate, so it cannot share their mistakes.
+
+A schedule of 250 simulated seconds took 11 to 15 s on a busy 32-core machine, and 26 s on average on the machines of the long run below. A profile showed no hot spot.
+Seeds that we ran twice on one build gave the same trace, line for line. RocksDB's own threads are real, so we wait for them before each checkpoint.
+
+## Faults must be crowded
+
+The first generator drew independent faults at random times, from a mix that differed by seed. In 60 schedules of the old code, with 723 changes of voters, it found nothing:
+a group recovers within a second or two, so the second fault nearly always met a healthy group. We added three general habits, none of which knows of a particular defect.
+
+- A **volley** starts several faults within half a second, and a new fault may end an old one at the same instant.
+- An **ambush** waits for an election, a move, a joint configuration or a transfer to begin.
+- A **reversal** ends the present faults and strikes the voters that are up to date, preferably in a group where another voter has missed a change of voters.
+
+With those and a second round, the next 60 schedules left a group down for good twice, and the first lost write came soon after.
+
+## What it finds in the old code
+
+These are seeds 1 to 1,000 against 69de407, which is 0476bc1 with its classes renamed. The log has results for 989 of them, and 48 failed. The generator did not yet have `full-links`.
+
+| Defect | Schedules | How we know |
+|---|--:|---|
+| `lost-writes-after-a-move` | 5 | We read each trace. A node that had deleted its replica opens an empty one, and a voter whose disk has forgotten is let in on its word |
+| `no-leader-after-a-missed-move` | 20 | Two voters are fit to serve and elect nobody, and one of them has not applied the last change of voters. A script sorted these |
+| No leader, though all voters are up and connected | 19 | Not traced one by one. Those that we read in earlier runs were the missed move again, and the floor that is described below |
+| No leader with two voters fit to serve, otherwise | 3 | Not traced |
+| A voter that stays behind for minutes | 1 | It had been cut off, and was offered no checkpoint. This looks like `cut-off-leader-returns-slowly` |
+| `stale-read-after-cancelled-drains` | **0** | It has the same cause as the first, but needs two moves that one voter misses, two crashes and two cancelled drains. 50 more seeds with only cuts, drains and crashes missed it too |
+| The three `refill` defects | **0** | Tables here have a few megabytes at most, and a quiet minute is rare |
+| `full-links-depose-leaders` | 0, and then 4 of 4 | See below. The four were run with `--faults full-links` |
+
+So a thousand schedules are enough to find a defect that needs about four things to coincide, and not one that needs seven. `models/moves.pml` covers the second kind.
+
+## What it found in the new code
+
+**A floor that no voter has.** A leader sent some entries to a learner alone, and its disk was then rolled back. The three voters restarted. Their gates heard the learner too, and
+took its log as the floor below which they would back no candidate. The learner cannot stand, so the group stayed down with every node up. It took 42 seeds. The floor now comes only from voters.
+
+### Two retired replicas come back
+
+We found this one by reading, while deciding what the fault model should allow, and confirmed it with a hand-written scenario. C misses two moves, A to A2 and B to B2. Later the disks of A and B are
+both rolled back to before the moves, and neither reaches a coordinator at once. Their saved maps still list them. A, B and C hear each other, agree, and elect a second leader.
+
+By the letter of assumption 2 that was allowed, since every write that A and B forgot had been copied again. What both forgot was their retirement, which is never copied. A replica now ignores
+peers that its map has retired, which ends the story if C has the current map. If nobody among the three has it, they cannot tell their cluster from the real one. So the assumption now says that a rolled-back disk
+counts as forgetful until its node has heard the current map, and the schedules keep to that.
+
+## The rule for disks, which we narrowed twice
+
+At first a second disk of a group could forget as soon as the group had committed a new entry, since the whole log is then on two disks again. That is more than assumption 2 promises: the first disk may
+still be empty, so nothing has been copied again. We changed the default to wait until it is refilled or replaced, and kept the first rule as `--disk-rule committed`. The second narrowing is the one above.
+
+**Under the first rule, the new code did lose a write:** seed 130, at 56ff2a9. Voter A was rolled back. Before it had been refilled, voter B was rolled back too, and four seconds later so was C, a former voter. All three
+had the old voters in their logs, and elected a leader. That is three forgetful disks at once, and outside the assumption both as it was and as it is. It is not fixed, and no protocol could tell those three from the group as it once was.
+
+## Wrong guesses in the harness
+
+- We thought that slow links and bursts, drawn separately, would fill links often enough. They seldom did: 13 seeds with only those two did not depose one leader of the old code. `full-links` now sends a group more than its links carry.
+- That fault then deposed leaders of the new code too, in 10 of 13 seeds. The simulated network was to blame: on a full route the busiest connection always won, so the one with the heartbeats starved. Connections now take turns, a segment each,
+  as they roughly do under TCP. The old code then failed 4 of 4 such seeds, and the new code none of 12.
+- The first check of progress demanded nothing of replicas that had restarted, so a gate that never opens showed only at the end of a round. It now also demands progress when all voters are up and connected.
+- SIGTERM can come before a node has installed its shutdown hook. The exit code is then 143, and that is no failure.

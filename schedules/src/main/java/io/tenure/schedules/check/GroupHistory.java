@@ -95,12 +95,11 @@ public final class GroupHistory {
 
   /** How many changes of voters have been committed that some present voter has not been sent. */
   public int mostChangesMissed() {
-    long leastIndex =
-        voters.newest().stream()
-            .mapToLong(voter -> lastAppendedIndexes.getOrDefault(voter, 0L))
-            .min()
-            .orElse(0);
-    return changesOfVoters.tailSet(leastIndex, false).size();
+    return voters.newest().stream().mapToInt(this::changesMissedBy).max().orElse(0);
+  }
+
+  private int changesMissedBy(PeerId voter) {
+    return changesOfVoters.tailSet(lastAppendedIndexes.getOrDefault(voter, 0L), false).size();
   }
 
   public boolean isLetIn(String node) {
@@ -284,9 +283,7 @@ public final class GroupHistory {
 
   private void countMove(List<PeerId> before) {
     changesOfVoters.add(committedIndex);
-    if (mostChangesMissed() > 1) {
-      trace.count(RarePath.VOTER_MISSED_TWO_MOVES);
-    }
+    
     trace.count(RarePath.VOTERS_CHANGED);
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
@@ -294,6 +291,7 @@ public final class GroupHistory {
       }
       if (before.contains(peer) && running.stream().noneMatch(it -> isKeepingUp(it, peer))) {
         trace.count(RarePath.VOTER_MISSED_A_MOVE);
+ if (changesMissedBy(peer) > 1) { trace.count(RarePath.VOTER_MISSED_TWO_MOVES); }
       }
     }
   }
