@@ -51,10 +51,10 @@ These are seeds 1 to 1,000 against 69de407, which is 0476bc1 with its classes re
 | `no-leader-after-a-missed-move` | 20 | Two voters are fit to serve and elect nobody, and one of them has not applied the last change of voters. A script sorted these |
 | No leader, though all voters are up and connected | 19 | Not traced one by one. Those that we read in earlier runs were the missed move again, and the floor that is described below |
 | No leader with two voters fit to serve, otherwise | 3 | Not traced |
-| A voter that stays behind for minutes | 1 | It had been cut off, and was offered no checkpoint. This looks like `cut-off-leader-returns-slowly` |
+| A voter that stays behind for minutes | 1 | It had been cut off while it led a busy group, as in `cut-off-leader-returns-slowly` |
 | `stale-read-after-cancelled-drains` | **0** | It has the same cause as the first, but needs two moves that one voter misses, two crashes and two cancelled drains. 50 more seeds with only cuts, drains and crashes missed it too |
 | The three `refill` defects | **0** | Tables here have a few megabytes at most, and a quiet minute is rare |
-| `full-links-depose-leaders` | 0, and then 4 of 4 | See below. The four were run with `--faults full-links` |
+| `full-links-depose-leaders` | 0, and then 6 of 6 | See below. The six were run with `--faults full-links` |
 
 So a thousand schedules are enough to find a defect that needs about four things to coincide, and not one that needs seven. `models/moves.pml` covers the second kind.
 
@@ -84,6 +84,6 @@ had the old voters in their logs, and elected a leader. That is three forgetful 
 
 - We thought that slow links and bursts, drawn separately, would fill links often enough. They seldom did: 13 seeds with only those two did not depose one leader of the old code. `full-links` now sends a group more than its links carry.
 - That fault then deposed leaders of the new code too, in 10 of 13 seeds. The simulated network was to blame: on a full route the busiest connection always won, so the one with the heartbeats starved. Connections now take turns, a segment each,
-  as they roughly do under TCP. The old code then failed 4 of 4 such seeds, and the new code none of 12.
+  as they roughly do under TCP. The old code then failed 6 of 6 such seeds, and the new code none of 12.
 - The first check of progress demanded nothing of replicas that had restarted, so a gate that never opens showed only at the end of a round. It now also demands progress when all voters are up and connected.
 - SIGTERM can come before a node has installed its shutdown hook. The exit code is then 143, and that is no failure.

@@ -283,7 +283,7 @@ public final class GroupHistory {
 
   private void countMove(List<PeerId> before) {
     changesOfVoters.add(committedIndex);
-    
+
     trace.count(RarePath.VOTERS_CHANGED);
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
@@ -291,7 +291,9 @@ public final class GroupHistory {
       }
       if (before.contains(peer) && running.stream().noneMatch(it -> isKeepingUp(it, peer))) {
         trace.count(RarePath.VOTER_MISSED_A_MOVE);
- if (changesMissedBy(peer) > 1) { trace.count(RarePath.VOTER_MISSED_TWO_MOVES); }
+        if (changesMissedBy(peer) > 1) {
+          trace.count(RarePath.VOTER_MISSED_TWO_MOVES);
+        }
       }
     }
   }

@@ -176,7 +176,7 @@ public final class Nemesis {
       case ONE_WAY_CUT -> network.cutOneWay();
       case SLOW_LINKS -> network.slowLinks();
       case FULL_LINKS -> network.fullLinks();
- case RESET_CONNECTIONS -> network.resetConnections();
+      case RESET_CONNECTIONS -> network.resetConnections();
       case BURST -> network.burst();
       case DRAIN -> operator.drain();
       case REMOVE -> operator.remove();

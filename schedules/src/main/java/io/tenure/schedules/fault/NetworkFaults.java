@@ -61,7 +61,8 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
     GroupHistory group = stage.anyGroup();
     List<Node> voters = group.votingNodes().stream().map(stage.cluster::node).toList();
     List<Route> routes = routes(voters, voters).toList();
-    long bytesPerSecond = stage.dice.between(SLOWEST_BYTES_PER_SECOND, 2 * SLOWEST_BYTES_PER_SECOND);
+    long bytesPerSecond =
+        stage.dice.between(SLOWEST_BYTES_PER_SECOND, 2 * SLOWEST_BYTES_PER_SECOND);
     long perSecond = stage.dice.between(20, 100);
     int bytes = (int) (stage.dice.between(2 * bytesPerSecond, 4 * bytesPerSecond) / perSecond);
     routes.forEach(route -> route.limit(bytesPerSecond));

@@ -1,12 +1,12 @@
 package io.tenure.schedules.net;
 
 import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.jvm.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
-import java.util.ArrayDeque;
-import io.tenure.schedules.jvm.Scheduler;
 
 /**
  * The way from one machine to another, in one direction. All their connections share it. Faults may
@@ -17,10 +17,10 @@ public final class Route {
 
   private static final long MOST_BACKLOG_NANOS = 1_000_000;
 
- final long delayNanos;
+  final long delayNanos;
   private final List<Long> limitsBytesPerSecond = new ArrayList<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
- private boolean isTurnDue;
+  private boolean isTurnDue;
   private int cuts;
   private long busyUntilNanos;
   private long openSinceNanos;

@@ -16,7 +16,6 @@ public final class Socket {
   /** The most that may be under way or unread at the other end. */
   private static final int WINDOW_BYTES = 4 << 20;
 
-  
   private static final byte[] END = {};
 
   private final Route route;
