@@ -28,7 +28,8 @@ Because Netty's channels are replaced and not our transport, a node is started t
 its admin paths, the `Machine` interface and the cluster map. It does not know about placements, reports or the gate, so it cannot share their mistakes.
 
 A schedule of 250 simulated seconds took 11 to 15 s on a busy 32-core machine, and 26 s on average on the machines of the long run below. A profile showed no hot spot.
-Seeds that we ran twice on one build gave the same trace, line for line. RocksDB's own threads are real, so we wait for them before each checkpoint.
+Of eight seeds that we ran twice on one build, seven gave the same trace, apart from the names of temporary folders. The eighth diverged after 229 simulated seconds, and we have not found out why.
+RocksDB is the suspect: its threads and clocks are real, although we wait for its threads before each checkpoint.
 
 ## Faults must be crowded
 
