@@ -79,7 +79,7 @@ public final class AccessControl {
 
   /** For every path that is not an object's. */
   void admitOther(HttpRequest request, String path) throws Refusal {
-    if (adminTokens == null || PUBLIC_PATHS.contains(path)) {
+    if (adminTokens == null || PUBLIC_PATHS.contains(path) || ConsoleFiles.has(path)) {
       return;
     }
     String presented = bearerIn(request);

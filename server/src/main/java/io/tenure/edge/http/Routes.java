@@ -81,6 +81,11 @@ final class Routes {
       return;
     }
     access.admitOther(request, path);
+    if (ConsoleFiles.has(path)) {
+      allow(request, GET, HEAD);
+      client.respond(ConsoleFiles.at(path));
+      return;
+    }
     if (ClusterRoutes.has(path)) {
       ClusterControls cluster =
           node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));

@@ -89,6 +89,18 @@ class ForeignPageTest {
   }
 
   @Test
+  void aForeignPageUsesTheConsole_itMayLinkToItButNeverFrameIt() {
+    String link = "Sec-Fetch-Site: cross-site\nSec-Fetch-Dest: ";
+
+    assertThat(request("GET /console", "", HERE, link + "iframe")).startsWith(FORBIDDEN);
+    assertThat(request("GET /console/main.js", "", HERE, link + "script")).startsWith(FORBIDDEN);
+    // Where a browser does not say that it wants a frame, it obeys this header.
+    assertThat(request("GET /console", "", HERE, link + "document"))
+        .startsWith(OK)
+        .contains("frame-ancestors 'none'");
+  }
+
+  @Test
   void anOriginIsListed_itMayCallAndReadEveryAnswer() {
     allow("HTTPS://App.example:443/");
     String readable = "access-control-allow-origin: https://app.example\r\n";

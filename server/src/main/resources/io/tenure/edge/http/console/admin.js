@@ -1,0 +1,28 @@
+// Reads the admin API of the node that served this page.
+
+/** A node answers within about five seconds even if no coordinator does. */
+const TIMEOUT_MS = 15_000;
+
+/** It is never stored, because a proxy may serve other pages under this origin. */
+let token = "";
+
+export function useToken(text) {
+  token = text.trim();
+}
+
+export const hasToken = () => token !== "";
+
+/** Returns the JSON at this path. If the node refuses, the error has the HTTP `status`. */
+export async function read(path) {
+  const response = await fetch(`/v1/admin/${path}`, {
+    headers: hasToken() ? { Authorization: `Bearer ${token}` } : {},
+    cache: "no-store",
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  if (response.ok) {
+    return response.json();
+  }
+  const problem = await response.json().catch(() => ({}));
+  const error = new Error(problem.detail ?? `the answer was HTTP ${response.status}`);
+  throw Object.assign(error, { status: response.status });
+}
