@@ -40,6 +40,9 @@ public final class CommitStream {
    */
   private final DelayWindow window;
 
+  /** Like the tenancy's length, it does not follow later changes of the cluster's setting. */
+  private final long renewalNanos;
+
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
   private int openBytes;
@@ -59,7 +62,8 @@ public final class CommitStream {
     this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
     this.batchClock = new BatchClock(context.nanoTime());
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
-    this.lastSealedNanos = context.nanoTime() - context.layout().timeouts().renewalNanos();
+    this.renewalNanos = context.layout().timeouts().renewalNanos();
+    this.lastSealedNanos = context.nanoTime() - renewalNanos;
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
   }
 
@@ -127,9 +131,7 @@ public final class CommitStream {
   public void tick(boolean renew) {
     long nowNanos = context.nanoTime();
     // Renewals that queue behind an unanswered one would be stale by the time they were applied.
-    if (renew
-        && nowNanos - lastSealedNanos >= context.layout().timeouts().renewalNanos()
-        && unansweredNanos() < RESEND_NANOS) {
+    if (renew && nowNanos - lastSealedNanos >= renewalNanos && unansweredNanos() < RESEND_NANOS) {
       seal();
     }
     if (inFlight.isEmpty()) {

@@ -4,6 +4,8 @@ import io.tenure.runtime.Outcome;
 import io.tenure.wire.Strikes;
 import java.time.Duration;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whether an object has harmed its hosts so often that its code may not run. The strikes are kept
@@ -17,6 +19,8 @@ import java.util.Optional;
  */
 record Quarantine(Strikes strikes, long knownSinceNanos) {
   static final Quarantine NONE = new Quarantine(Strikes.getDefaultInstance(), 0);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
 
   private static final int STRIKES_FOR_A_TERM = 3;
   private static final long FIRST_TERM_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -54,6 +58,18 @@ record Quarantine(Strikes strikes, long knownSinceNanos) {
             .setReason(harm.detail())
             .build(),
         nowNanos);
+  }
+
+  /** Tells the operator, if the last strike began a term. */
+  void logTermOf(String object) {
+    if (strikes.getTermMillis() > 0) {
+      // A client chose the name, so it must not be able to start a line of the log.
+      LOG.warn(
+          "{} is quarantined for {} s, because {}",
+          object.replaceAll("\\p{Cntrl}", "?"),
+          strikes.getTermMillis() / 1000,
+          strikes.getReason());
+    }
   }
 
   private long millisSinceStrike(long keyClockMillis, long nowNanos) {

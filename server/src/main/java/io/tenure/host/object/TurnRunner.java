@@ -303,6 +303,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       live.quarantine =
           live.quarantine.after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
       commit.setStrikes(live.quarantine.strikes());
+      live.quarantine.logTermOf(request.call.getObject());
     }
     if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
       commit.setKey(recordOf(request, reply));
