@@ -145,6 +145,7 @@ paths:
                         home: {type: string}
                         leader: {type: [string, "null"]}
                         replicas: {type: array, items: {type: string}}
+                        onlyVoters: {type: [array, "null"], items: {type: string}, description: "The two replicas that vote, while the third does not."}
                         leaving: {type: [string, "null"], description: The replica that is being replaced.}
                         hosts: {type: array, items: {type: string}}
   /v1/admin/nodes/{id}/drain:

@@ -7,6 +7,9 @@
  * gate may never hear of such a replica, so JointConsensus has rules for it. This model shows that
  * each of them is needed.
  *
+ * With SHRINK nobody arrives, so A and B are left as the only voters. With GROW nobody leaves, so
+ * they get a third voter again. A majority is two replicas in a set of either size.
+ *
  * A leader writes one entry with the configuration that it found, and one for each further stage.
  * An entry is one bit, numbered by term and stage, and a log is a set of entries. Comparing two
  * logs as numbers orders them as Raft does. A vote or an acknowledgement reaches its receiver at
@@ -36,8 +39,17 @@
 #define OLD 0
 #define JOINT 1
 #define NEW 2
+#ifdef GROW
+#define OLD_VOTERS 3
+#else
 #define OLD_VOTERS 7
+#endif
+#ifdef SHRINK
+#define NEW_VOTERS 3
+#else
 #define NEW_VOTERS 11
+#endif
+#define exists(r) has((OLD_VOTERS | NEW_VOTERS), r)
 #define entry(t, stage) only(3 * (t - 1) + stage)
 #define OF_STAGE_JOINT 1170 /* binary 010 010 010 010 */
 #define OF_STAGE_NEW 2340   /* binary 100 100 100 100 */
@@ -46,7 +58,7 @@
 #define count(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1))
 #define isQuorum(set, stage) \
   ((stage == NEW || count((set & OLD_VOTERS)) >= 2) && (stage == OLD || count((set & NEW_VOTERS)) >= 2))
-#define isNamed(r, stage) (stage == JOINT || has((stage == OLD -> OLD_VOTERS : NEW_VOTERS), r))
+#define isNamed(r, stage) (stage == JOINT && exists(r) || has((stage == OLD -> OLD_VOTERS : NEW_VOTERS), r))
 
 mtype = { follower, asking, candidate, leader };
 
@@ -85,7 +97,7 @@ inline dropFloorIfReached() {
 }
 
 #define onAnswer(peer) d_step { \
-    !admitted && peer != restarted && !has(heard, peer) -> \
+    !admitted && exists(peer) && peer != restarted && !has(heard, peer) -> \
     printf("%d hears %d: term %d, log %o\n", restarted, peer, term[peer], log[peer]); \
     heard = heard | only(peer); highestHeard = max(highestHeard, log[peer]); \
     floor = (peer < LEAVING -> max(floor, log[peer]) : floor); \
@@ -157,6 +169,13 @@ inline append(nextStage) {
 #define mayCommit(r) (!isPartial(r))
 #endif
 
+/* Raft allows one voter to be added without a joint configuration. The gate does not. */
+#ifdef SKIP_JOINT
+#define FIRST_STAGE NEW
+#else
+#define FIRST_STAGE JOINT
+#endif
+
 /* LeaderDuties sends the log to a replica that is no voter only after the term's first commit. */
 #ifdef FEED_NON_VOTER_AT_ONCE
 #define sendsTo(peer) true
@@ -208,7 +227,8 @@ proctype Replica(byte r) {
        if :: stage(r) == JOINT -> append(NEW) :: else fi
      }
   :: d_step {
-       role[r] == leader && r != LEAVING && stage(r) == OLD && (log[r] & ~committed) == 0 -> append(JOINT)
+       role[r] == leader && r != LEAVING && stage(r) == OLD && (log[r] & ~committed) == 0 ->
+       append(FIRST_STAGE)
      }
   :: atomic {
        restarted == NOBODY ->
@@ -237,13 +257,18 @@ proctype Replica(byte r) {
 #endif
 
 /* Once the change is committed, the replica that was leaving may have been deleted as well. */
-#define isUp(r) (r != down && (r != LEAVING || (committed & OF_STAGE_NEW) == 0))
+#if defined(SHRINK) || defined(GROW)
+#define FIRST_DOWN LEAVING /* two voters cannot do without either of them */
+#else
+#define FIRST_DOWN A
+#endif
+#define isUp(r) (exists(r) && r != down && (r != LEAVING || (committed & OF_STAGE_NEW) == 0))
 
 active proctype Progress() {
   do
   :: d_step {
        restarted == NOBODY ->
-       for (down : A .. ARRIVING) {
+       for (down : FIRST_DOWN .. ARRIVING) {
          anyWins = false;
          for (i : A .. ARRIVING) {
            willing = 0;
@@ -263,6 +288,8 @@ active proctype Progress() {
 init {
   atomic {
     role[A] = leader; backers[A] = OLD_VOTERS; firstLog[1] = 1; committedIn[1] = 1;
-    run Replica(A); run Replica(B); run Replica(LEAVING); run Replica(ARRIVING)
+    run Replica(A); run Replica(B);
+    if :: exists(LEAVING) -> run Replica(LEAVING) :: else fi;
+    if :: exists(ARRIVING) -> run Replica(ARRIVING) :: else fi
   }
 }

@@ -10,13 +10,18 @@
  * entries, so a log is just its length. joint.pml and restart.pml look inside those steps. Each
  * entry stands for the writes around it as well.
  *
+ * With SHRINK, a leader may at any time drop any other voter of three, whatever the map says. That
+ * covers every old map and every wrong suspicion. Two voters change only by gaining a third.
+ *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1.
  */
 
 #define NOTHING_LOST 1 /* every leader has every committed entry */
+#define TWO_REGIONS 2  /* no two voters of one set are in the same region */
+#define NONE_RETIRED 4 /* the map lists every voter */
 #ifndef PROMISES
-#define PROMISES NOTHING_LOST
+#define PROMISES (NOTHING_LOST | TWO_REGIONS | NONE_RETIRED)
 #endif
 #define promise(which, kept) assert(!(PROMISES & which) || (kept))
 
@@ -28,7 +33,9 @@
 #define has(set, r) (((set) & only(r)) != 0)
 #define count(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1) + \
                   (s >> 5 & 1) + (s >> 6 & 1))
-#ifdef RETURNS_TO_A_ONLY
+#if defined(NO_MOVES)
+#define mayMove(r) false
+#elif defined(RETURNS_TO_A_ONLY)
 #define mayMove(r) (r < 2) /* a quicker search, in which the replica in b stays where it is */
 #else
 #define mayMove(r) (r != C && r % 3 != 2)
@@ -56,11 +63,14 @@ byte leader = 0;
 
 byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS;
 byte length[REPLICAS], floor[REPLICAS];
-#ifdef NO_DISK_FAULT
-bool diskHasFailed = true;
+#if defined(NO_DISK_FAULT)
+byte diskFaultsLeft = 0;
+#elif defined(TWO_DISK_FAULTS)
+byte diskFaultsLeft = 2;
 #else
-bool diskHasFailed;
+byte diskFaultsLeft = 1;
 #endif
+byte lengthAtFault; /* a second disk fails only after the group has committed a further entry */
 
 /* ---- The map: the voters that it wants, and the replicas that it has not retired ---- */
 
@@ -103,6 +113,7 @@ inline commit(new, old) {
     if
     :: isMajority(chosen, new) && isMajority(chosen, old) ->
        last++; voters[last] = new; oldVoters[last] = old;
+       promise(TWO_REGIONS, count((new & 7)) <= 1 && count((new & 56)) <= 1);
        printf("entry %d is committed: voters %x, old voters %x, held by %x\n", last, new, old, chosen);
        for (i : 0 .. REPLICAS - 1) { if :: has(chosen, i) -> catchUp(i) :: else fi }
     :: else
@@ -111,23 +122,48 @@ inline commit(new, old) {
   }
 }
 
+#define isSettled (leader != NOBODY && oldVoters[last] == 0)
+#define areAllMembers(set) ((set & ~members) == 0)
+
+/* VoterChanges.next */
+#define mayChange (count(voters[last]) == 3 || areAllMembers(voters[last]))
+
+/* Planner.noteLeaders */
+#ifdef END_MOVE_OF_ANY_TWO
+#define isMoveOver (voters[last] == members || count(voters[last]) == 2)
+#else
+#define isMoveOver (areAllMembers(voters[last]) && has(voters[last], arriving))
+#endif
+
+#define dropVoter(r) atomic { \
+    isSettled && count(voters[last]) == 3 && has(voters[last], r) && r != leader && last < LAST_INDEX -> \
+    present = voters[last]; commit((present & ~only(r)), present); present = 0 }
+
 proctype Group() {
   byte present;
   do
   /* LeaderDuties: the newcomer must have been let in, and the leader must be staying. */
   :: atomic {
        leader != NOBODY && oldVoters[last] == 0 && voters[last] != members && last < LAST_INDEX &&
-       has(members, leader) && (members & ~voters[last] & ~admitted) == 0 ->
+       mayChange && has(members, leader) && (members & ~voters[last] & ~admitted) == 0 ->
        present = voters[last]; commit(members, present); present = 0
      }
   :: atomic {
        leader != NOBODY && oldVoters[last] != 0 -> present = voters[last]; commit(present, 0); present = 0
      }
+#ifdef SHRINK
+  :: dropVoter(0) :: dropVoter(1) :: dropVoter(2) :: dropVoter(3) :: dropVoter(4) :: dropVoter(5)
+  :: dropVoter(C)
+#endif
+#ifdef TWO_DISK_FAULTS
+  :: atomic { isSettled && last < LAST_INDEX -> present = voters[last]; commit(present, 0); present = 0 }
+#endif
   /* Planner.noteLeaders and ReplicaIds: the move is over, and whoever is not a member is retired. */
   :: d_step {
-       leaving != NOBODY && leader != NOBODY && oldVoters[last] == 0 && voters[last] == members ->
+       leaving != NOBODY && isSettled && isMoveOver ->
        printf("the map retires %d\n", leaving);
-       listed = members; leaving = NOBODY; arriving = NOBODY
+       listed = members; leaving = NOBODY; arriving = NOBODY;
+       promise(NONE_RETIRED, (voters[last] & ~listed) == 0)
      }
   /* StalledMoves and Evacuation: the move is called off. */
   :: d_step { leaving != NOBODY -> i = leaving; chosen = arriving; move(chosen, i); clearScratch }
@@ -157,9 +193,10 @@ proctype Replica(byte r) {
        running = running & ~only(r); forget(r)
      }
   :: atomic {
-       !diskHasFailed && has(everRan, r) ->
+       diskFaultsLeft > 0 && last > lengthAtFault && has(everRan, r) ->
        highest = (has(running, r) -> length[r] : last);
-       forget(r); diskHasFailed = true; running = running | only(r);
+       forget(r); diskFaultsLeft--; lengthAtFault = (diskFaultsLeft > 0 -> last : 0);
+       running = running | only(r);
        do :: length[r] < highest -> length[r]++ :: break od;
        printf("%d restarts from a disk with %d entries\n", r, length[r]);
        clearScratch

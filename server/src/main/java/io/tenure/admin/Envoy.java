@@ -89,6 +89,9 @@ public final class Envoy implements ClusterControls, Receiver {
       } else {
         sighting.setAlive(true).setVitals(report.getVitals());
         report.getLedList().forEach(led -> sighting.addLeads(led.getGroup()));
+        report.getLedList().stream()
+            .filter(led -> led.getVotersCount() == 2)
+            .forEach(sighting::addShrunk);
       }
     }
     return overview.build();

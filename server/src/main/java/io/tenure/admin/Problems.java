@@ -139,8 +139,12 @@ final class Problems {
   private void findWeakGroups() {
     warn(group -> group.leader() == null, "No leader has reported for %s.");
     warn(
-        group -> group.replicas().stream().anyMatch(this::isSilent),
+        group -> group.onlyVoters() == null && group.replicas().stream().anyMatch(this::isSilent),
         "Down to two replicas, and unable to lose or restart another: %s.");
+    warn(
+        group -> group.onlyVoters() != null,
+        "Going on with two voters: %s. Either may restart, but the group stops while it is away."
+            + " Bring the third replica back, or start a store and a coordinator in a fourth region.");
   }
 
   private void warn(Predicate<Group> which, String sentence) {

@@ -73,6 +73,8 @@ public record Status(
    *
    * @param founded whether it has ever had a leader
    * @param leader null if none has reported that it leads
+   * @param onlyVoters the two replicas that vote, if the leader says that the third does not; or
+   *     null
    * @param leaving the replica that is being replaced, or null
    */
   public record Group(
@@ -82,6 +84,7 @@ public record Status(
       boolean founded,
       String leader,
       List<String> replicas,
+      List<String> onlyVoters,
       String leaving,
       List<String> hosts) {}
 }

@@ -22,6 +22,7 @@ final class Survey {
   private final Map<String, Sighting> sightings = new HashMap<>();
   private final Map<Integer, String> leaders = new HashMap<>();
   private final boolean hasServingHost;
+  private final Map<Integer, List<String>> onlyVoters = new HashMap<>();
   private final boolean isLive;
 
   Survey(Overview overview) {
@@ -31,6 +32,7 @@ final class Survey {
     for (Sighting sighting : overview.getSightingsList()) {
       sightings.put(sighting.getNode(), sighting);
       sighting.getLeadsList().forEach(group -> leaders.put(group, sighting.getNode()));
+      sighting.getShrunkList().forEach(led -> onlyVoters.put(led.getGroup(), led.getVotersList()));
     }
     hasServingHost =
         map.getNodesList().stream()
@@ -116,6 +118,7 @@ final class Survey {
         group.getFounded(),
         leaders.get(group.getId()),
         group.getMembersList(),
+        onlyVoters.get(group.getId()),
         nullIfEmpty(group.getLeaving()),
         group.getHostsList());
   }

@@ -12,7 +12,9 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Gives your word that a restarted store's disk is the one that it last wrote to.",
       "A restarted replica waits to hear from both of its peers. Use this when one of them is gone"
-          + " for good. If the disk is in fact old or empty, acknowledged writes can be lost."
+          + " for good. If the disk is in fact old or empty, acknowledged writes can be lost.",
+      "It also lets the last of a group's two voters go on with a third replica. The other voter"
+          + " must then never come back with its disk."
     })
 public final class VouchCommand implements Callable<Integer> {
   @Option(

@@ -5,6 +5,7 @@ import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Distances;
+import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.coordinator.placement.Evacuation;
 import io.tenure.coordinator.placement.Learners;
@@ -73,7 +74,7 @@ public final class Planner {
       new Placer(map, workforce, policy).addGroups(arrivals.areOver());
     }
     var moves = new Moves(map, workforce);
-    new Evacuation(workforce, moves, sound).relieve(map);
+    new Evacuation(workforce, moves, sound, new ShrunkGroups(census)).relieve(map);
     stalls.callOff(map, workforce, moves, census.nowNanos());
     if (arrivals.areLongOver(census.nowNanos()) && workforce.isSurveyed()) {
       new Leveller(workforce, moves, sound).level(map);
@@ -101,12 +102,14 @@ public final class Planner {
 
   /**
    * A group whose leader has the voters that the map wants is founded, and its move is over.
-   * Returns those that are sound: besides that, all their members are alive and have caught up.
+   * Returns those that are sound: besides that, all their members vote, are alive and have caught
+   * up.
    */
   private static Set<Integer> noteLeaders(
       ClusterMap.Builder map, Census census, Workforce workforce) {
     Map<Integer, Boolean> isAsMapped = new HashMap<>();
     Set<Integer> catchingUp = new HashSet<>();
+    Set<Integer> shrunk = new HashSet<>();
     for (Report report : census.reports()) {
       // The last word of a dead leader may be about voters that have since changed, and back again.
       if (!workforce.isAlive(report.getNode().getId())) {
@@ -121,9 +124,10 @@ public final class Planner {
       for (Report.Led led : report.getLedList()) {
         Group group = workforce.layout.group(led.getGroup());
         // A move that was called off ends only once the leader has stopped adding the newcomer.
-        boolean agrees =
-            led.getRevision() >= group.getRevision()
-                && Set.copyOf(led.getVotersList()).equals(Set.copyOf(group.getMembersList()));
+        boolean agrees = led.getRevision() >= group.getRevision() && hasWantedVoters(group, led);
+        if (ShrunkGroups.isShrunk(led)) {
+          shrunk.add(led.getGroup());
+        }
         // A leader that wakes from a pause may be out of date, but its successor contradicts it.
         isAsMapped.merge(led.getGroup(), agrees, Boolean::logicalAnd);
       }
@@ -138,6 +142,17 @@ public final class Planner {
       }
     }
     sound.removeAll(catchingUp);
+    sound.removeAll(shrunk);
     return sound;
+  }
+
+  /** Two of the members will do, unless the one that is missing is what a move is waiting for. */
+  private static boolean hasWantedVoters(Group group, Report.Led led) {
+    List<String> voters = led.getVotersList();
+    if (!ShrunkGroups.isShrunk(led)) {
+      return Set.copyOf(voters).equals(Set.copyOf(group.getMembersList()));
+    }
+    return group.getMembersList().containsAll(voters)
+        && (group.getLeaving().isEmpty() || voters.contains(group.getArriving()));
   }
 }

@@ -40,7 +40,11 @@ final class ReplicaRoles {
     this.health = new ReplicaHealth(options.httpUrl());
     this.transport = wiring.transport;
     var settings =
-        new Replicas.Settings(folder, options.store.checkpointBytes, options.store.cacheBytes);
+        new Replicas.Settings(
+            folder,
+            options.store.checkpointBytes,
+            options.store.cacheBytes,
+            options.store.shrinkAfter);
     this.replicas = new Replicas(options.id, settings, transport::outbox);
     transport.register(Address.raft(options.id), replicas);
     measure(wiring.meters);

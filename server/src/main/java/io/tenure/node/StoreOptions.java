@@ -25,7 +25,16 @@ final class StoreOptions {
       description = "Store: memory for RocksDB, outside the heap. Default: ${DEFAULT-VALUE}.")
   long cacheBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 512L << 20, 4L << 30);
 
+  @Option(
+      names = "--shrink-after",
+      defaultValue = "45s",
+      description =
+          "Store, coordinator: go on with two voters once the third has been silent so long."
+              + " Default: ${DEFAULT-VALUE}.")
+  Duration shrinkAfter;
+
   void check() {
+    require(shrinkAfter.toSeconds() >= 5, "--shrink-after must be at least 5s");
     require(checkpointBytes > 0, "--checkpoint-bytes must be positive");
     require(cacheBytes > 0, "--cache-bytes must be positive");
   }

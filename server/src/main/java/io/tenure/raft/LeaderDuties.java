@@ -2,6 +2,8 @@ package io.tenure.raft;
 
 import io.tenure.raft.election.CheckQuorum;
 import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.election.SilentVoters;
+import io.tenure.raft.election.TwoVoters;
 import io.tenure.wire.RaftMessage.Answer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -13,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a leader does besides leading, for one term: it hands over to home, makes way when it is
- * stuck, cut off or on its way out, and brings the voters into line with the map. Only the raft
- * loop runs it.
+ * stuck, cut off or on its way out, and brings the voters into line with the map. It also drops a
+ * voter that has long been silent: see {@link TwoVoters}. Only the raft loop runs it.
  */
 final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
@@ -28,6 +30,8 @@ final class LeaderDuties {
   private final long term;
   private final PeerAnswers peers;
   private final CheckQuorum checkQuorum;
+  private final SilentVoters silence;
+  private final long shrinkAfterNanos;
   private final LearnerReplication learners;
   private long idleUntilNanos;
   private long stuckSinceNanos;
@@ -42,6 +46,8 @@ final class LeaderDuties {
     this.term = engine.term();
     this.peers = new PeerAnswers(self, term, engine.raft.lastApplied(), nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
+    this.silence = new SilentVoters(nowNanos);
+    this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
@@ -52,8 +58,8 @@ final class LeaderDuties {
   }
 
   /**
-   * The latest revision of the map whose members were the committed voters, such that no leader
-   * will ever go by an older one. The coordinator deletes replicas on the strength of this.
+   * The latest revision of the map whose members included all the committed voters, such that no
+   * leader will ever go by an older one. The coordinator deletes replicas on the strength of this.
    */
   long confirmedRevision() {
     return confirmedRevision;
@@ -61,11 +67,13 @@ final class LeaderDuties {
 
   void heard(ReplicaId peer, Answer answer, long nowNanos) {
     peers.heard(peer, answer, nowNanos);
+    silence.heard(peer);
   }
 
   /** However late the reply is, the peer is there. */
   void replied(String peer, long nowNanos) {
     checkQuorum.heard(peer, nowNanos);
+    silence.replied(peer);
   }
 
   /** Returns the nodes to probe. When all is as it should be, there are none. */
@@ -73,6 +81,7 @@ final class LeaderDuties {
     Standing own = engine.raft.standing(term, placement.wantedVoters());
     checkQuorum.tick(nowNanos);
     peers.tick(engine.raft.lastApplied(), nowNanos);
+    silence.tick(peersAmong(own.voters()), nowNanos);
     // Read before the voters, or a change that ended in between would be missing from both.
     List<ReplicaId> aim = changingTo;
     List<ReplicaId> voters = engine.raft.settledVoters();
@@ -83,7 +92,8 @@ final class LeaderDuties {
     }
     learners.update(placement, aim != null ? List.of() : voters);
     boolean asMapped = Set.copyOf(voters).equals(Set.copyOf(placement.wantedVoters()));
-    if (asMapped && aim == null && peers.isKnownToMajority(placement.revision(), voters)) {
+    boolean areAllWanted = !voters.isEmpty() && placement.wantedVoters().containsAll(voters);
+    if (areAllWanted && aim == null && peers.isKnownToMajority(placement.revision(), voters)) {
       confirmedRevision = placement.revision();
     }
     boolean stuck = engine.isStuck();
@@ -96,7 +106,12 @@ final class LeaderDuties {
       }
     }
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
-    if (stuck || !asMapped || confirmedRevision < placement.revision() || isStopping()) {
+    boolean missesAVoter = !silence.silentFor(shrinkAfterNanos / 2).isEmpty();
+    if (stuck
+        || !asMapped
+        || missesAVoter
+        || confirmedRevision < placement.revision()
+        || isStopping()) {
       toProbe.addAll(placement.members());
       toProbe.addAll(nodesOf(own.voters()));
     }
@@ -139,22 +154,44 @@ final class LeaderDuties {
   private void improve(
       Placement placement, List<ReplicaId> voters, boolean asMapped, long nowNanos) {
     List<ReplicaId> wanted = placement.wantedVoters();
+    Optional<List<ReplicaId>> survivors = fitSurvivors(placement, voters, nowNanos);
     if (!wanted.contains(self) || isStopping()) {
       // An heir spares the group an election, and a leader that is outside its quorums.
       peers
           .firstFit(wanted.stream().filter(voters::contains).toList(), nowNanos)
           .ifPresent(heir -> handOver(heir, "it is leaving", nowNanos));
-    } else if (!asMapped && peers.agreeTo(placement, voters, nowNanos)) {
-      LOG.info("Group {}: changing voters {} to {}", placement.group(), voters, wanted);
-      changingTo = wanted;
-      idleUntilNanos = nowNanos + RETRY_NANOS;
-      engine.raft.changeVoters(wanted, _ -> changingTo = null);
+    } else if (!asMapped
+        && TwoVoters.mayChange(voters, wanted)
+        && peers.agreeTo(placement, voters, nowNanos)) {
+      changeVoters(voters, wanted, nowNanos);
+    } else if (survivors.isPresent()) {
+      changeVoters(voters, survivors.get(), nowNanos);
     } else {
       betters(placement).stream()
           .filter(peer -> voters.contains(peer) && peers.isSteadilyFit(peer, nowNanos))
           .findFirst()
           .ifPresent(heir -> handOver(heir, "that is nearer home", nowNanos));
     }
+  }
+
+  /** The two voters to go on with, if the third has long been silent and the second is sound. */
+  private Optional<List<ReplicaId>> fitSurvivors(
+      Placement placement, List<ReplicaId> voters, long nowNanos) {
+    return TwoVoters.survivors(
+            voters, silence.silentFor(shrinkAfterNanos), placement.wantedVoters())
+        .filter(two -> peers.isSteadilyFit(peersAmong(two).getFirst(), nowNanos))
+        .filter(_ -> peers.hasNoMapNewerThan(placement.revision()));
+  }
+
+  private void changeVoters(List<ReplicaId> from, List<ReplicaId> to, long nowNanos) {
+    LOG.info("Group {}: changing voters {} to {}", engine.context.group(), from, to);
+    changingTo = to;
+    idleUntilNanos = nowNanos + RETRY_NANOS;
+    engine.raft.changeVoters(to, _ -> changingTo = null);
+  }
+
+  private List<ReplicaId> peersAmong(List<ReplicaId> replicas) {
+    return replicas.stream().filter(replica -> !replica.equals(self)).toList();
   }
 
   /** Home, and while that is away the member nearest to it, where its clients and objects go. */

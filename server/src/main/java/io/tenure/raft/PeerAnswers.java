@@ -86,7 +86,7 @@ final class PeerAnswers {
   boolean agreeTo(Placement placement, List<ReplicaId> voters, long nowNanos) {
     long revision = placement.revision();
     return isMajority(voters, _ -> true)
-        && peers.values().stream().allMatch(peer -> peer.answer.getPlacementRevision() <= revision)
+        && hasNoMapNewerThan(revision)
         && placement.wantedVoters().stream()
             .filter(member -> !voters.contains(member))
             .allMatch(
@@ -95,6 +95,10 @@ final class PeerAnswers {
                         .map(Peer::answer)
                         .filter(it -> it.getAdmitted() && it.getPlacementRevision() == revision)
                         .isPresent());
+  }
+
+  boolean hasNoMapNewerThan(long revision) {
+    return peers.values().stream().allMatch(peer -> peer.answer.getPlacementRevision() <= revision);
   }
 
   private boolean isMajority(List<ReplicaId> voters, Predicate<Answer> counts) {

@@ -7,7 +7,7 @@ import java.util.Optional;
  * How one replica is doing, as of a moment ago.
  *
  * @param admitted whether it is through the restart gate and has caught up with what it heard
- *     there, so that the group could now lose another replica
+ *     there, and is not left out by two voters, so that the group could now lose another replica
  * @param waitingFor why it has not been let in, or is not yet up to date, as a sentence; or empty
  * @param leader empty if it knows of none
  * @param voters the committed, stable configuration if this replica leads; otherwise empty

@@ -12,6 +12,7 @@ import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,8 +47,10 @@ public final class Replicas implements Receiver, AutoCloseable {
    * @param checkpointBytes how much log is applied between checkpoints. Up to twice as much is
    *     kept, so that a replica that is a little behind needs no checkpoint.
    * @param cacheBytes RocksDB's memory, for all groups together
+   * @param shrinkAfter how long a voter is silent before its group goes on with the other two
    */
-  public record Settings(Path folder, long checkpointBytes, long cacheBytes) {}
+  public record Settings(
+      Path folder, long checkpointBytes, long cacheBytes, Duration shrinkAfter) {}
 
   private final NodeResources shared;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();

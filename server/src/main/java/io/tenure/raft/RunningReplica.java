@@ -1,8 +1,10 @@
 package io.tenure.raft;
 
+import io.tenure.raft.election.LoneSurvivor;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.election.TwoVoters;
 import io.tenure.raft.jraft.Responder;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Answer;
@@ -11,7 +13,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,7 @@ final class RunningReplica {
   private final ReplicaContext context;
   private final Supplier<Placement> placement;
   private final RestartGate gate;
+  private final LoneSurvivor loneSurvivor;
   private final Replay replay = new Replay();
   private Voter voter;
   private LeaderDuties leadership;
@@ -40,6 +45,7 @@ final class RunningReplica {
     this.context = engine.context;
     this.placement = placement;
     this.gate = new RestartGate(context.self(), nonce, placement.get(), standing());
+    this.loneSurvivor = new LoneSurvivor(context.self());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
   }
 
@@ -81,7 +87,11 @@ final class RunningReplica {
     }
     if (now - probedNanos >= PROBE_EVERY_NANOS) {
       probedNanos = now;
-      probe(gate.nextProbes().stream().map(ReplicaId::node).distinct().toList());
+      probe(
+          Stream.concat(gate.nextProbes().stream(), probesForAPartner().stream())
+              .map(ReplicaId::node)
+              .distinct()
+              .toList());
       admitIfReady();
       lead(now);
     }
@@ -95,17 +105,22 @@ final class RunningReplica {
     updateGate();
     boolean wasHeldBack = gate.vouch();
     admitIfReady();
-    return wasHeldBack;
+    boolean wasAlone = loneSurvivor.vouch(wasHeldBack);
+    return wasHeldBack || wasAlone;
   }
 
   ReplicaStatus status() {
     boolean leads = engine.raft.leads() && leadership != null && leadership.term() == engine.term();
     List<ReplicaId> voters = engine.raft.leads() ? engine.raft.settledVoters() : List.of();
     boolean isReplaying = !replay.isOver() && !engine.leader().isEmpty();
+    Optional<String> withoutVote = whyItHasNoVote();
     return new ReplicaStatus(
         context.group(),
-        voter != null && gate.mayStand(),
-        gate.waitingFor().orElse(isReplaying ? "Applying its log." : ""),
+        voter != null && gate.mayStand() && withoutVote.isEmpty(),
+        gate.waitingFor()
+            .or(loneSurvivor::waitingFor)
+            .or(() -> withoutVote)
+            .orElse(isReplaying ? "Applying its log." : ""),
         engine.leader(),
         engine.term(),
         voters.stream()
@@ -117,6 +132,39 @@ final class RunningReplica {
         context.checkpoints().get(),
         context.checkpointsInstalled().get(),
         engine.transfers.catchUp());
+  }
+
+  /** Until the third member of a group votes again, the group cannot lose either of the others. */
+  private Optional<String> whyItHasNoVote() {
+    List<ReplicaId> pair = TwoVoters.pairIn(standing());
+    boolean isLeftOut =
+        !pair.isEmpty()
+            && !pair.contains(context.self())
+            && placement.get().wantedVoters().contains(context.self());
+    return isLeftOut
+        ? Optional.of(
+            "The group has gone on with only %s and %s as voters. This replica gets its vote back"
+                    .formatted(pair.getFirst().node(), pair.getLast().node())
+                + " once it has caught up, which needs both of them.")
+        : Optional.empty();
+  }
+
+  private List<ReplicaId> probesForAPartner() {
+    if (!engine.leader().isEmpty()) {
+      loneSurvivor.reset();
+      return List.of();
+    }
+    return loneSurvivor.nextProbes(standing(), placement.get().wantedVoters());
+  }
+
+  private void standAmong(List<ReplicaId> voters) {
+    if (gate.mayStand() && engine.raft.overrideVoters(voters)) {
+      LOG.warn(
+          "Group {}: at an operator's word, {} stands among {}",
+          context.group(),
+          context.self(),
+          voters);
+    }
   }
 
   private void lead(long now) {
@@ -170,6 +218,7 @@ final class RunningReplica {
             parse(answer.getVotersList()),
             parse(answer.getOldVotersList())));
     admitIfReady();
+    loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {
       leadership.heard(peer, answer, context.loop().nanoTime());
     }

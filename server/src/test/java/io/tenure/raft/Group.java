@@ -34,6 +34,10 @@ final class Group implements AutoCloseable {
   final Network network = new Network();
   final List<String> saved = new ArrayList<>();
   final Map<String, Consumer<String>> beforeApplying = new ConcurrentHashMap<>();
+
+  /** For the nodes that start from now on. */
+  Duration shrinkAfter = Duration.ofHours(1);
+
   private final Path root;
   private final Map<String, Replicas> nodes = new ConcurrentHashMap<>();
   private final Map<String, Notebook> notebooks = new ConcurrentHashMap<>();
@@ -68,7 +72,8 @@ final class Group implements AutoCloseable {
 
   void start(Placement placement, String... names) {
     for (String node : names) {
-      var settings = new Replicas.Settings(root.resolve(node), CHECKPOINT_BYTES, 16 << 20);
+      var settings =
+          new Replicas.Settings(root.resolve(node), CHECKPOINT_BYTES, 16 << 20, shrinkAfter);
       nodes.put(node, new Replicas(node, settings, network::outbox));
       network.listen(Address.raft(node), nodes.get(node));
       place(node, placement);

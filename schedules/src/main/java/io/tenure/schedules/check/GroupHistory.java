@@ -127,6 +127,9 @@ public final class GroupHistory {
   void opened(Replica replica) {
     latestReplicas.put(replica.node.id(), replica);
     running.add(replica);
+    if (voters.all().size() == 2 && voters.all().contains(replica.peer)) {
+      trace.count(RarePath.ONE_OF_TWO_VOTERS_RESTARTED);
+    }
     holders.add(replica.node.id());
   }
 
@@ -244,6 +247,12 @@ public final class GroupHistory {
       return;
     }
     trace.event("%s: entry %d commits the voters %s", this, committedIndex, voters);
+    // A node's id begins with its region.
+    List<PeerId> peers = committed.getPeers();
+    if (peers.stream().map(it -> it.getIp().charAt(0)).distinct().count()
+        < Math.max(2, peers.size())) {
+      violated(Violation.ONE_REGION, "a quorum of %s fits in one region".formatted(voters));
+    }
     if (!before.isEmpty() && !Set.copyOf(before).equals(Set.copyOf(voters.newest()))) {
       countMove(before);
     }
@@ -259,6 +268,12 @@ public final class GroupHistory {
   private void countMove(List<PeerId> before) {
     changesOfVoters.add(committedIndex);
     trace.count(RarePath.VOTERS_CHANGED);
+    if (voters.newest().size() < before.size()) {
+      trace.count(RarePath.SHRANK_TO_TWO_VOTERS);
+    } else if (voters.newest().size() > before.size()) {
+      trace.count(RarePath.GREW_BACK_TO_THREE_VOTERS);
+      return;
+    }
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
         trace.count(RarePath.FORMER_VOTER_SEATED_AGAIN);

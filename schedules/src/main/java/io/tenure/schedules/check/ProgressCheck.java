@@ -10,8 +10,10 @@ import io.tenure.schedules.trace.Trace;
 import io.tenure.schedules.trace.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 
@@ -21,7 +23,8 @@ import java.util.function.ToLongFunction;
  * what befalls the other nodes meanwhile. Over slow links the limit is longer.
  *
  * <p>If all voters are up and connected, P6 has no reason to hold any back, so the same is then
- * demanded whether or not they have been let in.
+ * demanded whether or not they have been let in. That includes a group of two voters, and a group
+ * must become one if its third voter stays down.
  */
 public final class ProgressCheck {
   private static final Duration LIMIT = Duration.ofSeconds(10);
@@ -29,10 +32,13 @@ public final class ProgressCheck {
 
   private static final Duration LIMIT_FOR_THE_GATE = Duration.ofSeconds(20);
 
+  private static final Duration LIMIT_FOR_SHRINKING = Duration.ofSeconds(20);
+
   private record Quorum(List<PeerId> peers, long sinceNanos) {}
 
   private final Cluster cluster;
   private final Observer observer;
+  private final Map<GroupHistory, Long> excusedFromShrinkingNanos = new HashMap<>();
   private final Set<String> counted = new HashSet<>();
 
   public ProgressCheck(Cluster cluster, Observer observer) {
@@ -49,6 +55,7 @@ public final class ProgressCheck {
         countOnce(RarePath.PROGRESS_DEMANDED_WITHOUT_A_VOTER, group, clear);
       }
       demand(group, allVoters(group), LIMIT_FOR_THE_GATE);
+      demandShrinking(group, clear);
       if (demand(group, open, LIMIT_ON_SLOW_LINKS) && !hasLasted(clear.sinceNanos, LIMIT)) {
         countOnce(RarePath.PROGRESS_DEMANDED_ON_SLOW_LINKS, group, open);
       }
@@ -69,6 +76,24 @@ public final class ProgressCheck {
                   group.describe()));
     }
     return applies;
+  }
+
+  private void demandShrinking(GroupHistory group, Quorum quorum) {
+    boolean isMoving =
+        observer.map.groups().stream()
+            .anyMatch(it -> it.getId() == group.id && !it.getLeaving().isEmpty());
+    if (isMoving || group.voters.all().stream().map(this::nodeOf).allMatch(Node::isRunning)) {
+      excusedFromShrinkingNanos.put(group, Clock.nowNanos());
+    }
+    long sinceNanos =
+        Math.max(quorum.sinceNanos, excusedFromShrinkingNanos.getOrDefault(group, 0L));
+    // A hand-over to the replica nearest home starts the count again.
+    if (hasLasted(sinceNanos, cluster.shrinkAfter().plus(LIMIT_FOR_SHRINKING))) {
+      group.violated(
+          Violation.NO_PROGRESS,
+          "it keeps a voter that has been down since %s s; %s"
+              .formatted(Trace.seconds(sinceNanos), group.describe()));
+    }
   }
 
   private Quorum steadiestQuorum(GroupHistory group, ToLongFunction<Route> connectedSinceNanos) {

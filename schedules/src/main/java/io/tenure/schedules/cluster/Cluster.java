@@ -105,6 +105,10 @@ public final class Cluster {
     network.resetConnections(node.id());
   }
 
+  public Duration shrinkAfter() {
+    return topology.shrinkAfter();
+  }
+
   private void start(Node node, List<Node> known) {
     Stream<Node> spareSeeds = nodes(Node::isCoordinator).stream().filter(Node::wasEverStarted);
     List<Node> seeds = known.stream().filter(Node::isCoordinator).toList();

@@ -19,6 +19,7 @@ public record Topology(
     List<Node.Identity> spares,
     Map<String, Integer> roundTripsMillis,
     Duration syncTime,
+    Duration shrinkAfter,
     List<String> flags) {
   private static final List<String> REGIONS = List.of("a", "b", "c", "d");
 
@@ -32,14 +33,17 @@ public record Topology(
       founders.add(
           new Node.Identity(region + "1", region, areRolesApart ? "store" : "store,coordinator"));
     }
+    Duration shrinkAfter = Duration.ofSeconds(anyOf(random, 5, 5, 10, 20, 45));
     List<String> flags =
         List.of(
             "--cores=2",
             "--partitions=1",
+            "--shrink-after=" + shrinkAfter.toSeconds() + "s",
             "--repair-after=" + anyOf(random, "5s", "5s", "10s", "20s", "5m"),
             "--checkpoint-bytes=" + anyOf(random, 16 << 10, 128 << 10, 2 << 20, 128 << 20));
     Duration syncTime = Duration.ofNanos(anyOf(random, 200_000, 1_000_000, 5_000_000));
-    return new Topology(founders, drawSpares(random), drawDistances(random), syncTime, flags);
+    return new Topology(
+        founders, drawSpares(random), drawDistances(random), syncTime, shrinkAfter, flags);
   }
 
   long delayNanos(String from, String to) {

@@ -4,6 +4,7 @@ package io.tenure.schedules.fault;
 enum Fault {
   CRASH,
   CRASH_SEVERAL,
+  LONG_OUTAGE,
   STOP,
   EMPTY_DISK,
   OLD_DISK,

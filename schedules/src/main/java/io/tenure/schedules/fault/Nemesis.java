@@ -157,6 +157,7 @@ public final class Nemesis {
     switch (fault) {
       case CRASH -> processes.crash();
       case CRASH_SEVERAL -> processes.crashSeveral();
+      case LONG_OUTAGE -> processes.longOutage();
       case STOP -> processes.stop();
       case EMPTY_DISK -> processes.emptyDisk();
       case OLD_DISK -> processes.oldDisk();

@@ -25,6 +25,27 @@ record ProcessFaults(Stage stage, Aim aim) {
     restartLater(stage.dice.someOf(running).stream().map(this::kill).toList());
   }
 
+  /** A region stays away until its groups have two voters, and then the others restart. */
+  void longOutage() {
+    victim(this::mayCrash).map(Node::region).ifPresent(this::longOutage);
+  }
+
+  private void longOutage(String region) {
+    List<Node> lost = stage.cluster.nodes(it -> it.region().equals(region) && mayCrash(it));
+    lost.forEach(this::kill);
+    stage.last(stage.cluster.shrinkAfter().plus(stage.dice.upTo(Duration.ofSeconds(10))));
+    var briefly = new ProcessFaults(stage, new Aim(aim.targets(), Duration.ofSeconds(2)));
+    do {
+      stage
+          .dice
+          .<Runnable>anyOf(
+              List.of(briefly::crash, briefly::crashSeveral, briefly::emptyDisk, briefly::oldDisk))
+          .run();
+      stage.last(stage.dice.upTo(Duration.ofSeconds(40)));
+    } while (!stage.isOver() && stage.dice.percent(50));
+    restartLater(lost);
+  }
+
   void stop() {
     victim(this::mayCrash).ifPresent(this::stop);
   }

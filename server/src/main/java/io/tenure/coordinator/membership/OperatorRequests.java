@@ -130,6 +130,9 @@ public final class OperatorRequests {
               report -> {
                 sighting.setAlive(true).setVitals(report.getVitals());
                 report.getLedList().forEach(led -> sighting.addLeads(led.getGroup()));
+                report.getLedList().stream()
+                    .filter(led -> led.getVotersCount() == 2)
+                    .forEach(sighting::addShrunk);
               });
     }
     return overview.build();

@@ -61,6 +61,8 @@ record Removal(Layout layout, Census census, NodeInfo node) {
       return needed(group, "its replica on %s is silent too".formatted(silent.get()));
     } else if (others.stream().noneMatch(other -> leads(other, group))) {
       return needed(group, "it has no leader");
+    } else if (new ShrunkGroups(census).votersOf(group.getId()).contains(node.getId())) {
+      return needed(group, "it is one of only two voters");
     } else if (others.size() - behind.size() < COPIES_NEEDED) {
       return needed(group, "its replica on %s is still catching up".formatted(behind.getFirst()));
     } else if (group.getMembersList().contains(node.getId()) && !hasSuccessor(group, role)) {

@@ -2,6 +2,8 @@ package io.tenure.coordinator.placement;
 
 import static java.util.Comparator.comparing;
 
+import io.tenure.cluster.Duties;
+import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -16,19 +18,32 @@ public final class Evacuation {
   private final Workforce workforce;
   private final Moves moves;
   private final Set<Integer> sound;
+  private final ShrunkGroups shrunk;
 
-  public Evacuation(Workforce workforce, Moves moves, Set<Integer> soundGroups) {
+  public Evacuation(
+      Workforce workforce, Moves moves, Set<Integer> soundGroups, ShrunkGroups shrunk) {
     this.workforce = workforce;
     this.moves = moves;
     this.sound = soundGroups;
+    this.shrunk = shrunk;
   }
 
   /** Repairs come first, since a group with a member gone cannot lose another. */
   public void relieve(ClusterMap.Builder map) {
     List<Group.Builder> groups = map.getGroupsBuilderList();
     groups.forEach(Group.Builder::clearHindrance);
+    groups.stream().filter(Moves::isMoving).forEach(this::keepBothVoters);
     groups.stream().filter(Group.Builder::getFounded).forEach(this::repair);
     groups.stream().filter(Group.Builder::getFounded).forEach(this::drain);
+  }
+
+  /** Calls off a move that began just as the group shrank, if it would replace one of the two. */
+  private void keepBothVoters(Group.Builder group) {
+    shrunk.votersOf(group.getId()).stream()
+        .filter(voter -> !group.getMembersList().contains(voter))
+        .filter(voter -> Duties.votersOf(group.build()).contains(voter))
+        .findFirst()
+        .ifPresent(voter -> moves.start(group, group.getArriving(), voter));
   }
 
   private void repair(Group.Builder group) {
@@ -62,7 +77,11 @@ public final class Evacuation {
     List<String> staying = Moves.without(group, member);
     Optional<String> silent = staying.stream().filter(it -> !workforce.isAlive(it)).findFirst();
     Optional<String> successor = seats.next(group.getHome(), staying);
-    if (silent.filter(workforce::isGone).isPresent() && workforce.isAlive(group.getLeaving())) {
+    if (shrunk.votersOf(group.getId()).contains(member)) {
+      group.setHindrance(
+          "%s cannot be replaced while it is one of only two voters".formatted(member));
+    } else if (silent.filter(workforce::isGone).isPresent()
+        && workforce.isAlive(group.getLeaving())) {
       // The new voters have lost their quorum, and the old ones have not: call the move off.
       if (moves.hasRoomToRelieve(group.getLeaving())) {
         moves.start(group, member, group.getLeaving());

@@ -217,6 +217,11 @@ public final class RestartGate {
         needed.addAll(silent);
       }
     }
+    if (!TwoVoters.pairIn(highest).isEmpty() && !isOverdue()) {
+      // If both disks were restored from the time when they were the only voters, only the third
+      // member can tell. That is one disk too many for the promise, but it is worth a short wait.
+      placement.wantedVoters().stream().filter(this::isSilent).forEach(needed::add);
+    }
     return List.copyOf(needed);
   }
 

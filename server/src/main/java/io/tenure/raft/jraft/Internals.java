@@ -42,6 +42,14 @@ public final class Internals {
     }
   }
 
+  static void set(Object owner, String name, Object value) {
+    try {
+      declared(owner.getClass(), name).set(owner, value);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError(name, e);
+    }
+  }
+
   static Method method(Class<?> owner, String name, Class<?>... parameters) {
     try {
       Method method = owner.getDeclaredMethod(name, parameters);

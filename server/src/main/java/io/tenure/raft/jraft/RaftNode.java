@@ -192,7 +192,33 @@ public final class RaftNode {
     return node.transferLeadershipTo(peer(peer)).isOk();
   }
 
-  /** Newcomers catch up first; then old and new voters decide jointly; then the new alone. */
+  /**
+   * Makes a follower without a leader stand among these voters, whatever its log says. If it is
+   * elected, its first entry names them. Returns whether anything changed.
+   */
+  public boolean overrideVoters(List<ReplicaId> voters) {
+    lock.lock();
+    try {
+      ConfigurationEntry present = Internals.field(node, "conf");
+      Configuration wanted = configuration(voters);
+      boolean isInForce =
+          present.isStable() && present.getConf().getPeerSet().equals(wanted.getPeerSet());
+      if (isInForce || !isFollower() || knowsLeader()) {
+        return false;
+      }
+      // JRaft's resetPeers would alter the log's own record, and cannot end a joint configuration.
+      Internals.set(
+          node, "conf", new ConfigurationEntry(present.getId(), wanted, new Configuration()));
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Newcomers catch up first; then old and new voters decide jointly; then the new alone. The joint
+   * stage must not be skipped when only one voter comes or goes, as older versions of JRaft did.
+   */
   public void changeVoters(List<ReplicaId> voters, Closure done) {
     node.changePeers(configuration(voters), done);
   }

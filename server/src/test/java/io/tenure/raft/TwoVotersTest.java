@@ -1,0 +1,209 @@
+package io.tenure.raft;
+
+import static io.tenure.raft.Group.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A group that goes on with a and b while c is away. */
+@Execution(ExecutionMode.CONCURRENT)
+class TwoVotersTest {
+  private static final Duration SHRINK_AFTER = Duration.ofSeconds(3);
+
+  private Group group;
+
+  @BeforeEach
+  void found(@TempDir Path root) {
+    group = new Group(root);
+    group.shrinkAfter = SHRINK_AFTER;
+    group.found();
+    group.write("a", 3);
+  }
+
+  @AfterEach
+  void stop() {
+    group.close();
+  }
+
+  @Test
+  void eitherSurvivorOrBothRestart_theGroupGoesOnWithoutAnOperator() {
+    loseC();
+
+    for (String[] restarted : new String[][] {{"b"}, {"a"}, {"a", "b"}}) {
+      group.stop(restarted);
+      group.start(restarted);
+      group.write(group.awaitLeader("a"), 1);
+      group.awaitAllSavedOn("a", "b");
+    }
+  }
+
+  @Test
+  void survivorsComeBackOldAndThenEmpty_nothingIsLost() throws IOException {
+    group.stop("a");
+    group.backUp("a");
+    group.start("a");
+    group.awaitLeader("a");
+    loseC();
+
+    group.stop("a");
+    group.rollBack("a");
+    group.start("a");
+    group.write(group.awaitLeader("a"), 1);
+    group.stop("b");
+    group.wipe("b");
+    group.start("b");
+
+    group.write("a", 1);
+    group.awaitAllSavedOn("a", "b");
+  }
+
+  @Test
+  void theThirdReturns_itVotesAgain_andTheGroupCanLoseASurvivor() {
+    loseC();
+    group.writePastCheckpoints("a", 3);
+
+    group.start("c");
+    await().until(() -> group.status("c").admitted());
+    group.stop("a");
+
+    group.write(group.awaitLeader("b", "c"), 1);
+    group.awaitAllSavedOn("b", "c");
+  }
+
+  @Test
+  void aDiskFromTheTimeOfTwoVoters_waitsForTheThirdOnceThatVotesAgain() throws IOException {
+    loseC();
+    group.stop("a");
+    group.backUp("a");
+    group.start("a", "c");
+    awaitVoters("a", "a", "b", "c");
+    group.network.isolate("b");
+    group.write("a", 3);
+
+    group.stop("a");
+    group.network.isolate("c");
+    group.network.rejoin("b");
+    group.rollBack("a");
+    group.start("a");
+
+    assertNobodyLeads("a", "b");
+    group.awaitWaitingFor("a", "Waiting to hear from c,");
+    group.network.rejoin("c");
+    group.awaitAllSavedOn("a", "b", "c");
+  }
+
+  @Test
+  void bothDisksAreFromTheTimeOfTwoVoters_theThirdSetsThemRightIfItAnswers() throws IOException {
+    loseC();
+    group.stop("a", "b");
+    group.backUp("a");
+    group.backUp("b");
+    group.start("a", "b", "c");
+    awaitVoters("a", "a", "b", "c");
+    group.write("a", 3);
+    group.awaitAllSavedOn("c");
+
+    group.stop("a", "b");
+    group.rollBack("a");
+    group.rollBack("b");
+    group.start("a", "b");
+
+    group.awaitAllSavedOn("a", "b");
+  }
+
+  @Test
+  void aVoterOnlyAnswersProbes_itKeepsItsVote() {
+    group.stop("c");
+    group.network.cutOneWay("b", "c");
+    group.start("c");
+    group.awaitWaitingFor("c", "Waiting to hear from b,");
+
+    await()
+        .during(SHRINK_AFTER.multipliedBy(2))
+        .failFast(() -> group.status("a").voters().size() == 2)
+        .until(() -> group.status("a").voters().size() == 3);
+  }
+
+  @Test
+  void theMapSeatsANewReplica_itBecomesTheThirdVoter() {
+    loseC();
+
+    group.remap("a", "b", "d");
+    group.tell("a", "b");
+    group.start("d");
+
+    awaitVoters("a", "a", "b", "d");
+    group.awaitAllSavedOn("d");
+  }
+
+  @Test
+  void theMapReplacesOneOfTheTwo_theVotersStayAsTheyAre() {
+    loseC();
+
+    group.remap("a", "d", "c");
+    group.tell("a", "b");
+    group.start("d");
+    await().until(() -> group.status("d").waitingFor().startsWith("Catching up"));
+
+    await()
+        .during(SHRINK_AFTER)
+        .failFast(() -> !group.status("a").voters().contains("b"))
+        .until(() -> group.status("a").revision() == 1);
+  }
+
+  @Test
+  void aSurvivorIsLostForGood_vouchingLetsTheOtherGoOn_butNeverAlone() {
+    loseC();
+    group.stop("b");
+    group.awaitWaitingFor("a", "The only other voter, b, is silent");
+
+    assertThat(group.node("a").vouch()).containsExactly(group.id);
+    assertNobodyLeads("a");
+    group.start("c");
+
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("a", "c");
+  }
+
+  @Test
+  void theLoneSurvivorHasRestartedToo_itWaits_andOneVouchIsEnough() {
+    loseC();
+    group.stop("a", "b");
+    group.start("b", "c");
+    group.awaitWaitingFor("b", "Waiting to hear from a,");
+    assertNobodyLeads("b", "c");
+
+    assertThat(group.node("b").vouch()).containsExactly(group.id);
+
+    group.write(group.awaitLeader("b"), 1);
+    group.awaitAllSavedOn("b", "c");
+  }
+
+  /** Leaves a write that only a and b have. */
+  private void loseC() {
+    await().until(() -> Stream.of("a", "b", "c").allMatch(it -> group.status(it).admitted()));
+    group.stop("c");
+    awaitVoters("a", "a", "b");
+    group.write("a", 3);
+  }
+
+  private void awaitVoters(String leader, String... voters) {
+    await().untilAsserted(() -> assertThat(group.status(leader).voters()).containsExactly(voters));
+  }
+
+  private void assertNobodyLeads(String... nodes) {
+    await()
+        .during(Duration.ofSeconds(4))
+        .failFast(() -> Stream.of(nodes).anyMatch(group::leads))
+        .until(() -> true);
+  }
+}
