@@ -3,6 +3,7 @@ package io.tenure.api;
 import io.tenure.api.spi.ObjectContext;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * A named object with durable state, of which exactly one copy is live.
@@ -63,6 +64,14 @@ public abstract class DurableObject {
   /** A value that the host was given, or the fallback if there is none of this name. */
   protected final String config(String name, String fallback) {
     return context.config(name, Objects.requireNonNull(fallback, "fallback"));
+  }
+
+  /**
+   * Who made the present call. It is empty if the edge asks for no tokens, and in {@link
+   * #onPresence}. The constructor may not ask, because it runs for whoever happens to come first.
+   */
+  protected final Optional<Caller> caller() {
+    return context.caller();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tenure.admin;
 import java.net.URI;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -24,6 +25,8 @@ public final class VouchCommand implements Callable<Integer> {
       description = "The waiting store's HTTP address, like http://127.0.0.1:7401.")
   private URI node;
 
+  @Mixin private AdminCredentials credentials;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -33,7 +36,7 @@ public final class VouchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try {
-      JsonNode groups = Contact.at(node).vouch();
+      JsonNode groups = Contact.at(node, credentials).vouch();
       System.out.println(
           groups.isEmpty()
               ? "No replica on that node was waiting, so nothing has changed."

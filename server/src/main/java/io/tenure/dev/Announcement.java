@@ -1,5 +1,6 @@
 package io.tenure.dev;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -10,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Describes the running cluster: as {@code cluster.json} for programs, and as text for people. */
 record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips roundTrips) {
 
-  String json() {
+  String json() throws IOException {
     ObjectNode cluster = JsonMapper.shared().createObjectNode();
     ArrayNode nodes = cluster.putArray("nodes");
     for (NodeProcess each : processes) {
@@ -24,10 +25,32 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
       each.command().forEach(entry.putArray("command")::add);
     }
     roundTrips.millisByPair().forEach(cluster.putObject("rtt")::put);
+    if (isSecure()) {
+      DevCredentials credentials = folder.credentials();
+      cluster
+          .putObject("security")
+          .put("ca", credentials.authorityFile().toString())
+          .put("token", credentials.clientToken())
+          .put("adminToken", credentials.adminToken());
+    }
     return cluster.toPrettyString();
   }
 
-  String text(Duration startUp, String advice) {
+  private boolean isSecure() {
+    return processes.getFirst().node().isSecure();
+  }
+
+  private String securityAdvice() throws IOException {
+    return isSecure()
+        ? """
+
+        Security is on, so curl also needs: --cacert %s -H 'Authorization: Bearer %s'
+        """
+            .formatted(folder.credentials().authorityFile(), folder.credentials().clientToken())
+        : "";
+  }
+
+  String text(Duration startUp, String advice) throws IOException {
     var table = new StringBuilder();
     for (NodeProcess each : processes) {
       DevNode node = each.node();
@@ -50,7 +73,7 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
         """,
         startUp.toMillis() / 1000.0,
         table,
-        advice,
+        advice + securityAdvice(),
         folder.path());
   }
 }

@@ -70,6 +70,11 @@ final class NodeOptions {
   List<String> seeds;
 
   @Option(
+      names = "--no-detours",
+      description = "Never reach a node through a third one, nor relay for others.")
+  boolean noDetours;
+
+  @Option(
       names = "--rtt",
       split = ",",
       paramLabel = "A-B=MS",
@@ -83,6 +88,7 @@ final class NodeOptions {
   int cores = Runtime.getRuntime().availableProcessors();
 
   @Mixin SecurityOptions security;
+  @Mixin LimitOptions limits;
   @Mixin BrowserOptions browsers;
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
@@ -150,6 +156,7 @@ final class NodeOptions {
     store.check();
     coordinator.check();
     security.check(this);
+    limits.check();
   }
 
   static void require(boolean condition, String otherwise) {

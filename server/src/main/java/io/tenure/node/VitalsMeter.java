@@ -15,6 +15,9 @@ final class VitalsMeter {
   /** A little less than the time between reports, which go early whenever they have news. */
   private static final long SAMPLE_NANOS = Duration.ofMillis(900).toNanos();
 
+  /** A peer that starts or wakes is sometimes reached by a detour first, which is no cut. */
+  private static final long LASTING_DETOUR_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final int LONGEST_OBSTACLE = 300;
 
   private final OperatingSystemMXBean system =
@@ -26,6 +29,7 @@ final class VitalsMeter {
   private long sampledNanos = System.nanoTime();
   private long cpuNanos = system.getProcessCpuTime();
   private double calls;
+  private long withoutDetourNanos = System.nanoTime();
 
   VitalsMeter(
       MeterRegistry meters, Supplier<List<String>> obstacles, Supplier<String> application) {
@@ -43,6 +47,12 @@ final class VitalsMeter {
     return latest;
   }
 
+  private int lastingDetours() {
+    int detours = (int) meters.get("tenure.net.detours").gauge().value();
+    withoutDetourNanos = detours == 0 ? sampledNanos : withoutDetourNanos;
+    return sampledNanos - withoutDetourNanos > LASTING_DETOUR_NANOS ? detours : 0;
+  }
+
   private Vitals sample(long passedNanos) {
     long cpuBeforeNanos = cpuNanos;
     double callsBefore = calls;
@@ -56,6 +66,7 @@ final class VitalsMeter {
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
         .setApplication(application.get())
         .setObjects((int) objects)
+        .setDetours(lastingDetours())
         .setObstacle(obstacle.substring(0, Math.min(obstacle.length(), LONGEST_OBSTACLE)))
         .build();
   }
