@@ -12,6 +12,7 @@
  *
  * With SHRINK, a leader may at any time drop any other voter of three, whatever the map says. That
  * covers every old map and every wrong suspicion. Two voters change only by gaining a third.
+ * Instead of the disk fault, one of the two may be lost for good, and the other is vouched for.
  *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1.
@@ -61,7 +62,7 @@ byte leader = 0;
 
 /* ---- The replicas ---- */
 
-byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS;
+byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS, lost;
 byte length[REPLICAS], floor[REPLICAS];
 #if defined(NO_DISK_FAULT)
 byte diskFaultsLeft = 0;
@@ -149,7 +150,8 @@ proctype Group() {
        present = voters[last]; commit(members, present); present = 0
      }
   :: atomic {
-       leader != NOBODY && oldVoters[last] != 0 -> present = voters[last]; commit(present, 0); present = 0
+       leader != NOBODY && oldVoters[last] != 0 && last < LAST_INDEX ->
+       present = voters[last]; commit(present, 0); present = 0
      }
 #ifdef SHRINK
   :: dropVoter(0) :: dropVoter(1) :: dropVoter(2) :: dropVoter(3) :: dropVoter(4) :: dropVoter(5)
@@ -173,8 +175,45 @@ proctype Group() {
 /* RestartGate.neededButSilent, for one set of voters. */
 #define hasHeardEnough(set) (count((set & ~chosen)) < 2)
 
+/* TwoVoters.pairIn and TwoVoters.threeFor, by the log of this length. */
+#define pairAt(n) (count(voters[n]) == 2 -> voters[n] : (count(oldVoters[n]) == 2 -> oldVoters[n] : 0))
+#ifdef VOUCH_AMONG_MEMBERS
+#define threeAt(n) members
+#else
+#define threeAt(n) (oldVoters[n] == 0 -> members : voters[n] | oldVoters[n])
+#endif
+
 proctype Replica(byte r) {
+  byte three;
   do
+#ifdef SHRINK
+  :: d_step {
+       diskFaultsLeft > 0 && has(pairAt(length[r]), r) ->
+       printf("%d is lost for good\n", r);
+       diskFaultsLeft = 0; lost = only(r); running = running & ~only(r); forget(r)
+     }
+  /* LoneSurvivor: it stands among three, and its first entry names them. */
+  :: atomic {
+       has(admitted, r) && floor[r] == 0 && has(pairAt(length[r]), r) &&
+       (pairAt(length[r]) & lost) != 0 && has(threeAt(length[r]), r) && last < LAST_INDEX ->
+       three = threeAt(length[r]);
+       for (i : 0 .. REPLICAS - 1) {
+         if
+         :: has(admitted, i) && length[i] <= length[r] && floor[i] <= length[r] ->
+            chosen = chosen | only(i)
+         :: else
+         fi
+       }
+       if
+       :: isMajority(chosen, three) ->
+          printf("%d is vouched for, and elected by %x, with %d entries of %d\n", r, chosen, length[r], last);
+          promise(NOTHING_LOST, length[r] == last);
+          leader = r; commit(three, 0); leader = NOBODY
+       :: else
+       fi;
+       three = 0; clearScratch
+     }
+#endif
   :: d_step {
        leaving == NOBODY && has(members, r) && mayMove(r) &&
        !has(everRan, successor(r)) -> chosen = successor(r); move(r, chosen); clearScratch
@@ -183,7 +222,7 @@ proctype Replica(byte r) {
   :: d_step { leaving == NOBODY && has(members, r) && r % 3 == 1 -> chosen = r - 1; move(r, chosen); clearScratch }
 #endif
   :: d_step {
-       has(listed, r) && !has(running, r) ->
+       has(listed, r) && !has(running, r) && !has(lost, r) ->
        printf("%d starts, empty\n", r);
        running = running | only(r); everRan = everRan | only(r)
      }

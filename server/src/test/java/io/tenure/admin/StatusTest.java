@@ -50,6 +50,16 @@ class StatusTest {
   }
 
   @Test
+  void aGroupHasTwoVoters_itIsSaidToSurviveARestart() {
+    silence("c-7"::equals);
+    sighting("a-7").addShrunkBuilder().setGroup(7).addVoters("a-7").addVoters("b-7");
+
+    assertThat(status().ok()).isTrue();
+    assertThat(status().groups().get(7).onlyVoters()).containsExactly("a-7", "b-7");
+    assertThat(status().problems().getFirst()).startsWith("Going on with two voters: group 7.");
+  }
+
+  @Test
   void oneFollowerIsSilent_itIsNamedButEverythingIsServed() {
     silence("c-7"::equals);
 

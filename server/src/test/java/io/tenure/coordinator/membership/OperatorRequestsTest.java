@@ -130,6 +130,15 @@ class OperatorRequestsTest {
   }
 
   @Test
+  void theLeaderStillHasTheSilentNodeAsOneOfTwoVoters_itIsKept() {
+    hearOnly("b1", "a2", "c1");
+    var led = Report.Led.newBuilder().addAllVoters(List.of("a1", "b1"));
+    census.note(Report.newBuilder().setNode(store("b1")).addLed(led).build());
+
+    assertThat(wish("a1", REMOVED)).contains("one of only two voters");
+  }
+
+  @Test
   void nodeReturnsBeforeItsRemovalIsPlanned_itStays() {
     hearOnly("b1", "a2", "c1");
     assertThat(ask("a1", REMOVED)).isEmpty();

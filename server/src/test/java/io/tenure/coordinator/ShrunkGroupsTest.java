@@ -1,0 +1,89 @@
+package io.tenure.coordinator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cluster.ReplicaNumbers;
+import io.tenure.coordinator.membership.Census;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A shard on a1, b1 and c1 whose leader has only a1 and b1 as voters. b2 and d1 are spare. */
+class ShrunkGroupsTest {
+  private final Planner planner = new Planner(new Policy(3, 1, 1, Duration.ofSeconds(60)));
+  private final Census census = new Census(0);
+  private ClusterMap map =
+      ClusterMap.newBuilder()
+          .addAllNodes(
+              Stream.of("a1", "b1", "b2", "c1", "d1").map(ShrunkGroupsTest::store).toList())
+          .addGroups(
+              Group.newBuilder()
+                  .setKind(Group.Kind.SHARD)
+                  .setHome("a")
+                  .setFounded(true)
+                  .addAllMembers(List.of("a1", "b1", "c1")))
+          .build();
+
+  @Test
+  void theThirdIsGone_aFourthRegionTakesItsSeat_andTheOldReplicaIsKeptUntilThatVotes() {
+    run(90, "b1", "b2", "d1");
+
+    assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "d1");
+    assertThat(ReplicaNumbers.of(group())).containsKey("c1");
+  }
+
+  @Test
+  void aMoveWouldReplaceOneOfTheTwo_itIsCalledOff_andEndsWithoutTheThird() {
+    Group.Builder moving = group().toBuilder();
+    ReplicaNumbers.update(moving);
+    moving.setMembers(1, "b2").setLeaving("b1").setArriving("b2").setRevision(1);
+    map = map.toBuilder().setGroups(0, moving).build();
+
+    run(3, "b1", "b2");
+
+    assertThat(group().getLeaving()).isEmpty();
+    assertThat(ReplicaNumbers.of(group())).containsOnlyKeys("a1", "b1", "c1");
+  }
+
+  @Test
+  void onlyTheCoordinatorMissesOneOfTheTwo_thatOneKeepsItsSeat() {
+    run(90, "b2", "c1");
+
+    assertThat(group().getRevision()).isZero();
+    assertThat(group().getHindrance()).contains("b1", "one of only two voters");
+  }
+
+  private void run(int seconds, String... othersAlive) {
+    for (int i = 0; i < seconds; i++) {
+      census.advanceTo(census.nowNanos() + SECONDS.toNanos(1));
+      var led =
+          Report.Led.newBuilder()
+              .addVoters("a1")
+              .addVoters("b1")
+              .setRevision(group().getRevision());
+      census.note(Report.newBuilder().setNode(store("a1")).addLed(led).build());
+      Stream.of(othersAlive)
+          .forEach(id -> census.note(Report.newBuilder().setNode(store(id)).build()));
+      map = planner.plan(map, census);
+    }
+  }
+
+  private Group group() {
+    return map.getGroups(0);
+  }
+
+  private static NodeInfo store(String id) {
+    return NodeInfo.newBuilder()
+        .setId(id)
+        .setRegion(id.substring(0, 1))
+        .addRoles(Role.STORE)
+        .build();
+  }
+}
