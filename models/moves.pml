@@ -12,7 +12,8 @@
  *
  * With SHRINK, a leader may at any time drop any other voter of three, whatever the map says. That
  * covers every old map and every wrong suspicion. Two voters change only by gaining a third.
- * Instead of the disk fault, one of the two may be lost for good, and the other is vouched for.
+ * Instead of the disk fault, a replica may be lost for good. If it was one of two voters, an
+ * operator vouches for the other.
  *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1.
@@ -188,7 +189,7 @@ proctype Replica(byte r) {
   do
 #ifdef SHRINK
   :: d_step {
-       diskFaultsLeft > 0 && has(pairAt(length[r]), r) ->
+       diskFaultsLeft > 0 && has(running, r) && last > 1 ->
        printf("%d is lost for good\n", r);
        diskFaultsLeft = 0; lost = only(r); running = running & ~only(r); forget(r)
      }
