@@ -51,6 +51,7 @@ public final class GroupHistory {
   private final Map<PeerId, Long> lastAppendedIndexes = new HashMap<>();
   private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
   private final Map<Node, Long> closedNanos = new HashMap<>();
+  private List<String> lastThreeVoters = List.of();
   private long committedIndex;
   private Replica leader;
   private long leaderTerm;
@@ -79,6 +80,11 @@ public final class GroupHistory {
   /** Whether the node's disk has anything of this group's to forget. */
   public boolean isHeldBy(Node node) {
     return holders.contains(node.id()) || voters.includeNode(node.id());
+  }
+
+  /** Whether it votes, or was left out by two voters and has not been replaced since. */
+  public boolean hasSeatFor(Node node) {
+    return voters.includeNode(node.id()) || lastThreeVoters.contains(node.id());
   }
 
   public boolean isChangingVoters() {
@@ -278,6 +284,9 @@ public final class GroupHistory {
     if (peers.stream().map(it -> it.getIp().charAt(0)).distinct().count()
         < Math.max(2, peers.size())) {
       violated(Violation.ONE_REGION, "a quorum of %s fits in one region".formatted(voters));
+    }
+    if (peers.size() == 3) {
+      lastThreeVoters = peers.stream().map(PeerId::getIp).toList();
     }
     if (!before.isEmpty() && !Set.copyOf(before).equals(Set.copyOf(voters.newest()))) {
       countMove(before);
