@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  * <p>At most one disk may forget a write before it has been copied again. So once a disk that holds
  * a group has forgotten, no other disk of that group may, until the group has committed an entry
  * that was proposed afterwards, and the first disk has applied such an entry too or has been
- * replaced. A replica that two voters merely go on without has not been replaced. The same disk may forget again at once, and so may any that holds nothing of the group.
+ * replaced. A replica that two voters merely go on without has not been replaced. The same disk may
+ * forget again at once, and so may any that holds nothing of the group.
  *
  * <p>An old disk also counts for the groups that it held when it was copied. It has forgotten that
  * its replicas were retired, until its node hears the current map and deletes them again.
