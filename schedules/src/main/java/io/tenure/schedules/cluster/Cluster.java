@@ -8,6 +8,7 @@ import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import io.tenure.schedules.trace.Violation;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
