@@ -40,6 +40,7 @@ still collecting it. This holds while some holder of each write keeps its disk: 
 While one replica is gone and not yet replaced, another that restarts waits for it, and so the group has no quorum. It says whom it
 is waiting for. `./tenure vouch` lets it go on with the peers that answer, for that start only. We found no safe way round this: from
 b and c alone, the story above cannot be told from an honest restart.
+We later confined this price to the first 45 s of an outage, by [going on with two voters](two-voters.md).
 
 ## What we got wrong on the way
 

@@ -40,6 +40,9 @@ final class RunningReplica {
   private LeaderDuties leadership;
   private long probedNanos;
 
+  /** A leader has said that the group had two voters at this index. Only status depends on it. */
+  private long twoVotersAtIndex;
+
   RunningReplica(Engine engine, Supplier<Placement> placement, long nonce) {
     this.engine = engine;
     this.context = engine.context;
@@ -142,15 +145,16 @@ final class RunningReplica {
   /** Until the third member of a group votes again, the group cannot lose either of the others. */
   private Optional<String> whyItHasNoVote() {
     List<ReplicaId> pair = TwoVoters.pairIn(standing());
+    // Its own log may not have reached the entry that left it out.
+    boolean hasTwoVoters = !pair.isEmpty() || engine.raft.lastApplied() < twoVotersAtIndex;
     boolean isLeftOut =
-        !pair.isEmpty()
+        hasTwoVoters
             && !pair.contains(context.self())
             && placement.get().wantedVoters().contains(context.self());
     return isLeftOut
         ? Optional.of(
-            "The group has gone on with only %s and %s as voters. This replica gets its vote back"
-                    .formatted(pair.getFirst().node(), pair.getLast().node())
-                + " once it has caught up, which needs both of them.")
+            "The group has gone on with two voters. This replica gets its vote back once it has"
+                + " caught up, which needs both of them.")
         : Optional.empty();
   }
 
@@ -185,12 +189,16 @@ final class RunningReplica {
 
   private void probe(Collection<String> peers) {
     for (String peer : peers) {
-      context.send(
-          peer, RaftMessage.newBuilder().setProbe(Probe.newBuilder().setNonce(gate.nonce())));
+      Probe.Builder probe = Probe.newBuilder().setNonce(gate.nonce());
+      if (engine.raft.leads() && !TwoVoters.pairIn(standing()).isEmpty()) {
+        probe.setTwoVotersAtIndex(engine.raft.lastApplied());
+      }
+      context.send(peer, RaftMessage.newBuilder().setProbe(probe));
     }
   }
 
   private void answer(String peer, Probe probe) {
+    twoVotersAtIndex = Math.max(twoVotersAtIndex, probe.getTwoVotersAtIndex());
     Standing own = standing();
     Answer.Builder answer =
         Answer.newBuilder()

@@ -80,6 +80,18 @@ class TwoVotersTest {
   }
 
   @Test
+  void theThirdWasOnlyCutOff_itSaysThatItHasNoVoteBeforeItsLogDoes() {
+    group.network.isolate("c");
+    awaitVoters("a", "a", "b");
+
+    group.network.rejoin("c");
+    group.network.cutOneWay("c", "a");
+
+    group.awaitWaitingFor("c", "gets its vote back");
+    assertThat(group.status("c").admitted()).isFalse();
+  }
+
+  @Test
   void aDiskFromTheTimeOfTwoVoters_waitsForTheThirdOnceThatVotesAgain() throws IOException {
     loseC();
     group.stop("a");
