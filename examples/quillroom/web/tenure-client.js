@@ -268,7 +268,7 @@ var EdgeSelector = class {
   async #probe(url, index) {
     try {
       const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
-      if ((await fetch(`${url}/readyz`, { method: "HEAD", signal })).ok) {
+      if ((await fetch(`${url}/readyz/edge`, { method: "HEAD", signal })).ok) {
         this.#index = Math.min(this.#index, index);
       }
     } catch {

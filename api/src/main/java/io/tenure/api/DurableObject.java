@@ -68,7 +68,8 @@ public abstract class DurableObject {
 
   /**
    * Who made the present call. It is empty if the edge asks for no tokens, and in {@link
-   * #onPresence}. The constructor may not ask, because it runs for whoever happens to come first.
+   * #onPresence} and {@link #onAlarm}. The constructor may not ask, because it runs for whoever
+   * happens to come first.
    */
   protected final Optional<Caller> caller() {
     return context.caller();
@@ -80,6 +81,40 @@ public abstract class DurableObject {
    * that throws is rolled back, and is not told again.
    */
   protected void onPresence(Presence change) {}
+
+  /**
+   * Override this to use alarms. It runs as an ordinary turn once an alarm is due, and wakes the
+   * object if need be. The turn removes the alarm, so it takes effect exactly once; set it again
+   * here to repeat it. If this throws, it is tried again later, with a growing pause.
+   */
+  protected void onAlarm(Alarm alarm) {}
+
+  /**
+   * Has {@link #onAlarm} called at this time, or as soon after it as possible. It replaces any
+   * alarm of the same name. Like a write, it counts only if the turn returns.
+   */
+  protected final void setAlarm(String name, Instant time) {
+    context.setAlarm(name, time);
+  }
+
+  /** Removes the alarm, if there is one of this name. */
+  protected final void clearAlarm(String name) {
+    context.clearAlarm(name);
+  }
+
+  /** The time for which the alarm is set, unless it has run or been cleared. */
+  protected final Optional<Instant> alarmTime(String name) {
+    return context.alarmTime(name);
+  }
+
+  /**
+   * Deletes all of this object's state, its alarms, and the events of earlier turns. From here on
+   * it looks new, and a further write creates it again. Event numbers go on, and sockets stay open.
+   * Like a write, this counts only if the turn returns.
+   */
+  protected final void deleteObject() {
+    context.deleteObject();
+  }
 
   /** Declares a cell of the initial value's class, which must not be generic. */
   protected final <T> Cell<T> cell(String name, T initial) {

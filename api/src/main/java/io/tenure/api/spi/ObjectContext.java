@@ -41,4 +41,12 @@ public interface ObjectContext {
   long emit(Object data);
 
   long lastEvent();
+
+  void deleteObject();
+
+  void setAlarm(String name, Instant time);
+
+  void clearAlarm(String name);
+
+  Optional<Instant> alarmTime(String name);
 }

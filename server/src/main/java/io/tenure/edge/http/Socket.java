@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -39,9 +40,14 @@ import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.rooms.RoomMember;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
-/** One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. */
-final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber {
+/**
+ * One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. It
+ * speaks JSON; the methods that are not private let a subclass speak something else.
+ */
+sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber
+    permits YjsSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
@@ -134,12 +140,26 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       channel.config().setAutoRead(true);
       writer =
           new SocketWriter(
-              pipeline.context(WebSocketFrameEncoder.class), flusher, holding, seat::resume);
-      write(wantsViews ? Frames.hello(number, seat.id()) : Frames.hello(number));
+              pipeline.context(WebSocketFrameEncoder.class), flusher, holding, this::drained);
+      greet(number);
       session.begin(() -> dismiss(SocketSession.EXPIRED));
     }
     upgrade = null;
     connection = null;
+  }
+
+  void greet(long lastEvent) {
+    write(wantsViews ? Frames.hello(lastEvent, seat.id()) : Frames.hello(lastEvent));
+  }
+
+  /** The client has read enough to be {@link #isReady ready} again. */
+  void drained() {
+    seat.resume();
+  }
+
+  /** Null if the connection closed before it was upgraded. */
+  final SocketWriter writer() {
+    return writer;
   }
 
   @Override
@@ -151,12 +171,15 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void event(Event event) {
-    if (session.hasExpired()) {
-      return;
+    if (writer != null && !session.hasExpired()) {
+      deliver(event);
     }
+  }
+
+  void deliver(Event event) {
     if (event.json.size() <= Holdings.COPIED_BYTES) {
       write(event.encodedBy(Frames::event));
-    } else if (writer != null && !writer.write(Frames.eventStart(event), event.json)) {
+    } else if (!writer.write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
   }
@@ -168,10 +191,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public void view(View view) {
-    if (session.hasExpired()) {
-      return;
+    if (writer != null && !session.hasExpired()) {
+      deliver(view);
     }
-    if (writer != null && !writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
+  }
+
+  void deliver(View view) {
+    if (!writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
       writer.closeAsTooSlow();
     }
   }
@@ -213,9 +239,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         }
       }
       case PongWebSocketFrame _ -> {}
-      default ->
-          answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
+      default -> receiveBinary(ByteBufUtil.getBytes(frame.content()));
     }
+  }
+
+  void receiveBinary(byte[] bytes) {
+    answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
   }
 
   /** Under a flood most frames end here, and parsing them would be most of what they cost. */
@@ -228,7 +257,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     return id != null;
   }
 
-  private void receive(byte[] text) {
+  void receive(byte[] text) {
     var frame = new CallFrame();
     try {
       frame.read(text);
@@ -269,6 +298,34 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
           countUnanswered(-1);
         });
+  }
+
+  /** Makes a call that has no frame, and so no key, of its own. */
+  final void call(String method, ByteString arguments, Consumer<Result> then) {
+    countUnanswered(1);
+    seat.call(
+        method,
+        arguments,
+        "",
+        session.caller(),
+        result -> {
+          then.accept(result);
+          countUnanswered(-1);
+        });
+  }
+
+  /** Presence is only a hint, so what is over the caller's rate is dropped. */
+  final void present(ByteString json) {
+    try {
+      takeFromRate();
+      seat.present(json);
+    } catch (Refusal _) {
+      // The next change, or the client's periodic renewal, takes its place.
+    }
+  }
+
+  final void takeFromRate() throws Refusal {
+    session.takeFromRate();
   }
 
   private void countUnanswered(int change) {
