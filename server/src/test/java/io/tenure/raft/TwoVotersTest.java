@@ -84,8 +84,8 @@ class TwoVotersTest {
     group.network.isolate("c");
     awaitVoters("a", "a", "b");
 
-    group.network.rejoin("c");
     group.network.cutOneWay("c", "a");
+    group.network.rejoin("c");
 
     group.awaitWaitingFor("c", "gets its vote back");
     assertThat(group.status("c").admitted()).isFalse();
