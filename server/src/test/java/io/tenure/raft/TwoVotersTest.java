@@ -163,8 +163,9 @@ class TwoVotersTest {
 
     group.remap("a", "d", "c");
     group.tell("a", "b");
-    group.start("d");
-    await().until(() -> group.status("d").waitingFor().startsWith("Catching up"));
+    group.start("c", "d");
+    group.awaitWaitingFor("c", "Catching up");
+    group.awaitWaitingFor("d", "Catching up");
 
     await()
         .during(SHRINK_AFTER)
