@@ -45,9 +45,12 @@ five groups, 200 writes a second and an outage of about a minute. The times run 
 
 | The third replica | Three runs |
 |---|---|
-| was cut off: from the end of the cut | 1.7, 2.5 and 2.4 s |
+| was cut off: from the end of the cut, through a slow test proxy | 1.7, 2.5 and 2.4 s |
 | was killed: from the moment its new process answers HTTP | 2.9, 2.6 and 2.5 s |
 | the same, from the start of the process | 8.3, 5.7 and 5.5 s |
+
+In the runs with the killed replica we also killed one survivor and started it again at once. A write was acknowledged 6.7, 7.7 and 4.6 s later, of which the JVM took 3.7, 3.3 and 2.1 s to start.
+Through the proxy it took 13 to 15 s. The proxy looks up every new connection in the kernel's tables, and after 45 s of refused connections one look took it up to 7 s.
 
 After a long outage under real load, add the time to [fetch a checkpoint](refilling.md). We did not measure that here. A group of three voters could not have committed anything with that replica
 before then either. The difference is that it would have recovered by itself, whereas this one waits for the survivor or for `vouch`.
@@ -63,7 +66,9 @@ The models hold for one disk fault: `joint.pml` for each of the two changes with
 moves, called-off moves and a lost voter (4.7 million states with three changes, and 28 million with two changes and moves in two regions). There a leader may drop any voter at any time, which covers
 old maps and wrong suspicions. Growing by an old map is left to the schedules, which restore saved maps with the disks.
 
-SCHEDULES_RESULT
+The [schedules](../docs/testing.md#schedules) now draw `--shrink-after` from 5 to 45 s, and have a fault that keeps a region away and then restarts the survivors, at times with an old or empty disk. They demand that a
+group drops a dead voter, and that two voters serve within 20 s of both being up. We ran 420 seeds, 130 of them with a mix that favours this fault. Groups shrank and grew back 3,661 times, and one of
+two voters restarted 2,722 times. Two seeds aborted on a bug in the harness that has since been fixed, and the other 418 passed. The last 90 had the change to the probes that is described below.
 
 The schedules have no operator who vouches, so the lone survivor's way out rests on the model and on `TwoVotersTest`.
 
