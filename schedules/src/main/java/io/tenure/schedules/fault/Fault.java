@@ -18,6 +18,7 @@ public enum Fault {
   PARTIAL_CUT,
   ONE_WAY_CUT,
   SLOW_LINKS,
+  FULL_LINKS,
   RESET_CONNECTIONS,
   BURST,
   DRAIN,
@@ -26,7 +27,7 @@ public enum Fault {
 
   /** Whether it only makes work harder, and so may be the climate of a whole round. */
   boolean isHandicap() {
-    return this == SLOW_LINKS || this == BURST || this == STUTTER;
+    return this == SLOW_LINKS || this == FULL_LINKS || this == BURST || this == STUTTER;
   }
 
   /** Whether it takes one node away from its groups. */

@@ -39,12 +39,13 @@ import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /**
- * One WebSocket. It is upgraded only once it has its seat, so a refusal is a plain HTTP error. It
- * speaks JSON; the methods that are not private let a subclass speak something else.
+ * One WebSocket. It is upgraded only once it has its seat, so most refusals are plain HTTP errors.
+ * It speaks JSON; the methods that are not private let a subclass speak something else.
  */
 sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber
     permits YjsSocket {
@@ -69,6 +70,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
           WebSocketCloseStatus.TRY_AGAIN_LATER.code(),
           "this edge cannot reach the object; resume at another with ?after=");
 
+  private static final WebSocketCloseStatus EXPELLED =
+      new WebSocketCloseStatus(4409, "the object has refused this socket");
+
   private final Channel channel;
   private final Holding holding;
   private final Flusher flusher;
@@ -79,6 +83,11 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private SocketWriter writer;
   private SocketSession session;
   private RoomMember seat;
+  private ByteString parameters;
+
+  /** Null unless the object has refused or closed this socket. */
+  private Result expulsion;
+
   private int unanswered;
   private long restNanos;
   private boolean isResting;
@@ -124,6 +133,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   @Override
   public void joined(long number) {
+    open(() -> greet(number));
+  }
+
+  private void open(Runnable firstWords) {
     ChannelPipeline pipeline = channel.pipeline();
     if (channel.isActive()) {
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
@@ -141,7 +154,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       writer =
           new SocketWriter(
               pipeline.context(WebSocketFrameEncoder.class), flusher, holding, this::drained);
-      greet(number);
+      firstWords.run();
       session.begin(() -> dismiss(SocketSession.EXPIRED));
     }
     upgrade = null;
@@ -162,8 +175,13 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     return writer;
   }
 
+  /** A browser cannot read why an upgrade failed, so the object's own refusal comes as a frame. */
   @Override
   public void refused(Result why) {
+    if (why.code() == Code.REJECTED) {
+      open(() -> expelled(why));
+      return;
+    }
     channel.closeFuture().removeListener(leaveOnClose);
     session.end();
     channel.eventLoop().execute(() -> connection.respond(Responses.of(why)));
@@ -171,7 +189,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   @Override
   public void event(Event event) {
-    if (writer != null && !session.hasExpired()) {
+    if (isListening()) {
       deliver(event);
     }
   }
@@ -184,6 +202,39 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     }
   }
 
+  void setParameters(ByteString json) {
+    parameters = json;
+  }
+
+  @Override
+  public ByteString parameters() {
+    return parameters;
+  }
+
+  @Override
+  public CallerInfo caller() {
+    return session.caller();
+  }
+
+  @Override
+  public void message(ByteString json) {
+    if (isListening() && !writer.write(Frames.MESSAGE_START, json)) {
+      writer.closeAsTooSlow();
+    }
+  }
+
+  @Override
+  public void expelled(Result why) {
+    if (writer != null && expulsion == null) {
+      expulsion = why;
+      dismiss(EXPELLED);
+    }
+  }
+
+  private boolean isListening() {
+    return writer != null && expulsion == null && !session.hasExpired();
+  }
+
   @Override
   public boolean wantsViews() {
     return wantsViews;
@@ -191,7 +242,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   @Override
   public void view(View view) {
-    if (writer != null && !session.hasExpired()) {
+    if (isListening()) {
       deliver(view);
     }
   }
@@ -341,6 +392,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private void closeIfDismissed() {
     if (dismissal != null && unanswered == 0) {
+      if (expulsion != null) {
+        write(Frames.refused(expulsion));
+      }
       writer.close(dismissal, dismissal.reasonText());
     }
   }
