@@ -2,7 +2,10 @@ package io.tenure.edge;
 
 import java.time.Duration;
 
-/** One connection, as a claimant to a fair share. It belongs to its lane's loop. */
+/**
+ * One connection, as admission sees it. A client that is refused again and again gives way to those
+ * that seldom are, and is heard less often. It belongs to its lane's loop.
+ */
 public final class Client {
   /** Each refusal scores 1, and is forgotten in this time. */
   private static final double FORGETTING_NANOS = Duration.ofSeconds(2).toNanos();

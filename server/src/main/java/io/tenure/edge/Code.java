@@ -45,6 +45,7 @@ public enum Code {
       case KEY_REUSED -> KEY_REUSED;
       case KEY_EXPIRED -> KEY_EXPIRED;
       case OVERLOADED -> OVERLOADED;
+      case EXPIRED -> UNAVAILABLE;
       default -> null;
     };
   }

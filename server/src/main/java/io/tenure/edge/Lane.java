@@ -7,6 +7,7 @@ import io.tenure.cluster.Homes;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.OpenCalls;
@@ -50,7 +51,7 @@ public final class Lane implements Receiver {
     groupClient = new GroupClient(context);
     rosters = new Rosters(context, groupClient, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new OpenCalls(context, hints, budgets.calls());
+    calls = new OpenCalls(context, object -> ifOwnerSeemsAlive(hints.of(object)), budgets.calls());
     var homes = new Homes(context, groupClient, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
@@ -61,13 +62,20 @@ public final class Lane implements Receiver {
 
   /** Answers exactly once, within the time that a failover may take. */
   public void call(Client client, Invocation invocation, Consumer<Result> then) {
-    if (!calls.letsIn(client, invocation.object())) {
+    Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
+    if (admitted == null) {
       refuse(client, then);
     } else if (invocation.fromQuery() && invocation.key().isEmpty()) {
-      gets.add(invocation, then);
+      gets.add(invocation, admitted);
     } else {
-      send(invocation, then);
+      send(invocation, admitted);
     }
+  }
+
+  private Hint ifOwnerSeemsAlive(Hint hint) {
+    boolean isAlive =
+        hint != null && hint.namesHost() && !rosters.hasEnded(hint) && !hosts.isDown(hint.host());
+    return isAlive ? hint : null;
   }
 
   /**
@@ -85,7 +93,7 @@ public final class Lane implements Receiver {
   }
 
   private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {
-    calls.admission.refund(read.object(), readers.size() - 1);
+
     send(
         read,
         result -> {
@@ -141,17 +149,13 @@ public final class Lane implements Receiver {
   }
 
   private void rosterChanged() {
-    if (hosts.awaitsEndedTenancy() || router.awaitsEndedTenancy()) {
-      calls.admission.beginCatchUp();
-    }
+
     hosts.rosterChanged();
     router.unpark();
   }
 
   private void tick() {
-    calls.tick();
-    calls.admission.tick(TICK);
-    calls.admission.tolerance.setAwaitsFailover(hosts.awaitsSilentHost() || router.hasParked());
+    calls.tick(TICK);
     groupClient.tick();
     hosts.tick();
     router.unpark();

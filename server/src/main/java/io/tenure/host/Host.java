@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /**
  * The host role. Renewals are sent from the same loop that serves calls, so a host whose loop is
@@ -44,6 +45,9 @@ public final class Host implements Receiver {
 
   /** One shard that cannot be reached must not keep the host from the others for longer. */
   private static final Duration LONGEST_START = Duration.ofSeconds(4);
+
+  /** A call is checked just before its turn. This finds those that wait behind something stuck. */
+  private static final Duration EXPIRY_SWEEP = Duration.ofMillis(200);
 
   private static final int TRAFFIC_SECONDS = 5;
 
@@ -78,8 +82,16 @@ public final class Host implements Receiver {
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
+    context
+        .loop()
+        .every(EXPIRY_SWEEP, () -> residences.values().forEach(ShardClient::dropExpiredCalls));
     context.loop().after(LONGEST_START.toNanos(), () -> isStarting = false);
     context.loop().every(Duration.ofSeconds(TRAFFIC_SECONDS), this::measureTraffic);
+  }
+
+  /** Lets the host see how many messages wait for its loop. Call it on that loop. */
+  public void watchMailbox(IntSupplier length) {
+    admission.mailboxLength = length;
   }
 
   /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
@@ -147,7 +159,8 @@ public final class Host implements Receiver {
           call,
           Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
     } else {
-      var request = new Request(edge, call, typeName, type, admission::finish);
+      var request =
+          new Request(edge, call, typeName, type, admission::finish, admission.arrivalNanos());
       if (call.getShard() == 0) {
         trials.run(request);
       } else if (call.getGuessed()) {

@@ -3,7 +3,7 @@ package io.tenure.host;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
-import io.tenure.flow.Pressure;
+import io.tenure.flow.OverloadDetector;
 import io.tenure.host.commit.OutputSizes;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.rooms.Subscriptions;
@@ -11,7 +11,6 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.Turns;
-import java.time.Duration;
 
 /** What all of a host's tenancies and activations use. */
 public record HostContext(
@@ -23,7 +22,7 @@ public record HostContext(
     Memory memory,
     HostBudgets buffers,
     OutputSizes outputSizes,
-    Pressure pressure,
+    OverloadDetector overload,
     Counter strikes,
     Counter claims,
     Counter commits,
@@ -43,7 +42,7 @@ public record HostContext(
         new Memory(context, budget),
         budget.buffers(),
         new OutputSizes(),
-        new Pressure(Duration.ofMillis(400)),
+        new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.commits"),
@@ -56,6 +55,6 @@ public record HostContext(
 
   /** It is so far behind with its calls that more objects would be worse off here. */
   public boolean isFull() {
-    return pressure.percent() > 2 * Pressure.FULL;
+    return overload.isStanding() || overload.isOverloaded();
   }
 }

@@ -1,6 +1,9 @@
 package io.tenure.host;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tenure.flow.Limiter;
+import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -42,9 +45,22 @@ public final class Request {
   int home;
 
   private final Replier replier;
+  private final long deadlineNanos;
   private boolean isAnswered;
 
   public Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
+    this(edge, call, typeName, type, replier, 0);
+  }
+
+  /** The call's time left counts from {@code arrivedNanos}. */
+  Request(
+      Address edge,
+      Call call,
+      String typeName,
+      ObjectType type,
+      Replier replier,
+      long arrivedNanos) {
+    this.deadlineNanos = arrivedNanos + MILLISECONDS.toNanos(call.getTimeLeftMillis());
     this.edge = edge;
     this.call = call;
     this.typeName = typeName;
@@ -59,9 +75,19 @@ public final class Request {
     return !call.getKey().isEmpty() && !(readOnly && call.getEdgeKey());
   }
 
-  /** It runs no code, and a room that could not make it would miss its events. */
+  /** It runs no code, and only learns the number of the last event. */
   public boolean isJoin() {
     return call.getMethod().isEmpty();
+  }
+
+  /** Whether it is too late to start its turn. Any thread may ask. */
+  public boolean isExpired(long nowNanos) {
+    return call.getTimeLeftMillis() > 0 && nowNanos - deadlineNanos > 0;
+  }
+
+  /** The subscription that orders it among a room's calls, or null. */
+  public Subscriptions.Id subscription() {
+    return call.hasOrder() ? new Subscriptions.Id(edge, call.getOrder().getSubscription()) : null;
   }
 
   public boolean isAnswered() {

@@ -15,6 +15,11 @@ public interface Loop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Runs the task ahead of those that are waiting, if this loop can. Any thread may call this. */
+  default void executeFirst(Runnable task) {
+    execute(task);
+  }
+
   /** Runs the task no sooner than the delay. There is no cancelling: a task checks for itself. */
   void after(long delayNanos, Runnable task);
 

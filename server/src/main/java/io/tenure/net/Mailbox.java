@@ -28,6 +28,7 @@ public final class Mailbox implements Receiver {
   private record Letter(Address from, Message message, int countedBytes) {}
 
   private final Drain drain;
+  private final Drain urgentDrain;
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscUnboundedArrayQueue<>(1024);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
@@ -46,27 +47,37 @@ public final class Mailbox implements Receiver {
   public Mailbox(Loop loop, Receiver receiver, ByteBudget budget) {
     this.limiter = budget.newLimiter(CAPACITY);
     this.drain = new Drain(loop, this::deliverSome);
+    this.urgentDrain = new Drain(loop::executeFirst, () -> deliverSome(urgent));
     this.receiver = receiver;
   }
 
   @Override
   public void receive(Address from, Message message) {
-    if (!(Traffic.isUrgent(message)
-        ? urgent.offer(new Letter(from, message, NOT_COUNTED))
-        : offer(from, message))) {
+    if (!Traffic.isUrgent(message)) {
+      offer(from, message);
+    } else if (urgent.offer(new Letter(from, message, NOT_COUNTED))) {
+      urgentDrain.schedule();
+      return;
+    } else {
       droppedFrom.add(from.node());
     }
     drain.schedule();
   }
 
-  private boolean offer(Address from, Message message) {
+  /** How many ordinary messages are waiting. */
+  public int length() {
+    return limiter.calls();
+  }
+
+  private void offer(Address from, Message message) {
     int bytes = message == null ? 0 : message.getSerializedSize();
     // Large letters may use all of the room, since dropping one costs its sender's whole link.
     if (limiter.isFull()) {
-      return false;
+      droppedFrom.add(from.node());
+    } else {
+      limiter.acquire(bytes);
+      letters.add(new Letter(from, message, bytes));
     }
-    limiter.acquire(bytes);
-    return letters.add(new Letter(from, message, bytes));
   }
 
   /** Whether a sender in this process should hold back large messages. */
@@ -91,7 +102,8 @@ public final class Mailbox implements Receiver {
     return !letters.isEmpty() || !urgent.isEmpty();
   }
 
-  private void deliverSome(Queue<Letter> queue) {
+  /** Returns whether more are waiting. */
+  private boolean deliverSome(Queue<Letter> queue) {
     for (int i = 0; i < LETTERS_PER_TASK && !queue.isEmpty(); i++) {
       Letter letter = queue.remove();
       if (letter.countedBytes() != NOT_COUNTED) {
@@ -103,5 +115,6 @@ public final class Mailbox implements Receiver {
         receiver.receive(letter.from(), letter.message());
       }
     }
+    return !queue.isEmpty();
   }
 }

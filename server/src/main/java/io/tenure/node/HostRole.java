@@ -7,6 +7,7 @@ import io.tenure.host.HostDispatcher;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
+import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class HostRole {
   private static final Logger log = LoggerFactory.getLogger(HostRole.class);
 
-  private record Running(Host host, Loop loop) {}
+  private record Running(Host host, Loop loop, Mailbox mailbox) {}
 
   private final Application types;
   private final List<Running> running = new ArrayList<>();
@@ -49,14 +50,14 @@ final class HostRole {
               loop,
               tagged(wiring.meters, number),
               context -> new Host(context, types::type, loop, own.idleRelease, memory));
-      running.add(new Running(host, loop));
+      Mailbox mailbox = wiring.newMailbox(loop, host);
+      loop.execute(() -> host.watchMailbox(mailbox::length));
+      running.add(new Running(host, loop, mailbox));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));
     }
     heap.asLastResort(this::reloadCode);
     wiring.transport.register(
-        address,
-        new HostDispatcher(
-            running.stream().map(it -> wiring.newMailbox(it.loop(), it.host())).toList()));
+        address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
   }
 
   Optional<String> obstacle() {

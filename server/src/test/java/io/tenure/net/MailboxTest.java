@@ -6,11 +6,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.flow.ByteBudget;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class MailboxTest {
@@ -28,6 +31,26 @@ class MailboxTest {
 
     assertThat(taken.getFirst()).isInstanceOf(BatchResult.class);
     assertThat(taken.stream().skip(1).map(call -> ((Call) call).getId()).toList()).isSorted();
+  }
+
+  @Test
+  void aHostsLoopHasThousandsOfTurnsWaiting_aRenewalsAnswerOvertakesThem() {
+    try (var loop = new HostLoop("host")) {
+      var turnsBefore = new CompletableFuture<Integer>();
+      var turns = new AtomicInteger();
+      var mailbox =
+          new Mailbox(loop, (_, _) -> turnsBefore.complete(turns.get()), Mailbox.newBudget());
+
+      loop.execute(
+          () -> {
+            for (int i = 0; i < 5000; i++) {
+              loop.execute(turns::incrementAndGet);
+            }
+            mailbox.receive(Address.replica("store", 1), BatchResult.getDefaultInstance());
+          });
+
+      assertThat(turnsBefore.join()).isLessThan(100);
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ class SimulationTest {
           "tenure.edge.shared.socket.reads",
           "tenure.edge.shed",
           "tenure.host.refusals",
+          "tenure.host.calls.expired",
           "tenure.host.hibernations",
           "tenure.host.key.lookups",
           "tenure.host.loads",

@@ -4,144 +4,113 @@ import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.edge.Client;
 import io.tenure.edge.Lane;
+import io.tenure.edge.Result;
 import io.tenure.edge.routing.Hint;
-import io.tenure.edge.routing.Hints;
+import io.tenure.flow.ConcurrencyLimit;
 import io.tenure.flow.Lag;
-import io.tenure.flow.Pressure;
+import io.tenure.flow.OverloadDetector;
+import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
- * Decides which calls a lane takes on. There is a {@link Throttle} for each object and each host
- * that reports pressure, and a {@link ConcurrencyWindow} while the lane itself is flooded. While
- * nothing is crowded there are none.
+ * Decides which calls a lane takes on. A call passes three queues: this lane, a host's loop and its
+ * object. For each of those that is overloaded there is a {@link ConcurrencyLimit}, and a call
+ * needs room in all that apply to it. While nothing is overloaded there are none.
  */
 public final class AdmissionController {
-  private static final double LAG_AIM_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration LANE_TARGET = Duration.ofMillis(100);
 
-  /**
-   * With no more calls open than this, the lane does not begin to refuse them. A node that has just
-   * started is slow for a while with any load, and its clients would rather wait that out.
-   */
-  private static final int BURST_CALLS = 2500;
+  /** Calls that bring an object back are limited only if the lane is this many times as late. */
+  private static final int RECOVERY_TOLERANCE = 5;
 
-  /** With so many, a lag need not stand: one pass over the sockets can take in seconds of work. */
-  private static final int SURGE_CALLS = 10_000;
-
-  /**
-   * What a failover held up arrives all at once, and looks like a flood. But it ends by itself, and
-   * sooner if nothing is refused: whoever is refused comes again, and costs as much again.
-   */
-  private static final long CATCH_UP_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int LEAST_FOR_LANE = 100;
+  private static final int LEAST_FOR_HOST = 16;
+  private static final int LEAST_FOR_OBJECT = 1;
 
   /** A host may have several loops, each with tenancies and a pressure of its own. */
-  private record Holder(String host, long tenancy) {}
+  private record HostLoop(String host, long tenancy) {}
 
   public final Lag lag;
-  public final QueueTolerance tolerance;
 
   private final Context context;
-  private final Hints hints;
+  private final Function<String, Hint> owners;
   private final RetryPacer retryPacer;
   private final Counter refusals;
-  private final Pressure pressure = new Pressure(Duration.ofMillis(400));
+  private final OverloadDetector lane;
 
-  /** By an object's name, or by {@link Holder}. */
-  private final Map<Object, Throttle> throttles = new HashMap<>();
-
-  /** Null unless the lane is flooded. */
-  private ConcurrencyWindow window;
+  /** By an object's name, by {@link HostLoop}, or for the lane itself by {@link Priority}. */
+  private final Map<Object, ConcurrencyLimit> limits = new HashMap<>();
 
   private long nextTickNanos;
   private long lagNanos;
-  private long catchUpEndNanos;
-  private boolean isCatchingUp;
 
-  public AdmissionController(Context context, Hints hints) {
+  /** {@code owners} gives an object's hint, or null unless that names an owner that seems alive. */
+  public AdmissionController(Context context, Function<String, Hint> owners) {
     this.context = context;
-    this.hints = hints;
+    this.owners = owners;
     this.refusals = context.meters().counter(Lane.SHED_METER);
     this.nextTickNanos = context.nanoTime();
     this.retryPacer = new RetryPacer(context.random(), context.nanoTime());
     this.lag = new Lag(context);
-    this.tolerance = new QueueTolerance(context.nanoTime());
+    this.lane = new OverloadDetector(LANE_TARGET, 0, context.nanoTime());
   }
 
-  /** The pressure on the lane itself, even if the tick that would find it is stuck in the queue. */
-  public int pressure() {
-    long nowNanos = context.nanoTime();
-    long lateNanos = nowNanos - nextTickNanos;
-    if (lateNanos > LAG_AIM_NANOS && lateNanos > lagNanos) {
-      pressure.observe(lateNanos / LAG_AIM_NANOS, nowNanos);
+  /** How late the lane is, as a percentage of its target, whether or not it is overloaded. */
+  public int lateness() {
+    long percent =
+        delayNanos(context.nanoTime()) * OverloadDetector.ON_TARGET / LANE_TARGET.toNanos();
+    return Math.clamp(percent, 0, Integer.MAX_VALUE);
+  }
+
+  /** The tick that would measure a delay may itself be stuck in it. */
+  private long delayNanos(long nowNanos) {
+    return Math.max(lagNanos, nowNanos - nextTickNanos);
+  }
+
+  /**
+   * Returns what is to be given the call's result in place of {@code then}, or null to refuse it.
+   */
+  public Consumer<Result> admit(
+      Client client, String object, int callsOpen, Consumer<Result> then) {
+    if (callsOpen > OverloadDetector.BURST_CALLS && !lane.isOverloaded()) {
+      // One pass over the sockets can take in seconds of work before the next tick.
+      observeLane(callsOpen);
     }
-    return pressure.percent();
-  }
-
-  /** For a while the lane refuses nothing for its own sake, and hosts have their leeway. */
-  public void beginCatchUp() {
-    isCatchingUp = true;
-    catchUpEndNanos = context.nanoTime() + CATCH_UP_NANOS;
-    window = null;
-    tolerance.noteFailover(context.nanoTime());
-    throttles.keySet().removeIf(Holder.class::isInstance);
-  }
-
-  public boolean isCatchingUp() {
-    return isCatchingUp;
-  }
-
-  public boolean admits(Client client, String object, int callsOpen) {
-    boolean isBurst = callsOpen <= (window == null ? BURST_CALLS : ConcurrencyWindow.LEAST_SIZE);
-    tolerance.setBurst(isBurst);
-    if (window == null && throttles.isEmpty() && isBurst) {
-      return true;
+    if (limits.isEmpty()) {
+      return then;
     }
     long nowNanos = context.nanoTime();
-    if (window == null && !isCatchingUp && isFlooded(callsOpen, nowNanos)) {
-      window = new ConcurrencyWindow(Math.max(BURST_CALLS, callsOpen / 2), nowNanos);
+    List<ConcurrencyLimit> applicable = limitsOn(object);
+    for (ConcurrencyLimit limit : applicable) {
+      if (!limit.hasRoom(!client.isPushy(nowNanos), nowNanos)) {
+        countRefusal();
+        client.refused(nowNanos);
+        return null;
+      }
     }
-    Throttle own = throttles.get(object);
-    if (!hasRoom(own, client, nowNanos)
-        || (window != null && !window.hasRoomFor(client, callsOpen, nowNanos))) {
-      return refuse(client, nowNanos);
-    }
-    Throttle host = hostThrottleOf(object);
-    if (!hasRoom(host, client, nowNanos)) {
-      return refuse(client, nowNanos);
-    }
-    charge(own);
-    charge(host);
-    return true;
+    applicable.forEach(ConcurrencyLimit::acquire);
+    return result -> {
+      applicable.forEach(ConcurrencyLimit::release);
+      then.accept(result);
+    };
   }
 
-  private boolean isFlooded(int callsOpen, long nowNanos) {
-    return callsOpen > SURGE_CALLS
-        ? Math.max(lagNanos, nowNanos - nextTickNanos) > LAG_AIM_NANOS
-        : callsOpen > BURST_CALLS && pressure.percent() > Pressure.FULL;
-  }
-
-  private Throttle hostThrottleOf(String object) {
-    Hint hint = throttles.isEmpty() ? null : hints.of(object);
-    return hint == null ? null : throttles.get(new Holder(hint.host(), hint.tenancy()));
-  }
-
-  private static boolean hasRoom(Throttle throttle, Client client, long nowNanos) {
-    return throttle == null || throttle.hasRoomFor(client, nowNanos);
-  }
-
-  private static void charge(Throttle throttle) {
-    if (throttle != null) {
-      throttle.admitted();
-    }
-  }
-
-  private boolean refuse(Client client, long nowNanos) {
-    countRefusal();
-    client.refused(nowNanos);
-    return false;
+  private List<ConcurrencyLimit> limitsOn(String object) {
+    Hint owner = owners.apply(object);
+    List<ConcurrencyLimit> found = new ArrayList<>(3);
+    found.add(limits.get(object));
+    found.add(limits.get(owner == null ? Priority.RECOVERY : Priority.NEW_WORK));
+    found.add(owner == null ? null : limits.get(new HostLoop(owner.host(), owner.tenancy())));
+    found.removeIf(limit -> limit == null);
+    return found;
   }
 
   public void countRefusal() {
@@ -153,52 +122,52 @@ public final class AdmissionController {
     return retryPacer.begin(client, context.nanoTime());
   }
 
-  /** So many calls were let in but cost nothing, since another's answer served for them. */
-  public void refund(String object, int calls) {
-    for (Throttle throttle : new Throttle[] {throttles.get(object), hostThrottleOf(object)}) {
-      if (throttle != null) {
-        throttle.refund(calls);
+  /** To be told of every answer that a host gives. */
+  public void answered(String object, long startedNanos, String host, Reply reply) {
+    lane.served();
+    if (limits.isEmpty() && reply.getObjectPressure() == 0 && reply.getHostPressure() == 0) {
+      return;
+    }
+    var loop = new HostLoop(host, reply.getTenancy());
+    adjust(object, reply.getObjectPressure(), LEAST_FOR_OBJECT);
+    if (reply.getTenancy() != 0) {
+      adjust(loop, reply.getHostPressure(), LEAST_FOR_HOST);
+    }
+    if (reply.getStatus() != Status.OVERLOADED) {
+      for (Object queue : List.of(object, loop, Priority.NEW_WORK, Priority.RECOVERY)) {
+        ConcurrencyLimit limit = limits.get(queue);
+        if (limit != null) {
+          limit.served(startedNanos);
+        }
       }
     }
   }
 
-  /** To be told of every answer that a host gives. */
-  public void answered(String object, String host, Reply reply) {
-    if (window != null) {
-      window.served();
-    }
-    if (throttles.isEmpty() && reply.getObjectPressure() == 0 && reply.getHostPressure() == 0) {
-      return;
-    }
-    boolean wasServed = reply.getStatus() != Status.OVERLOADED;
-    note(object, reply.getObjectPressure(), wasServed);
-    if (reply.getTenancy() != 0) {
-      int percent = tolerance.heeded(reply.getHostPressure(), context.nanoTime());
-      note(new Holder(host, reply.getTenancy()), percent, wasServed);
+  private void adjust(Object queue, int pressure, int leastSize) {
+    ConcurrencyLimit limit = limits.get(queue);
+    if (limit != null) {
+      limit.adjust(pressure, context.nanoTime());
+    } else if (pressure > OverloadDetector.ON_TARGET) {
+      limits.put(queue, new ConcurrencyLimit(leastSize, context.nanoTime()));
     }
   }
 
-  private void note(Object what, int percent, boolean wasServed) {
+  private void observeLane(int callsOpen) {
     long nowNanos = context.nanoTime();
-    Throttle throttle =
-        percent > 0
-            ? throttles.computeIfAbsent(what, _ -> new Throttle(nowNanos))
-            : throttles.get(what);
-    if (throttle != null) {
-      throttle.answered(percent, wasServed, nowNanos);
+    lane.observe(callsOpen, delayNanos(nowNanos), nowNanos);
+    int pressure = lane.pressure(delayNanos(nowNanos));
+    if (pressure > 0 || !limits.isEmpty()) {
+      adjust(Priority.NEW_WORK, pressure, LEAST_FOR_LANE);
+      adjust(Priority.RECOVERY, pressure / RECOVERY_TOLERANCE, OverloadDetector.BURST_CALLS);
     }
   }
 
   /** A late tick means that one pass over the sockets takes that long. */
-  public void tick(Duration interval) {
+  public void tick(Duration interval, int callsOpen) {
     long nowNanos = context.nanoTime();
     lagNanos = Math.max(nowNanos - nextTickNanos, lag.sampleNanos());
     nextTickNanos = nowNanos + interval.toNanos();
-    isCatchingUp &= nowNanos - catchUpEndNanos < 0;
-    pressure.observe(lagNanos / LAG_AIM_NANOS, nowNanos);
-    if (window != null && !window.tick(lagNanos / LAG_AIM_NANOS, nowNanos)) {
-      window = null;
-    }
-    throttles.values().removeIf(throttle -> !throttle.tick(nowNanos));
+    observeLane(callsOpen);
+    limits.values().removeIf(limit -> !limit.isNeeded(nowNanos));
   }
 }

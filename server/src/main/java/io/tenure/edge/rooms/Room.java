@@ -162,7 +162,7 @@ public final class Room implements Hosts.Listener {
     pace.delivered(
             events.getDataCount(),
             feed.size(),
-            router.calls.admission.pressure(),
+            router.calls.admission.lateness(),
             router.context.nanoTime())
         .ifPresent(rate -> router.hosts.pace(subscription, rate));
   }

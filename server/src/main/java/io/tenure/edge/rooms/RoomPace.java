@@ -1,6 +1,6 @@
 package io.tenure.edge.rooms;
 
-import io.tenure.flow.Pressure;
+import io.tenure.flow.OverloadDetector;
 import java.time.Duration;
 import java.util.OptionalInt;
 
@@ -15,7 +15,7 @@ final class RoomPace {
   private static final long WINDOW_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A backlog of seconds would take five times as long to clear at four fifths of the rate. */
-  private static final int FAR_BEHIND = 10 * Pressure.FULL;
+  private static final int FAR_BEHIND = 10 * OverloadDetector.ON_TARGET;
 
   /**
    * A quiet room is no sign that the rush is over: slow commits make it quiet too, and the calls
@@ -25,6 +25,7 @@ final class RoomPace {
 
   private long windowStartNanos;
   private int events;
+  private int earlierLateness;
   private double limit;
   private long crowdedNanos;
 
@@ -33,7 +34,7 @@ final class RoomPace {
   }
 
   /** Returns the events a second to ask for, if it is time to ask. */
-  OptionalInt delivered(int count, int seats, int lanePressure, long nowNanos) {
+  OptionalInt delivered(int count, int seats, int laneLateness, long nowNanos) {
     events += count;
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return OptionalInt.empty();
@@ -41,7 +42,10 @@ final class RoomPace {
     double rate = events * 1e9 / (nowNanos - windowStartNanos);
     windowStartNanos = nowNanos;
     events = 0;
-    if (lanePressure > Pressure.FULL && rate * seats > HEAVY_DELIVERIES) {
+    // One late window may have been a pause.
+    int lanePressure = Math.min(laneLateness, earlierLateness);
+    earlierLateness = laneLateness;
+    if (lanePressure > OverloadDetector.ON_TARGET && rate * seats > HEAVY_DELIVERIES) {
       limit = (lanePressure > FAR_BEHIND ? 0.5 : 0.8) * rate;
       crowdedNanos = nowNanos;
     } else if (nowNanos - crowdedNanos > CALM_NANOS) {

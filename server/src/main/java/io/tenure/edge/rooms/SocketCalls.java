@@ -9,6 +9,7 @@ import io.tenure.edge.routing.PendingCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
 import io.tenure.wire.Order;
+import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.LinkedHashSet;
@@ -65,7 +66,8 @@ final class SocketCalls {
   }
 
   void call(RoomMember seat, Invocation invocation, Consumer<Result> then) {
-    if (!router.calls.letsIn(seat.client, room.object)) {
+    Consumer<Result> admitted = router.calls.letIn(seat.client, room.object, then);
+    if (admitted == null) {
       then.accept(Result.SHED);
       boolean isPushy = seat.client.isPushy(router.context.nanoTime());
       long restNanos = isPushy ? router.calls.admission.beginRest(seat.client) : 0;
@@ -74,7 +76,7 @@ final class SocketCalls {
       }
       return;
     }
-    var call = new SocketCall(seat, invocation, then);
+    var call = new SocketCall(seat, invocation, admitted);
     if (router.calls.admit(call)) {
       unanswered.add(call);
       if (subscription != null) {
@@ -110,7 +112,7 @@ final class SocketCalls {
       if (isPlainRead() && seat.lastWriteSent > serial) {
         fail(Code.UNAVAILABLE, "the owner changed, and a later call may already have been applied");
       } else {
-        send();
+        send(Priority.RECOVERY);
       }
     }
 
@@ -123,7 +125,7 @@ final class SocketCalls {
         seat.gatheringRead = invocation;
         reads.add(invocation, this);
       } else {
-        send();
+        send(Priority.NEW_WORK);
       }
     }
 
@@ -131,17 +133,17 @@ final class SocketCalls {
       readers.forEach(reader -> reader.seat.gatheringRead = null);
       sharers = readers;
       onAnswer = ended;
-      send();
+      send(Priority.NEW_WORK);
     }
 
-    private void send() {
+    private void send(Priority priority) {
       if (!isPlainRead()) {
         seat.lastWriteSent = Math.max(seat.lastWriteSent, serial);
       }
       Order.Builder order =
           Order.newBuilder().setSubscription(subscription.id()).setNumber(++lastOrder);
       Hint route = subscription.route();
-      sent = router.hosts.send(route, toCall(route.shard()).setOrder(order), this);
+      sent = router.hosts.send(route, toCall(route.shard(), priority).setOrder(order), this);
     }
 
     @Override
@@ -157,10 +159,11 @@ final class SocketCalls {
     public void replied(Reply reply) {
       Code code = Code.of(reply.getStatus());
       String host = sent.route().host();
-      if (code == Code.OVERLOADED && subscription != null) {
+      if ((code == Code.OVERLOADED || reply.getStatus() == Status.EXPIRED)
+          && subscription != null) {
         // The host has ended the subscription, so that no later call overtakes this one. The calls
         // that are out will each still be answered.
-        wasShed = true;
+        wasShed = code == Code.OVERLOADED;
         room.unsubscribe();
       } else if (reply.getStatus() == Status.NOT_HERE && wasShed) {
         // It was on its way at the time. Sending it again would only add to the flood.

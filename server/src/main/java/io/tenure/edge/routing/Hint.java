@@ -10,7 +10,7 @@ public record Hint(int shard, String host, long tenancy, long epoch) {
     return new Hint(shard, "", 0, 0);
   }
 
-  boolean namesHost() {
+  public boolean namesHost() {
     return !host.isEmpty();
   }
 }

@@ -88,7 +88,7 @@ public final class Hosts {
     this.nextId = context.firstId();
   }
 
-  boolean isDown(String host) {
+  public boolean isDown(String host) {
     return peerOf(host).pulse().isDown();
   }
 
@@ -177,14 +177,6 @@ public final class Hosts {
       peer.pulse().markDown(context.nanoTime());
       lose(peer.all(), _ -> true);
     }
-  }
-
-  public boolean awaitsSilentHost() {
-    return peers.values().stream().anyMatch(it -> it.pulse().isDown() && !it.attempts().isEmpty());
-  }
-
-  public boolean awaitsEndedTenancy() {
-    return peers.values().stream().flatMap(Peer::all).map(Sent::route).anyMatch(rosters::hasEnded);
   }
 
   /** Gives up on everything that was sent under a tenancy that has since ended. */

@@ -17,12 +17,17 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** All of a lane's unanswered calls. It bounds how many there are, and how long each may take. */
 public final class OpenCalls {
   /** As long as a failover may take, so that a client usually waits one out instead of failing. */
   private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A turn must start this much sooner, so that its commit and its reply can still be in time. */
+  private static final long REPLY_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final int MAX_CALLS = 100_000;
 
@@ -37,9 +42,9 @@ public final class OpenCalls {
   private final Timer waits;
   private final Limiter limiter;
 
-  public OpenCalls(Context context, Hints hints, ByteBudget budget) {
+  public OpenCalls(Context context, Function<String, Hint> owners, ByteBudget budget) {
     this.limiter = budget.newLimiter(MAX_CALLS);
-    this.admission = new AdmissionController(context, hints);
+    this.admission = new AdmissionController(context, owners);
     this.context = context;
     this.keys = new KeyMaker(context);
     this.taken = context.meters().counter("tenure.edge.calls");
@@ -59,9 +64,9 @@ public final class OpenCalls {
     return context.nanoTime();
   }
 
-  /** Whether to take on a client's new call at all. */
-  public boolean letsIn(Client client, String object) {
-    return admission.admits(client, object, open.size());
+  /** See {@link AdmissionController#admit}. */
+  public Consumer<Result> letIn(Client client, String object, Consumer<Result> then) {
+    return admission.admit(client, object, open.size(), then);
   }
 
   /** If there is no room, the call has been answered when this returns false. */
@@ -72,7 +77,6 @@ public final class OpenCalls {
       return false;
     }
     open.add(call);
-
     return true;
   }
 
@@ -96,7 +100,14 @@ public final class OpenCalls {
     patience.answered(waitNanos, result.owner().equals(context.self().getId()));
   }
 
-  public void tick() {
+  /** How long a host may still keep the call waiting. At least 1, since 0 means for ever. */
+  int timeLeftMillis(PendingCall call) {
+    long leftNanos = call.startedNanos + DEADLINE_NANOS - REPLY_NANOS - nanoTime();
+    return (int) Math.max(1, NANOSECONDS.toMillis(leftNanos));
+  }
+
+  public void tick(Duration interval) {
+    admission.tick(interval, open.size());
     long nowNanos = nanoTime();
     while (!open.isEmpty() && nowNanos - open.getFirst().startedNanos > DEADLINE_NANOS) {
       open.getFirst().timeOut();

@@ -5,6 +5,7 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
+import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
@@ -43,7 +44,7 @@ public abstract class PendingCall {
     return finished;
   }
 
-  public Call.Builder toCall(int shard) {
+  public Call.Builder toCall(int shard, Priority priority) {
     return Call.newBuilder()
         .setObject(invocation.object())
         .setShard(shard)
@@ -53,7 +54,8 @@ public abstract class PendingCall {
         .setKey(key)
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
-        .setCatchingUp(calls.admission.isCatchingUp());
+        .setPriority(priority)
+        .setTimeLeftMillis(calls.timeLeftMillis(this));
   }
 
   protected boolean mayWrite() {
@@ -81,7 +83,7 @@ public abstract class PendingCall {
   }
 
   public void finish(Code code, Reply reply, String host) {
-    calls.admission.answered(invocation.object(), host, reply);
+    calls.admission.answered(invocation.object(), startedNanos, host, reply);
     if (code == Code.KEY_EXPIRED && isEdgeKey) {
       calls.keys.catchUpWith(reply.getKeyClockMillis());
       fail(Code.UNAVAILABLE, "the key that the edge gave this call has expired");

@@ -6,6 +6,7 @@ import io.tenure.edge.Result;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
@@ -134,7 +135,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   private void send(Hint route) {
-    Call.Builder call = toCall(route.shard()).setChosen(route.tenancy() == 0).setContests(contests);
+    boolean isNewWork = retries == 0 && route.tenancy() != 0 && !invocation.method().isEmpty();
+    Call.Builder call =
+        toCall(route.shard(), isNewWork ? Priority.NEW_WORK : Priority.RECOVERY)
+            .setChosen(route.tenancy() == 0)
+            .setContests(contests);
     call.setGuessed(isGuess(route));
     if (subscribe != null) {
       call.setSubscribe(subscribe);

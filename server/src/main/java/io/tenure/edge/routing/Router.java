@@ -67,14 +67,6 @@ public final class Router {
     parked.computeIfAbsent(tenancy, _ -> new ArrayList<>()).add(routedCall);
   }
 
-  public boolean hasParked() {
-    return !parked.isEmpty();
-  }
-
-  public boolean awaitsEndedTenancy() {
-    return parked.keySet().stream().anyMatch(rosters::hasEnded);
-  }
-
   /** Sends on whatever no longer has to wait. */
   public void unpark() {
     for (Hint tenancy : List.copyOf(parked.keySet())) {

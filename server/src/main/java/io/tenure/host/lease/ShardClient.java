@@ -145,6 +145,12 @@ public final class ShardClient {
     return tenancy.claim(object, contests);
   }
 
+  public void dropExpiredCalls() {
+    if (tenancy != null) {
+      tenancy.runners.toList().forEach(runner -> runner.activation.dropExpired());
+    }
+  }
+
   private boolean isUnreachable() {
     return tenancy != null
         ? tenancy.stream.unansweredNanos() > UNREACHABLE_NANOS

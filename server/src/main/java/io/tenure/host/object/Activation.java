@@ -213,6 +213,13 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
+  /** Answers the calls that are past their deadline, without running them. */
+  public void dropExpired() {
+    if (hasCalls() && runner.dropExpired()) {
+      advance();
+    }
+  }
+
   /** Turns away the calls of edges that picked this host, and could as well pick another. */
   public void turnAway(Reply refusal) {
     CallQueue waiting = runner().waiting;

@@ -1,10 +1,12 @@
 package io.tenure.host.object;
 
-import io.tenure.flow.Pressure;
 import io.tenure.host.Request;
+import io.tenure.host.rooms.Subscriptions;
+import io.tenure.wire.Priority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -14,23 +16,10 @@ import java.util.function.Predicate;
 final class CallQueue {
   static final int MAX_WAITING = 20_000;
 
-  /** Edges hold back at {@link Pressure#FULL}, so these are for calls already on their way. */
-  private static final int REFUSE_AT = 3 * Pressure.FULL;
+  /** So few calls are no queue: nothing is measured, and none is refused. */
+  private static final int SHORTEST_QUEUE = 8;
 
-  /** A refusal is to be quick, so a call that has waited this long is served instead... */
-  private static final long LATEST_REFUSAL_NANOS = Duration.ofMillis(400).toNanos();
-
-  /** ...unless its whole wait would be so long that the edge might take it for lost. */
-  private static final long HOPELESS_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /**
-   * An edge gives a call up after ten seconds, and a backlog needs the rest of them to judge the
-   * pace. Without this limit, what a flood queued during a catch-up would excuse it for minutes.
-   */
-  private static final long LONGEST_EXCUSED_WAIT_NANOS = Duration.ofMillis(8500).toNanos();
-
-  /** A host that has no time to spare gets over a failover sooner if its busiest objects refuse. */
-  private static final int MOST_EXCUSED = 64;
+  private static final long FORGET_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
   private Backlog backlog;
@@ -39,41 +28,64 @@ final class CallQueue {
     return waiting.isEmpty();
   }
 
+  /** A join runs no code, and a room that could not make it would miss its events. */
   boolean hasRoomFor(Request request) {
-    return waiting.size() < MAX_WAITING && (request.isJoin() || !isSwamped());
+    return waiting.size() < MAX_WAITING
+        && (request.isJoin() || !isTooLong(request.call.getPriority(), waiting.size() + 1));
   }
 
-  private boolean isSwamped() {
-    return backlog != null && backlog.percentWith(waiting.size()) >= REFUSE_AT;
+  private boolean isTooLong(Priority priority, int length) {
+    return backlog != null
+        && length > SHORTEST_QUEUE
+        && backlog.detector.refuses(priority, backlog.delayNanos(length));
   }
 
   /**
-   * What piled up before the queue was known to stand. It is always the newest calls, so none that
-   * a socket sent later is left to run.
+   * Takes out what piled up before the overload was known. It is always the newest calls, so none
+   * that a socket sent later is left to run.
    */
-  List<Request> takeExcess(long nowNanos) {
-    if (backlog == null || backlog.percentWith(waiting.size()) < REFUSE_AT + Pressure.FULL) {
+  List<Request> takeExcess() {
+    if (backlog == null || !backlog.detector.isOverloaded()) {
       return List.of();
     }
     List<Request> excess = new ArrayList<>();
-    while (isSwamped() && mayRefuseLast(nowNanos)) {
+    while (!waiting.isEmpty() && isTooLong(waiting.getLast().call.getPriority(), waiting.size())) {
       excess.add(waiting.removeLast());
     }
     excess.reversed().stream().filter(Request::isJoin).forEach(waiting::add);
     return excess.reversed().stream().filter(request -> !request.isJoin()).toList();
   }
 
-  private boolean mayRefuseLast(long nowNanos) {
-    long waitedNanos = nowNanos - waiting.getLast().queuedNanos;
-    return waitedNanos < LATEST_REFUSAL_NANOS
-        || waitedNanos + backlog.nanosToServe(waiting.size()) > HOPELESS_NANOS;
+  /**
+   * Takes out the calls that are past their deadline, and with them the later calls of the same
+   * sockets. If the news of a dropped call were lost, it would be sent again and run after those.
+   */
+  List<Request> takeExpired(Request running, long nowNanos) {
+    if (waiting.stream().noneMatch(request -> request.isExpired(nowNanos))) {
+      return List.of();
+    }
+    Set<Subscriptions.Id> broken = new HashSet<>();
+    return takeOut(
+        request -> {
+          Subscriptions.Id subscription = request.subscription();
+          boolean isTaken =
+              !request.equals(running)
+                  && (request.isExpired(nowNanos) || broken.contains(subscription));
+          if (isTaken && subscription != null) {
+            broken.add(subscription);
+          }
+          return isTaken;
+        });
   }
 
   int pressure() {
-    return backlog == null ? 0 : backlog.percent();
+    return backlog == null ? 0 : backlog.detector.pressure(backlog.delayNanos(waiting.size()));
   }
 
   void add(Request request, long nowNanos) {
+    if (backlog != null && waiting.isEmpty() && backlog.idleNanos(nowNanos) > FORGET_AFTER_NANOS) {
+      backlog = null;
+    }
     request.queuedNanos = nowNanos;
     waiting.add(request);
   }
@@ -82,19 +94,13 @@ final class CallQueue {
     return waiting.element();
   }
 
-  Request served(long nowNanos) {
+  Request served(long turnNanos, long nowNanos) {
     Request request = waiting.remove();
     if (backlog != null) {
-      if (request.call.getCatchingUp()
-          && waiting.size() <= MOST_EXCUSED
-          && nowNanos - request.queuedNanos <= LONGEST_EXCUSED_WAIT_NANOS) {
-        // After a failover each turn waits for those of thousands of other objects.
-        backlog.distrustPace(nowNanos);
-      }
-      backlog.served(waiting.size(), nowNanos);
-      backlog = waiting.isEmpty() && backlog.percent() == 0 ? null : backlog;
-    } else if (waiting.size() > Backlog.SHORTEST_QUEUE) {
-      backlog = new Backlog(nowNanos);
+      backlog.served(request.queuedNanos, turnNanos, waiting.size(), nowNanos);
+      backlog = waiting.isEmpty() && pressure() == 0 ? null : backlog;
+    } else if (waiting.size() > SHORTEST_QUEUE) {
+      backlog = new Backlog(waiting.size(), nowNanos);
     }
     return request;
   }
@@ -103,6 +109,7 @@ final class CallQueue {
     waiting.forEach(action);
   }
 
+  /** The predicate sees each call once, in order. */
   List<Request> takeOut(Predicate<Request> which) {
     List<Request> taken = waiting.stream().filter(which).toList();
     waiting.removeAll(Set.copyOf(taken));

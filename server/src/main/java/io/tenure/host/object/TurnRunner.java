@@ -17,6 +17,7 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -41,6 +42,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private EventRateLimiter eventRate;
   private boolean busy;
+
+  /** How long the last turn took, until its call is answered. */
+  private long turnNanos;
 
   TurnRunner(Activation activation, LiveObject live) {
     this.activation = activation;
@@ -70,6 +74,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         && tenancy.mayRun(activation, expectedBytes())
         && keepsTempo()) {
       Request request = waiting.first();
+      if (request.isExpired(tenancy.nanoTime())) {
+        dropExpired();
+        continue;
+      }
       FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
       if (seen == null) {
         if (!live.keys.hasFreshLookup(request)) {
@@ -88,6 +96,22 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
     }
+  }
+
+  /** Returns whether there were any. */
+  boolean dropExpired() {
+    long nowNanos = tenancy.nanoTime();
+    List<Request> dropped = waiting.takeExpired(busy ? waiting.first() : null, nowNanos);
+    for (Request request : dropped) {
+      if (!request.isExpired(nowNanos)) {
+        request.reply(Status.NOT_HERE);
+      } else if (waiting.pressure() > 0) {
+        activation.shed(request);
+      } else {
+        request.reply(Replies.error(Status.EXPIRED, "the call's turn did not come in time"));
+      }
+    }
+    return !dropped.isEmpty();
   }
 
   private int expectedBytes() {
@@ -179,6 +203,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void run(Request request) {
     busy = true;
+    long startedNanos = tenancy.nanoTime();
     Turn turn = live.newTurn();
     Supplier<Outcome> code = live.code(request, turn);
     int expectedBytes = expectedBytes();
@@ -187,8 +212,14 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         .turns()
         .run(
             request.kind(),
-            () -> tenancy.mayStart(expectedBytes) ? code.get() : turn.callOff(),
-            outcome -> ran(turn, outcome),
+            () ->
+                tenancy.mayStart(expectedBytes) && !request.isExpired(tenancy.nanoTime())
+                    ? code.get()
+                    : turn.callOff(),
+            outcome -> {
+              turnNanos = tenancy.nanoTime() - startedNanos;
+              ran(turn, outcome);
+            },
             this::abandoned);
   }
 
@@ -287,7 +318,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void respond(Reply.Builder reply, Events events, int commitBytes) {
     long nowNanos = tenancy.nanoTime();
-    Request request = waiting.served(nowNanos);
+    Request request = waiting.served(turnNanos, nowNanos);
+    turnNanos = 0;
     if (eventRate != null && events != null) {
       eventRate.emitted(events.getDataCount());
     }
@@ -300,6 +332,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         new Response(request, reply, activation, events, activation.subscribers(), commitBytes);
     tenancy.shared.outputSizes().record(request, response.bytes());
     tenancy.hold(batch, response);
-    waiting.takeExcess(nowNanos).forEach(activation::shed);
+    waiting.takeExcess().forEach(activation::shed);
   }
 }

@@ -82,6 +82,11 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
     }
   }
 
+  @Override
+  public void executeFirst(Runnable task) {
+    after(0, task);
+  }
+
   /** Any thread may call this. A timer that is due goes ahead of the waiting tasks. */
   @Override
   public void after(long delayNanos, Runnable task) {

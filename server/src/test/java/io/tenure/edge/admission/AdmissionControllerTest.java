@@ -6,170 +6,140 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.Client;
+import io.tenure.edge.Result;
 import io.tenure.edge.routing.Hint;
-import io.tenure.edge.routing.Hints;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Reply;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControllerTest {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final String OBJECT = "counter/x";
+  private static final String ON_ANOTHER_LOOP = "counter/calm";
+  private static final String WITHOUT_OWNER = "counter/moved";
+  private static final Map<String, Hint> OWNERS =
+      Map.of(OBJECT, new Hint(2, "host", 7, 1), ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1));
 
   private final ManualLoop loop = new ManualLoop();
-  private final Hints hints = new Hints(10);
-  private final AdmissionController admission = new AdmissionController(context(), hints);
+  private final AdmissionController admission = new AdmissionController(context(), OWNERS::get);
   private final Client hog = new Client();
 
   @Test
   void howeverSlowTheLane_aBurstIsLetIn() {
-    passes(20, 500, 2000);
+    passes(40, 500, 2000, 0);
 
-    assertThat(admission.admits(hog, OBJECT, 2000)).isTrue();
+    assertThat(admittedOf(2000, OBJECT)).isEqualTo(2000);
   }
 
   @Test
   void whileTheLaneKeepsUp_manyCallsMayWaitOutAFailover() {
-    passes(100, 50, 50_000);
+    passes(100, 50, 0, 500);
 
-    assertThat(admission.admits(hog, OBJECT, 50_000)).isTrue();
+    assertThat(admittedOf(5000, OBJECT)).isEqualTo(5000);
   }
 
   @Test
-  void whenOnePassTakesInTooMuch_itRefusesBeforeAnyTick() {
-    passes(1, 50, 0);
-    loop.runFor(200);
-
-    assertThat(admission.admits(hog, OBJECT, 9000)).isTrue();
-    assertThat(admission.admits(hog, OBJECT, 11_000)).isFalse();
-  }
-
-  @Test
-  void whenNoTickGetsThroughTheQueue_thePressureRisesOnceThatHasStood() {
-    passes(1, 50, 0);
-
-    loop.runFor(1000);
-    assertThat(admission.pressure()).as("it may have been a pause").isZero();
-    loop.runFor(450);
-    assertThat(admission.pressure()).isEqualTo(1400);
-  }
-
-  @Test
-  void whileAFloodKeepsPassesSlow_fewerAreLetInThanOfABurst() {
-    passes(10, 500, 5000);
-
-    assertThat(admission.admits(hog, OBJECT, 500)).isFalse();
-    assertThat(admission.admits(hog, OBJECT, 50)).isTrue();
-  }
-
-  @Test
-  void whenPassesAreQuickAgain_moreAreLetInByDegrees() {
-    passes(20, 500, 5000);
-    passes(60, 50, 5000);
-
-    assertThat(admission.admits(hog, OBJECT, 500)).isTrue();
-    assertThat(admission.admits(hog, OBJECT, 1000)).isFalse();
-    assertThat(admission.admits(new Client(), OBJECT, 1000)).as("a modest client").isTrue();
-  }
-
-  @Test
-  void aSecondAfterTheLastRefusal_aBurstIsLetInAgain() {
-    passes(20, 500, 5000);
-    passes(21, 50, 10);
-
-    assertThat(admission.admits(hog, OBJECT, 2000)).isTrue();
-  }
-
-  @Test
-  void whenOneLoopOfAHostIsCrowded_onlyItsObjectsAreHeldBack() {
-    hints.learn(OBJECT, new Hint(2, "host", 7, 1));
-    hints.learn("counter/calm", new Hint(2, "host", 8, 1));
-    passes(1, 50, 5000);
-    for (int answer = 0; answer < 100; answer++) {
-      admission.answered(
-          OBJECT, "host", Reply.newBuilder().setTenancy(7).setHostPressure(900).build());
-      admission.answered("counter/calm", "host", Reply.newBuilder().setTenancy(8).build());
+  void onePassTakesInMoreAndMore_itRefusesBeforeAnyTick() {
+    boolean hasRefused = false;
+    for (int millis = 0; millis < 800; millis++) {
+      loop.runFor(1);
+      hasRefused |= admission.admit(hog, OBJECT, 200 * millis, _ -> {}) == null;
     }
 
-    assertThat(admittedOf100(OBJECT)).isLessThan(20);
-    assertThat(admittedOf100("counter/calm")).isEqualTo(100);
+    assertThat(hasRefused).isTrue();
   }
 
   @Test
-  void afterAFailover_itsBacklogIsLetInButAFloodNotForLong() {
-    passes(10, 500, 5000);
-    admission.beginCatchUp();
-    passes(18, 500, 50_000);
-    assertThat(admission.admits(hog, OBJECT, 50_000)).isTrue();
+  void theLaneIsOverloaded_callsThatBringAnObjectBackStillGetIn() {
+    passes(6, 300, 5000, 5000);
 
-    passes(3, 500, 50_000);
-    assertThat(admission.admits(hog, OBJECT, 50_000)).isFalse();
+    assertThat(admittedOf(5000, OBJECT)).isLessThan(200);
+    assertThat(admittedOf(5000, ON_ANOTHER_LOOP)).isZero();
+    assertThat(admittedOf(5000, WITHOUT_OWNER)).isEqualTo(5000);
   }
 
   @Test
-  void afterAFailover_aSomewhatCrowdedHostHoldsNothingBackButACrowdedObjectDoes() {
-    hints.learn(OBJECT, new Hint(2, "host", 7, 1));
-    admission.beginCatchUp();
-    for (int answer = 0; answer < 100; answer++) {
-      admission.answered(
-          OBJECT, "host", Reply.newBuilder().setTenancy(7).setHostPressure(900).build());
-      admission.answered("counter/hot", "host", Reply.newBuilder().setObjectPressure(900).build());
+  void theLaneIsFarBehind_callsWithoutAnOwnerAreLimitedToo() {
+    passes(6, 1000, 5000, 5000);
+
+    assertThat(admittedOf(10_000, WITHOUT_OWNER)).isLessThan(5000);
+  }
+
+  @Test
+  void theFloodHasEnded_soonEverythingIsLetInAgain() {
+    passes(6, 300, 5000, 5000);
+    passes(50, 50, 10, 0);
+
+    assertThat(admittedOf(5000, OBJECT)).isEqualTo(5000);
+  }
+
+  @Test
+  void oneLoopOfAHostIsOverloaded_onlyItsObjectsAreHeldBack() {
+    admission.answered(
+        OBJECT, 0, "host", Reply.newBuilder().setTenancy(7).setHostPressure(900).build());
+
+    assertThat(admittedOf(100, OBJECT)).isLessThan(30);
+    assertThat(admittedOf(100, ON_ANOTHER_LOOP)).isEqualTo(100);
+  }
+
+  /** The object serves a call a millisecond, aims at 200 waiting, and is 80 ms away. */
+  @Test
+  void anObjectIsFlooded_itsQueueSettlesAtTheTargetAndALightClientIsServed() {
+    record Open(long startedNanos, Consumer<Result> then) {}
+    Queue<Open> waiting = new ArrayDeque<>();
+    List<Integer> lengths = new ArrayList<>();
+    var light = new Client();
+    int lightRefusals = 0;
+    for (int millis = 0; millis < 20_000; millis++) {
+      loop.runFor(1);
+      boolean isLight = millis > 10_000 && millis % 100 == 0;
+      for (Client client : List.of(hog, hog, hog, hog, isLight ? light : hog)) {
+        Consumer<Result> then = admission.admit(client, OBJECT, 0, _ -> {});
+        if (then != null) {
+          waiting.add(new Open(loop.nanoTime(), then));
+        } else if (client.equals(light)) {
+          lightRefusals++;
+        }
+      }
+      Open served = waiting.remove();
+      Reply reply =
+          Reply.newBuilder().setObjectPressure(millis < 800 ? 0 : 1 + waiting.size() / 2).build();
+      loop.after(
+          Duration.ofMillis(80).toNanos(),
+          () -> {
+            admission.answered(OBJECT, served.startedNanos(), "host", reply);
+            served.then().accept(null);
+          });
+      lengths.add(waiting.size());
     }
 
-    assertThat(admittedOf100(OBJECT)).isEqualTo(100);
-    assertThat(admittedOf100("counter/hot")).isLessThan(20);
+    assertThat(lengths.subList(8000, 20_000)).allMatch(length -> length > 150 && length < 250);
+    assertThat(lightRefusals).isZero();
   }
 
-  @Test
-  void aLaneHasOnlyABurstOpen_itHoldsBackOnceTheHostIsSecondsBehind() {
-    assertThat(admittedOf100WithHostBehindBy(2000, 10)).isEqualTo(100);
-    assertThat(admittedOf100WithHostBehindBy(6000, 10)).isLessThan(30);
+  private int admittedOf(int calls, String object) {
+    int admitted = 0;
+    for (int i = 0; i < calls; i++) {
+      admitted += admission.admit(hog, object, 0, _ -> {}) == null ? 0 : 1;
+    }
+    return admitted;
   }
 
-  @Test
-  void afterAFailover_aHostMayBeSecondsBehindButNotManyAndNotForEver() {
-    admittedOf100WithHostBehindBy(2000, 5000);
-    admission.beginCatchUp();
-    assertThat(admittedOf100WithHostBehindBy(2000, 5000)).isEqualTo(100);
-    assertThat(admittedOf100WithHostBehindBy(6000, 5000)).isLessThan(30);
-
-    passes(400, 50, 0);
-    assertThat(admittedOf100WithHostBehindBy(2000, 5000)).isEqualTo(100);
-
-    passes(201, 50, 0);
-    assertThat(admittedOf100WithHostBehindBy(2000, 5000)).isLessThan(30);
-  }
-
-  @Test
-  void whileCallsPileUpForASilentHost_theOthersAreNotHeldToAFloodsAim() {
-    admission.tolerance.setAwaitsFailover(true);
-
-    assertThat(admittedOf100WithHostBehindBy(500, 5000)).isEqualTo(100);
-  }
-
-  private long admittedOf100WithHostBehindBy(int millis, int callsOpen) {
-    hints.learn(OBJECT, new Hint(2, "host", 7, 1));
-    admission.admits(hog, OBJECT, callsOpen);
-    Reply reply = Reply.newBuilder().setTenancy(7).setHostPressure(2 * millis).build();
-    IntStream.range(0, 100).forEach(_ -> admission.answered(OBJECT, "host", reply));
-    return IntStream.range(0, 100).filter(_ -> admission.admits(hog, OBJECT, callsOpen)).count();
-  }
-
-  private long admittedOf100(String object) {
-    return IntStream.range(0, 100).filter(_ -> admission.admits(hog, object, 5000)).count();
-  }
-
-  private void passes(int count, int millisEach, int callsOpen) {
+  private void passes(int count, int millisEach, int firstOpen, int growthEach) {
     for (int pass = 0; pass < count; pass++) {
-      admission.admits(hog, OBJECT, callsOpen);
       loop.runFor(millisEach);
-      admission.tick(TICK);
+      admission.tick(TICK, firstOpen + pass * growthEach);
     }
   }
 

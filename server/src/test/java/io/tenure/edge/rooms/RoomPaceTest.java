@@ -12,12 +12,15 @@ class RoomPaceTest {
 
   @Test
   void whenTheLaneIsCrowdedByOthers_aSmallRoomAsksForNothing() {
+    second(1000, 10, 500);
+
     assertThat(second(1000, 10, 500)).isEmpty();
   }
 
   @Test
   void whenABigRoomCrowdsTheLane_itAsksForLessAndThenLetsGo() {
     assertThat(second(1000, 5000, 0)).isEmpty();
+    assertThat(second(1000, 5000, 300)).as("it may have been a pause").isEmpty();
     assertThat(second(1000, 5000, 300)).hasValue(800);
     assertThat(second(800, 5000, 50)).hasValue(840);
     for (int calmSeconds = 2; calmSeconds <= 10; calmSeconds++) {
@@ -28,6 +31,8 @@ class RoomPaceTest {
 
   @Test
   void whenTheLaneIsFarBehind_itAsksForHalf() {
+    second(1000, 5000, 2000);
+
     assertThat(second(1000, 5000, 2000)).hasValue(500);
   }
 

@@ -6,12 +6,17 @@ import io.tenure.host.Request;
 import io.tenure.quillroom.Counter;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
+import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An object is offered five times what it serves, and no edge holds anything back. */
+/** One object's queue, with no edge that holds anything back. */
 class CallQueueTest {
   private static final long MILLI = 1_000_000;
   private static final ObjectType COUNTER =
@@ -19,69 +24,132 @@ class CallQueueTest {
 
   private final CallQueue queue = new CallQueue();
   private final List<Long> millisBeforeRefusal = new ArrayList<>();
+  private long nowNanos;
   private long longestWaitMillis;
 
+  /** The case of the simulation's seed 6762, with a hundred different draws. */
   @Test
-  void whenTheQueueCanBeServedInTime_onlyCallsThatHaveJustComeAreRefused() {
-    flood(1);
-
-    assertThat(millisBeforeRefusal).isNotEmpty().allMatch(millis -> millis < 400);
-  }
-
-  @Test
-  void whenTheObjectIsSoSlowThatCallsWouldTimeOut_olderOnesAreRefusedToo() {
-    flood(100);
-
-    assertThat(millisBeforeRefusal).anyMatch(millis -> millis > 400);
-    assertThat(longestWaitMillis).isLessThan(3500);
-  }
-
-  @Test
-  void whileEdgesCatchUpAfterAFailover_aSlowPaceDoesNotMakeAFloodOfAFewCalls() {
-    assertThat(highestPressureCatchingUpWith(60)).isZero();
-    assertThat(highestPressureCatchingUpWith(200)).isPositive();
-  }
-
-  @Test
-  void aRealFloodBeginsWhileEdgesCatchUp_itIsShedOnceCallsAreTimingOut() {
-    flood(100, 10_000);
-
-    assertThat(longestWaitMillis).isLessThan(11_000);
-  }
-
-  private static int highestPressureCatchingUpWith(int calls) {
-    var slow = new CallQueue();
-    var call = Call.newBuilder().setMethod("add").setCatchingUp(true).build();
-    for (int i = 0; i < calls; i++) {
-      slow.add(new Request(null, call, "counter", COUNTER, (_, _, _) -> {}), 0);
-    }
-    int highest = 0;
-    for (long turn = 1; turn <= 60; turn++) {
-      slow.served(turn * MILLI * 100);
-      highest = Math.max(highest, slow.pressure());
-    }
-    return highest;
-  }
-
-  private void flood(int millisPerTurn) {
-    flood(millisPerTurn, 0);
-  }
-
-  private void flood(int millisPerTurn, int catchUpMillis) {
-    for (long nowNanos = 0; nowNanos < 30_000 * MILLI; nowNanos += millisPerTurn * MILLI) {
-      boolean isCatchingUp = nowNanos < catchUpMillis * MILLI;
-      var call = Call.newBuilder().setMethod("add").setCatchingUp(isCatchingUp).build();
-      for (int i = 0; i < 5; i++) {
-        var request = new Request(null, call, "counter", COUNTER, (_, _, _) -> {});
-        if (queue.hasRoomFor(request)) {
-          queue.add(request, nowNanos);
+  void anOutageLeavesSevenSecondsOfCallsAndALightLoadGoesOn_noneIsRefused() {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new SplittableRandom(seed);
+      arrive(600);
+      while (!queue.isEmpty()) {
+        int turnMillis = random.nextInt(50) == 0 ? random.nextInt(300) : 8;
+        serve(turnMillis);
+        for (int millis = 0; millis < turnMillis; millis++) {
+          arrive(random.nextInt(1000) < 30 ? 1 : 0);
         }
       }
-      long waitNanos = nowNanos - queue.served(nowNanos).queuedNanos;
-      longestWaitMillis = Math.max(longestWaitMillis, waitNanos / MILLI);
-      for (Request refused : queue.takeExcess(nowNanos)) {
-        millisBeforeRefusal.add((nowNanos - refused.queuedNanos) / MILLI);
+    }
+
+    assertThat(millisBeforeRefusal).isEmpty();
+  }
+
+  @Test
+  void anOutageEndsInFitsAndStarts_theCallsThatPileUpMeanwhileAreNotRefused() {
+    arrive(80);
+    for (int waitMillis : new int[] {2, 2, 2, 1600, 400, 200, 250, 900, 300, 300, 300, 300}) {
+      nowNanos += waitMillis * MILLI;
+      arrive(waitMillis / 30);
+      serve(1);
+    }
+
+    assertThat(queue.pressure()).isZero();
+  }
+
+  @Test
+  void aThousandClientsEachWaitForAQuickObject_noneIsEverRefused() {
+    arrive(1000);
+    for (int turn = 0; turn < 30_000; turn++) {
+      serve(1);
+      arrive(1);
+    }
+
+    assertThat(millisBeforeRefusal).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 80})
+  void aFewHundredClientsEachWaitForASlowObject_someAreRefusedLongBeforeTheirDeadline(
+      int turnMillis) {
+    arrive(180);
+    while (nowNanos < 6000 * MILLI) {
+      serve(turnMillis);
+      arrive(1);
+    }
+
+    assertThat(millisBeforeRefusal).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 100})
+  void anObjectIsOfferedFiveTimesWhatItServes_refusalsAreQuickAndWaitsShort(int turnMillis) {
+    while (nowNanos < 30_000 * MILLI) {
+      arrive(5);
+      serve(turnMillis);
+    }
+
+    assertThat(millisBeforeRefusal).isNotEmpty().allMatch(millis -> millis < 1000);
+    assertThat(longestWaitMillis).isLessThan(2000);
+  }
+
+  @Test
+  void everyTurnTakesSeconds_aQueueOfThemIsOverload() {
+    for (int turn = 0; turn < 8; turn++) {
+      arrive(5);
+      serve(2000);
+    }
+
+    assertThat(queue.pressure()).isPositive();
+  }
+
+  @Test
+  void aSocketsCallExpires_itsLaterCallsGoWithItAndNoOthers() {
+    Request running = add(Call.newBuilder().setTimeLeftMillis(1).setOrder(subscription(7)));
+    Request expired = add(Call.newBuilder().setTimeLeftMillis(1).setOrder(subscription(7)));
+    add(Call.newBuilder().setTimeLeftMillis(500));
+    add(Call.newBuilder().setTimeLeftMillis(500).setOrder(subscription(8)));
+    Request later = add(Call.newBuilder().setTimeLeftMillis(500).setOrder(subscription(7)));
+
+    assertThat(queue.takeExpired(running, 100 * MILLI)).containsExactly(expired, later);
+  }
+
+  private static Order.Builder subscription(long id) {
+    return Order.newBuilder().setSubscription(id);
+  }
+
+  private Request add(Call.Builder call) {
+    Request request = requestFor(call);
+    queue.add(request, nowNanos);
+    return request;
+  }
+
+  private static Request requestFor(Call.Builder call) {
+    return new Request(
+        Address.edgeLane("edge", 0),
+        call.setMethod("add").build(),
+        "counter",
+        COUNTER,
+        (_, _, _) -> {});
+  }
+
+  private void arrive(int calls) {
+    for (int i = 0; i < calls; i++) {
+      Request request = requestFor(Call.newBuilder());
+      if (queue.hasRoomFor(request)) {
+        queue.add(request, nowNanos);
+      } else {
+        millisBeforeRefusal.add(0L);
       }
     }
+  }
+
+  private void serve(int turnMillis) {
+    nowNanos += turnMillis * MILLI;
+    long waitNanos = nowNanos - queue.served(turnMillis * MILLI, nowNanos).queuedNanos;
+    longestWaitMillis = Math.max(longestWaitMillis, waitNanos / MILLI);
+    queue
+        .takeExcess()
+        .forEach(refused -> millisBeforeRefusal.add((nowNanos - refused.queuedNanos) / MILLI));
   }
 }

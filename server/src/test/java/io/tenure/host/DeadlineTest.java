@@ -1,0 +1,67 @@
+package io.tenure.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each turn waits a second for a thread. */
+class DeadlineTest {
+  private final ManualLoop loop = new ManualLoop();
+  private final List<Reply> replies = new ArrayList<>();
+  private final StubbedHost host =
+      new StubbedHost(
+          loop,
+          (_, code, finished, _) ->
+              loop.after(Duration.ofSeconds(1).toNanos(), () -> finished.accept(code.get())),
+          IdleRelease.after(Duration.ofHours(1)),
+          1L << 30,
+          replies::add);
+
+  @Test
+  void turnsCannotStart_aCallIsDroppedAtItsDeadlineAndNeverRuns() {
+    host.isHeapNearlyFull = true;
+    add(3000);
+    loop.runFor(2900);
+    assertThat(replies).isEmpty();
+
+    loop.runFor(400);
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.EXPIRED);
+    assertNothingWasAdded();
+  }
+
+  @Test
+  void theDeadlinePassesWhileTheTurnWaitsForAThread_itNeverRuns() {
+    add(500);
+    loop.runFor(2000);
+
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.EXPIRED);
+    assertNothingWasAdded();
+  }
+
+  private void assertNothingWasAdded() {
+    host.isHeapNearlyFull = false;
+    add(10_000);
+    loop.runFor(2000);
+    assertThat(replies.getLast().getValue().toStringUtf8()).isEqualTo("1");
+  }
+
+  private void add(int timeLeftMillis) {
+    host.take(
+        Call.newBuilder()
+            .setObject("counter/x")
+            .setMethod("add")
+            .setArguments(ByteString.copyFromUtf8("{\"by\":1}"))
+            .setShard(StubbedHost.SHARD)
+            .setTimeLeftMillis(timeLeftMillis)
+            .build());
+  }
+}
