@@ -55,11 +55,11 @@ public final class ConcurrencyLimit {
   }
 
   /**
-   * A call has been served. If it is older than this limit it was never counted, and its place is
-   * added now. So the limit starts at the number of calls that the lane had open.
+   * A call has been served. If it is older than this limit it was never counted, and half of its
+   * place is added now. So the limit starts at half the number of calls that the lane had open.
    */
   public void served(long callStartedNanos) {
-    size += callStartedNanos - createdNanos < 0 ? 1 : 0;
+    size += callStartedNanos - createdNanos < 0 ? 0.5 : 0;
   }
 
   public void adjust(int pressure, long nowNanos) {

@@ -24,7 +24,9 @@ public final class OverloadDetector {
 
   private static final long BURST_NANOS = Duration.ofMillis(2500).toNanos();
 
+  /** A slice also ends once the queue has grown by a whole burst. */
   private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final double ENOUGH_EVIDENCE = 4;
 
   /** A queue is draining if it shrinks by at least one call for every four that it serves. */
@@ -56,7 +58,7 @@ public final class OverloadDetector {
 
   /** Takes the number of calls in the queue, and how long one that joined it now would wait. */
   public void observe(int length, long delayNanos, long nowNanos) {
-    if (nowNanos - sliceStartNanos < SLICE_NANOS) {
+    if (nowNanos - sliceStartNanos < SLICE_NANOS && length - lengthAtSliceStart < BURST_CALLS) {
       return;
     }
     double growth = (double) (length - lengthAtSliceStart) / Math.max(1, servedInSlice);

@@ -31,7 +31,9 @@ public final class AdmissionController {
   /** Calls that bring an object back are limited only if the lane is this many times as late. */
   private static final int RECOVERY_TOLERANCE = 5;
 
-  private static final int LEAST_FOR_LANE = 100;
+  /** If a lane is late with so few calls open, then it is the refusals that keep it busy. */
+  private static final int LEAST_FOR_LANE = 1000;
+
   private static final int LEAST_FOR_HOST = 16;
   private static final int LEAST_FOR_OBJECT = 1;
 

@@ -64,7 +64,7 @@ class AdmissionControllerTest {
   void theLaneIsOverloaded_callsThatBringAnObjectBackStillGetIn() {
     passes(6, 300, 5000, 5000);
 
-    assertThat(admittedOf(5000, OBJECT)).isLessThan(200);
+    assertThat(admittedOf(5000, OBJECT)).isLessThan(1100);
     assertThat(admittedOf(5000, ON_ANOTHER_LOOP)).isZero();
     assertThat(admittedOf(5000, WITHOUT_OWNER)).isEqualTo(5000);
   }
