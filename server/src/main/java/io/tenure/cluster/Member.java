@@ -14,6 +14,7 @@ import io.tenure.wire.Report;
 import io.tenure.wire.ReportAnswer;
 import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
+import io.tenure.wire.Role;
 import io.tenure.wire.Vitals;
 import java.time.Duration;
 import java.util.Collection;
@@ -87,7 +88,7 @@ public final class Member implements Receiver {
       case Reports reports -> relay(from, reports);
       case MapOffered offer -> consider(from, offer);
       case MapWanted wanted -> offerMap(from, wanted.getVersion());
-      case ReportWanted _ -> reportDirectly(from);
+      case ReportWanted wanted -> reportDirectly(from, wanted);
       case Echo echo -> surveyor.receive(from, echo);
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> groupClient.heardOf(leader);
@@ -147,16 +148,27 @@ public final class Member implements Receiver {
     return Reports.newBuilder().setMapVersion(copy.soundVersion());
   }
 
-  private void reportDirectly(Address leader) {
-    context.outbox().send(leader, bundle().addReports(report(news())).build());
-    uplink.doubt();
+  private void reportDirectly(Address asker, ReportWanted wanted) {
+    context.outbox().send(asker, bundle().addReports(report(news())).build());
+    // A node that asks on an operator's behalf says nothing about the way our reports take.
+    if (!wanted.getIsForOperator()) {
+      uplink.doubt();
+    }
   }
 
   private void relay(Address from, Reports reports) {
     if (copy.version() > 0) {
       dependents.receive(from, reports);
     }
-    fetchIfBehind(from.node(), reports.getMapVersion());
+    if (context.layout().node(from.node()).filter(Member::mayPassOnMap).isPresent()) {
+      fetchIfBehind(from.node(), reports.getMapVersion());
+    }
+  }
+
+  /** With certificates, a map from an edge or a host would be dropped. */
+  private static boolean mayPassOnMap(NodeInfo node) {
+    return node.getRolesList().contains(Role.STORE)
+        || node.getRolesList().contains(Role.COORDINATOR);
   }
 
   private void offerMap(Address to, long theirs) {

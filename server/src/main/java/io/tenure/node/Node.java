@@ -6,6 +6,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
+import io.tenure.admin.Reachability;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
@@ -30,13 +31,16 @@ import org.slf4j.LoggerFactory;
 /** One process: starts its roles in order, and answers for them to an operator. */
 final class Node implements NodeControls {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
+  private static final String DRAINING = "this node is draining";
   private static final Duration WARMING_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeOptions options;
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final HeapMonitor heap = HeapMonitor.watch();
+  private final AppReloader reloader;
   private final Optional<Application> application;
+  private final NodeSecurity security;
   private final DataFolder folder;
   private final SocketLoops sockets;
   private final Wiring wiring;
@@ -53,14 +57,14 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
-    application =
-        options.has(Role.HOST)
-            ? Optional.of(Application.load(options.host.apps))
-            : Optional.empty();
+    security = new NodeSecurity(options.security, self, meters);
+    reloader = new AppReloader(options.host.app);
+    application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
     sockets = new SocketLoops(options);
     EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
+    security.protect(transport);
     sockets.allowPauses(links, transport::patienceNanos);
     wiring = new Wiring(self, transport, meters);
     membership =
@@ -81,6 +85,7 @@ final class Node implements NodeControls {
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
     host = application.map(types -> new HostRole(options, wiring, types, heap));
+    host.ifPresent(role -> reloader.watch(role::deploy));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
@@ -111,24 +116,51 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> obstacles() {
-    boolean isDraining =
-        wiring
+    return isDraining() ? List.of(DRAINING) : troubles();
+  }
+
+  @Override
+  public List<String> edgeObstacles() {
+    return isDraining() ? List.of(DRAINING) : edgeTroubles();
+  }
+
+  @Override
+  public List<String> warnings() {
+    Reachability reach = reachability();
+    return reach.servesMost() ? reach.outages() : List.of();
+  }
+
+  private boolean isDraining() {
+    return !isStopping
+        && wiring
             .layout()
             .node(wiring.self.getId())
             .filter(it -> it.getState() == NodeInfo.State.DRAINING)
             .isPresent();
-    return isDraining && !isStopping ? List.of("this node is draining") : troubles();
   }
 
   private List<String> troubles() {
+    List<String> troubles = new ArrayList<>(edgeTroubles());
+    if (!isStopping) {
+      replicas.map(ReplicaRoles::obstacles).ifPresent(troubles::addAll);
+      host.flatMap(HostRole::obstacle).ifPresent(troubles::add);
+    }
+    return troubles;
+  }
+
+  private List<String> edgeTroubles() {
     if (isStopping) {
       return List.of("this node is stopping");
     }
-    List<String> obstacles = new ArrayList<>();
-    membership.obstacle().ifPresent(obstacles::add);
-    replicas.map(ReplicaRoles::obstacles).ifPresent(obstacles::addAll);
-    host.flatMap(HostRole::obstacle).ifPresent(obstacles::add);
-    return obstacles;
+    Reachability reach = reachability();
+    return membership
+        .obstacle()
+        .map(List::of)
+        .orElse(reach.servesMost() ? List.of() : reach.outages());
+  }
+
+  private Reachability reachability() {
+    return cluster.map(ClusterControls::reachability).orElse(Reachability.ALL);
   }
 
   @Override
