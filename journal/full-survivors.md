@@ -1,5 +1,7 @@
 # Full survivors
 
+The leeway and the catch-up that are described here were later replaced by [one model of flow](one-model-of-flow.md).
+
 ## The problem
 
 On [real machines](many-machines.md#when-the-survivors-are-full) a host that took over its neighbour's objects with no time to spare lost up to 4% of all calls.

@@ -1,5 +1,7 @@
 # Overload
 
+This is the first design. [One model of flow](one-model-of-flow.md) replaced its throttles, its window and its rules for bursts and failovers.
+
 ## The problem
 
 With only a cap of 20,000 waiting calls, an object that takes 1 ms a call was offered five times its capacity for
