@@ -58,6 +58,15 @@ class StatusTest {
   }
 
   @Test
+  void hostsServeDifferentJars_saysWhichServeWhich() {
+    for (String host : List.of("d-0", "e-0", "d-7")) {
+      sighting(host).getVitalsBuilder().setApplication(host.equals("d-7") ? "0ld" : "new");
+    }
+
+    assertThat(text()).contains("The hosts' jars differ: 0ld on d-7; new on d-0, e-0");
+  }
+
+  @Test
   void aShardWaitsForVouch_itIsOutOfServiceAndTheCommandIsGiven() {
     silence("c-7"::equals);
     sighting("a-7").clearLeads();
