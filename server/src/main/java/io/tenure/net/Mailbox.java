@@ -34,7 +34,7 @@ public final class Mailbox implements Receiver {
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
 
-  /** Urgent letters are not counted: the large ones are answers that the receiver made room for. */
+  /** Urgent letters are bounded only by their number. */
   private final Limiter limiter;
 
   /** What all of a process's mailboxes may hold. */

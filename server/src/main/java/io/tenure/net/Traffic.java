@@ -1,6 +1,7 @@
 package io.tenure.net;
 
 import com.google.protobuf.Message;
+import io.tenure.flow.Limiter;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
@@ -20,13 +21,15 @@ final class Traffic {
   /**
    * What keeps leaders, tenancies and hosts from being taken for dead. It overtakes what passes
    * between edges and hosts, or a flood of calls would cause a failover. Each kind keeps its order.
+   * A large answer is state, events or a result that some client wants, so it travels with the
+   * calls.
    */
   static boolean isUrgent(Message message) {
     return message instanceof RaftMessage
         || message instanceof Batch
         || message instanceof BatchResult
         || message instanceof Question
-        || message instanceof Answer
+        || (message instanceof Answer && message.getSerializedSize() <= Limiter.SMALL_BYTES)
         || message instanceof WhoLeads
         || message instanceof Leader
         || message instanceof Roster

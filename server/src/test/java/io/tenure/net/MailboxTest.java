@@ -8,8 +8,11 @@ import io.tenure.flow.ByteBudget;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,22 @@ class MailboxTest {
 
       assertThat(turnsBefore.join()).isLessThan(100);
     }
+  }
+
+  @Test
+  void largePagesOfStateAreWaiting_aRenewalsAnswerStillComesFirst() {
+    var loop = new ManualLoop();
+    List<Message> taken = new ArrayList<>();
+    var mailbox = new Mailbox(loop, (_, message) -> taken.add(message), Mailbox.newBudget());
+    Entry.Builder large = Entry.newBuilder().setValue(ByteString.copyFrom(new byte[1 << 20]));
+    mailbox.receive(
+        Address.replica("store", 1),
+        Answer.newBuilder().setPage(Page.newBuilder().addEntries(large)).build());
+    mailbox.receive(Address.replica("store", 1), BatchResult.getDefaultInstance());
+
+    loop.runFor(1);
+
+    assertThat(taken).hasSize(2).first().isInstanceOf(BatchResult.class);
   }
 
   @Test
