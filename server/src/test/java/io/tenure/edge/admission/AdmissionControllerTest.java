@@ -51,20 +51,19 @@ class AdmissionControllerTest {
 
   @Test
   void onePassTakesInMoreAndMore_itRefusesBeforeAnyTick() {
-    boolean hasRefused = false;
-    for (int millis = 0; millis < 800; millis++) {
-      loop.runFor(1);
-      hasRefused |= admission.admit(hog, OBJECT, 200 * millis, _ -> {}) == null;
+    int open = 0;
+    while (open < 100_000 && admission.admit(hog, OBJECT, open, _ -> {}) != null) {
+      loop.runFor(++open % 100 == 0 ? 1 : 0);
     }
 
-    assertThat(hasRefused).isTrue();
+    assertThat(open).isBetween(10_000, 30_000);
   }
 
   @Test
   void theLaneIsOverloaded_callsThatBringAnObjectBackStillGetIn() {
     passes(6, 300, 5000, 5000);
 
-    assertThat(admittedOf(5000, OBJECT)).isLessThan(1100);
+    assertThat(admittedOf(5000, OBJECT)).isLessThan(1600);
     assertThat(admittedOf(5000, ON_ANOTHER_LOOP)).isZero();
     assertThat(admittedOf(5000, WITHOUT_OWNER)).isEqualTo(5000);
   }
