@@ -60,15 +60,15 @@ public final class Memory {
     asleep.remove(activation);
   }
 
-  /** As a last resort this takes even warm leases, if that would be enough. */
   public boolean admitsClaim() {
-    while (!makeRoom() && excessBytes() <= (long) asleep.size() * Activation.OVERHEAD_BYTES) {
-      release(asleep.removeFirst());
-    }
     return admitsLoad();
   }
 
+  /** As a last resort this takes even warm leases, if that would be enough. */
   boolean admitsLoad() {
+    while (!makeRoom() && excessBytes() <= (long) asleep.size() * Activation.OVERHEAD_BYTES) {
+      release(asleep.removeFirst());
+    }
     boolean hasRoom = makeRoom();
     if (!hasRoom) {
       refusals.increment();

@@ -44,6 +44,20 @@ class MemoryTest {
   }
 
   @Test
+  void aFullHostHasOnlyWarmLeasesToGiveUp_itDoesSoForALoadAsForAClaim() {
+    host.lease.setSequence(1);
+    loop.runFor(200);
+    for (int i = 0; i < 500; i++) {
+      call("counter/once-" + i);
+      loop.runFor(5);
+    }
+    loop.runFor(1000);
+
+    assertThat(host.loads).isNotEmpty();
+    assertThat(statuses).hasSize(500).containsOnly(Status.OK);
+  }
+
+  @Test
   void heapIsNearlyFull_callsWaitUntilThereIsRoomAndKeepTheirLease() {
     host.isHeapNearlyFull = true;
     call("counter/x");
