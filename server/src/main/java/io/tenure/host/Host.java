@@ -140,8 +140,7 @@ public final class Host implements Receiver {
       case BatchResult result -> residenceOf(result.getShard()).receive(result);
       case ClaimAhead claim -> residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
-      case Contested contested ->
-          residenceOf(contested.getShard()).contested(contested.getObject());
+      case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case Answer answer -> shared.asker().answered(answer);
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->
@@ -198,6 +197,11 @@ public final class Host implements Receiver {
     if (call.getFromQuery() && !type.readOnlyMethods().contains(method)) {
       return Replies.error(
           Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
+    }
+    if (call.getCaller().getReadOnly() && !type.readOnlyMethods().contains(method)) {
+      return Replies.error(
+          Status.FORBIDDEN,
+          "%s.%s writes, and the token may only read this object".formatted(typeName, method));
     }
     return null;
   }

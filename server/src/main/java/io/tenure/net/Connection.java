@@ -16,6 +16,7 @@ import io.tenure.wire.KeepAlive;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.NodeInfo;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private final long sinceNanos = System.nanoTime();
   private final Silence silence;
   private Channel channel;
+  private TrafficClass trafficClass;
   private Link link;
   private String peer;
   private String peerCluster;
@@ -88,7 +90,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   /** Dials the peer again, and gives this connection up only once the new one carries the link. */
   void replace() {
     if (link != null && !saidFarewell && replacement.isDone()) {
-      replacement = transport.dial(peer).thenRun(this::sayFarewell);
+      replacement = transport.dial(peer, trafficClass).thenRun(this::sayFarewell);
     }
   }
 
@@ -107,7 +109,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     transport.tally.connections.incrementAndGet();
     Sockets.avoidProbingPauses(channel);
     if (met != null) {
-      send(Frame.of(transport.hello()));
+      trafficClass =
+          Objects.requireNonNullElse(
+              channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
+      send(Frame.of(transport.hello().toBuilder().setTrafficClass(trafficClass.number).build()));
     }
     scheduleTick();
   }
@@ -137,7 +142,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       case KeepAlive keepAlive -> keptAlive(keepAlive);
       case Dismissal notice -> transport.dismissedBy(peer, notice);
       case Farewell farewell -> heardFarewell(farewell);
-      case LossNotice _ -> transport.reportLoss(peer);
+      case LossNotice _ -> transport.reportLoss(peer, trafficClass);
       default -> deliver(frame);
     }
   }
@@ -182,6 +187,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       throw new CorruptedFrameException("the first frame is not a hello");
     }
     if (met == null) {
+      trafficClass = TrafficClass.requestedIn(hello);
       send(Frame.of(transport.hello()));
     }
     peer = hello.getNode().getId();
@@ -190,7 +196,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (transport.isPeer(hello)) {
       switch (transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {
-          link = transport.admit(hello);
+          link = transport.admit(hello, trafficClass);
           measureRoundTrip();
           link.connected(this, hello.getNode().getRegion());
         }

@@ -45,7 +45,7 @@ final class Voter {
     this.gate = gate;
     this.placement = placement;
     this.self = engine.context.shared().node();
-    this.electionTimer = new ElectionTimer(rank(self) == 0, now());
+    this.electionTimer = new ElectionTimer(engine.electionNanos, rank(self) == 0, now());
     this.appliedNanos = now();
   }
 
@@ -120,11 +120,15 @@ final class Voter {
     if (refusesAsMisaddressed(request.getPeerId(), responder)) {
       return;
     }
+    long arrivedNanos = now();
     RpcRequestClosure onceSynced =
         new RpcRequestClosure(responder) {
           @Override
           public void sendResponse(Message written) {
-            engine.syncs.afterAll(() -> super.sendResponse(written));
+            engine.syncs.afterAll(
+                () ->
+                    responder.sendResponse(
+                        written, Reply.newBuilder().setSavingNanos(now() - arrivedNanos)));
           }
         };
     if (request.getEntriesCount() > 0) {
@@ -151,7 +155,9 @@ final class Voter {
       append(engine.matching.after(checkpointIndex, request), responder);
     } else {
       long lastIndex = response.getLastLogIndex();
-      responder.sendMismatch(response, engine.matching.conflictWith(request, lastIndex));
+      responder.sendResponse(
+          response,
+          Reply.newBuilder().setConflict(engine.matching.conflictWith(request, lastIndex)));
     }
   }
 

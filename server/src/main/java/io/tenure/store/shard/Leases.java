@@ -6,6 +6,7 @@ import io.tenure.wire.Lease;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
@@ -43,6 +44,16 @@ final class Leases {
     if (!rows.isEmpty()) {
       table.readAside(() -> rows.forEach(table::get));
     }
+  }
+
+  /** Reads the leases on another thread, as they are now or later. It may also never happen. */
+  void readAside(List<String> objects, Consumer<List<Lease>> then) {
+    table.readAside(
+        () ->
+            then.accept(
+                objects.stream()
+                    .map(object -> Records.parse(Lease.parser(), table.get(Rows.lease(object))))
+                    .toList()));
   }
 
   void put(String object, Lease lease) {

@@ -21,17 +21,19 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TenancyRecord;
+import io.tenure.wire.Timeouts;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
 public final class Shard implements Machine {
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long STALL_NANOS = Timeouts.SHORTEST_SETTING.toNanos();
 
   private final Parts parts;
   private final Loop loop;
@@ -46,9 +48,14 @@ public final class Shard implements Machine {
 
   /** The key window is how long the result of a call is kept under its idempotency key. */
   public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes) {
+    this(parts, keyWindow, Contents.EVENTS_KEPT, leaseCacheBytes);
+  }
+
+  /** For the simulation, which keeps fewer events. Every replica must keep the same number. */
+  public Shard(Parts parts, Duration keyWindow, int eventsKept, LongSupplier leaseCacheBytes) {
     this.parts = parts;
     this.loop = parts.loop();
-    this.ledger = new Ledger(parts.table(), leaseCacheBytes);
+    this.ledger = new Ledger(parts.table(), eventsKept, leaseCacheBytes);
     this.queries = new Queries(parts.table(), ledger, it -> expiry.isSteady(it, loop.nanoTime()));
     this.leadership = new Leadership(parts);
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
@@ -64,7 +71,12 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question -> consider(from, question);
-      case WhoLeads _ -> leadership.keepInformed(from);
+      case WhoLeads _ -> {
+        if (from.equals(Address.host(from.node()))) {
+          expiry.heardFrom(from.node(), ledger.tenancies.alive(), loop.nanoTime());
+        }
+        leadership.keepInformed(from);
+      }
       default -> {}
     }
   }
@@ -87,8 +99,30 @@ public final class Shard implements Machine {
         host.node(), batch, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
       report(host.node(), batch, Verdict.GAP);
     } else {
-      ledger.prepare(batch);
+      ledger.prepare(batch, earlyAnswerTo(host, batch));
     }
+  }
+
+  /** Says how far this replica has got now, since the host must judge whether that is enough. */
+  private Consumer<List<ClaimResult>> earlyAnswerTo(Address host, Batch batch) {
+    long index = parts.table().appliedIndex();
+    long lastAppliedBatch = ledger.tenancies.lastBatchOf(batch.getTenancy());
+    return claims -> {
+      if (!claims.isEmpty()) {
+        BatchResult.Builder early = resultOf(batch, Verdict.INHERITED).addAllClaims(claims);
+        parts
+            .outbox()
+            .send(host, early.setIndex(index).setLastAppliedBatch(lastAppliedBatch).build());
+      }
+    };
+  }
+
+  private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
+    return BatchResult.newBuilder()
+        .setShard(parts.group())
+        .setTenancy(batch.getTenancy())
+        .setNumber(batch.getNumber())
+        .setVerdict(verdict);
   }
 
   /** A host may neither write under another's tenancy nor end it. */
@@ -190,15 +224,13 @@ public final class Shard implements Machine {
 
   /**
    * Claims are answered from the leases as they are now, so that a resent batch gets its answer
-   * too. A host does nothing more with an object until it has that answer.
+   * too. A host does not release or claim an object until it has that answer.
    */
   private void report(String host, Batch batch, Verdict verdict) {
+    TenancyRecord tenancy = ledger.tenancies.find(batch.getTenancy());
     BatchResult.Builder result =
-        BatchResult.newBuilder()
-            .setShard(parts.group())
-            .setTenancy(batch.getTenancy())
-            .setNumber(batch.getNumber())
-            .setVerdict(verdict)
+        resultOf(batch, verdict)
+            .setHoldsShares(tenancy != null && !tenancy.getShares().isEmpty())
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setLeaderNanos(loop.nanoTime());
@@ -217,11 +249,15 @@ public final class Shard implements Machine {
     if (won && outcome.getLease().getSequence() > 0) {
       outcome.setState(StateRows.inLease(ledger.lease(object)));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
-      Contested contested =
-          Contested.newBuilder().setShard(parts.group()).setObject(object).build();
-      parts.outbox().send(Address.host(outcome.getHolder()), contested);
+      contest(outcome.getHolder(), Contested.newBuilder().setObject(object));
+    } else if (!outcome.getHeir().isEmpty()) {
+      contest(outcome.getHeir(), Contested.newBuilder().setObject(object).setIsShare(true));
     }
     return outcome;
+  }
+
+  private void contest(String host, Contested.Builder contested) {
+    parts.outbox().send(Address.host(host), contested.setShard(parts.group()).build());
   }
 
   @Override
@@ -229,7 +265,7 @@ public final class Shard implements Machine {
     leadership.changed(leader, term);
     batcher.leaderChanged();
     if (leadership.leads()) {
-      expiry.startGrace(loop.nanoTime());
+      expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
     }
   }
@@ -238,7 +274,7 @@ public final class Shard implements Machine {
     long nowNanos = loop.nanoTime();
     if (nowNanos - lastTickNanos > STALL_NANOS) {
       // It was this replica that stood still, and the renewals may be waiting to be read.
-      expiry.startGrace(nowNanos);
+      expiry.startGrace(ledger.tenancies.alive(), nowNanos);
     }
     lastTickNanos = nowNanos;
     if (leadership.leads()) {
