@@ -129,6 +129,7 @@ paths:
                         state: {enum: [serving, draining, drained, removed]}
                         alive: {type: boolean}
                         silentSeconds: {type: integer}
+                        detours: {type: integer, description: How many of its connections go through a third node.}
                         obstacle: {type: [string, "null"], description: Why it is not ready.}
                         application: {type: [string, "null"], description: A digest of the jars that a host serves.}
                         cores: {type: number, description: Its CPU use.}

@@ -79,6 +79,7 @@ final class Survey {
         duties.hosts(id).size(),
         duties.replicaCount(id),
         sighting.getLeadsCount(),
+        sighting.getAlive() ? vitals.getDetours() : 0,
         hindrancesOf(node),
         vitals.getTroubledReplicasList().stream().map(Survey::describe).toList());
   }

@@ -1,14 +1,17 @@
 package io.tenure.schedules.cluster;
 
 import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * A node's data folder, and earlier copies of all of it. A killed process never closes its files or
@@ -18,12 +21,20 @@ public final class Disk {
   /** The folder as it was at one instant. */
   public record Backup(Path folder, long takenNanos) {}
 
+  private static final Duration SLOW_SYNC = Duration.ofMillis(400);
+
+  int slowdowns;
   private final Path home;
+  private final Duration usualSync;
+  private final RandomGenerator random;
+  private SyncedSizes syncedSizes = new SyncedSizes();
   private final List<Backup> backups = new ArrayList<>();
   private Path folder;
   private int foldersMade;
 
-  Disk(Path home) {
+  Disk(Path home, Duration usualSync, RandomGenerator random) {
+    this.usualSync = usualSync;
+    this.random = random;
     this.home = home;
     this.folder = nextFolder();
   }
@@ -33,8 +44,9 @@ public final class Disk {
   }
 
   /** The node may be running, since none of its threads moves meanwhile. */
-  public void backUp() {
+  public Backup backUp() {
     backups.add(new Backup(copyOf(folder), Clock.nowNanos()));
+    return backups.getLast();
   }
 
   public void discard(Backup backup) {
@@ -50,6 +62,26 @@ public final class Disk {
     replaceWith(nextFolder());
   }
 
+  boolean isSlow() {
+    return slowdowns > 0;
+  }
+
+  /** Blocks for as long as the sync takes. */
+  void sync(Path file) throws IOException {
+    var atStart = SyncedSizes.stateOf(file);
+    long usualNanos = (isSlow() ? SLOW_SYNC : usualSync).toNanos();
+    Scheduler.sleep(Duration.ofNanos(random.nextLong(usualNanos / 2, usualNanos * 2)));
+    var atEnd = SyncedSizes.stateOf(file);
+    if (atStart.isPresent() && atEnd.isPresent()) {
+      syncedSizes.synced(file, atStart.get(), atEnd.get());
+    }
+  }
+
+  /** Returns how many bytes were lost. */
+  long dropUnsynced() {
+    return syncedSizes.dropUnsynced(random);
+  }
+
   Path mount() {
     replaceWith(copyOf(folder));
     return folder;
@@ -58,6 +90,7 @@ public final class Disk {
   private void replaceWith(Path next) {
     delete(folder);
     folder = next;
+    syncedSizes = new SyncedSizes();
   }
 
   private Path nextFolder() {
