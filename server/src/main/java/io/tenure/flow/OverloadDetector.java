@@ -68,17 +68,15 @@ public final class OverloadDetector {
     isOverloaded =
         isOverloaded
             ? nowNanos - lastCrowdedNanos < CALM_NANOS
-            : isStanding() && (length > BURST_CALLS || delayNanos > BURST_NANOS);
+            : evidence >= ENOUGH_EVIDENCE && (length > BURST_CALLS || delayNanos > BURST_NANOS);
     sliceStartNanos = nowNanos;
     lengthAtSliceStart = length;
     servedInSlice = 0;
   }
 
-  /**
-   * The delay has been above the target and has not been draining, though it may be only a burst.
-   */
+  /** There are signs that it is not draining, though too few to refuse calls for. */
   public boolean isStanding() {
-    return evidence >= ENOUGH_EVIDENCE;
+    return evidence >= ENOUGH_EVIDENCE / 2;
   }
 
   public boolean isOverloaded() {

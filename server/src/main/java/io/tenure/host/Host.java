@@ -172,7 +172,8 @@ public final class Host implements Receiver {
           Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
     } else {
       var request =
-          new Request(edge, call, typeName, type, admission::finish, admission.arrivalNanos());
+          new Request(
+              edge, call, typeName, type, admission::finish, admission.deadlineOf(edge, call));
       if (call.getShard() == 0) {
         trials.run(request);
       } else if (call.getGuessed()) {
@@ -224,6 +225,7 @@ public final class Host implements Receiver {
   public void linkLost(String node) {
     shared.asker().linkLost(node);
     shared.subscriptions().endAllOf(node);
+    admission.linkLost(node);
     residences.forEach(
         (shard, shardClient) -> {
           if (shared.asker().leaders().guess(shard).orElse("").equals(node)) {

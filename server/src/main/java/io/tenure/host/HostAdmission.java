@@ -3,6 +3,7 @@ package io.tenure.host;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
+import io.tenure.flow.Deadline;
 import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
@@ -12,6 +13,8 @@ import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntSupplier;
 
 /**
@@ -34,6 +37,7 @@ final class HostAdmission {
   private final Context context;
   private final Subscriptions subscriptions;
   private final OverloadDetector overload;
+  private final Map<Address, Deadline.SenderClock> edgeClocks = new HashMap<>();
   private final Counter refusals;
   private final Counter expiries;
   private final Limiter limiter;
@@ -64,9 +68,15 @@ final class HostAdmission {
     return overload.pressure(delayNanos);
   }
 
-  /** About when the call that is now being taken from the mailbox was put there. */
-  long arrivalNanos() {
-    return context.nanoTime() - lag.latestNanos();
+  /** For a call that is now being taken from the mailbox, where it has already waited. */
+  Deadline deadlineOf(Address edge, Call call) {
+    return edgeClocks
+        .computeIfAbsent(edge, _ -> new Deadline.SenderClock())
+        .deadlineOf(call, context.nanoTime() - lag.latestNanos());
+  }
+
+  void linkLost(String node) {
+    edgeClocks.keySet().removeIf(edge -> edge.node().equals(node));
   }
 
   /** Every reply from now on says so. */

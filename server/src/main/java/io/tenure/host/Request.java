@@ -1,9 +1,8 @@
 package io.tenure.host;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.tenure.api.Caller;
 import io.tenure.api.Json;
+import io.tenure.flow.Deadline;
 import io.tenure.flow.Limiter;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Arguments;
@@ -49,22 +48,21 @@ public final class Request {
   int home;
 
   private final Replier replier;
-  private final long deadlineNanos;
+  private final Deadline deadline;
   private boolean isAnswered;
 
   public Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
-    this(edge, call, typeName, type, replier, 0);
+    this(edge, call, typeName, type, replier, Deadline.NEVER);
   }
 
-  /** The call's time left counts from {@code arrivedNanos}. */
   Request(
       Address edge,
       Call call,
       String typeName,
       ObjectType type,
       Replier replier,
-      long arrivedNanos) {
-    this.deadlineNanos = arrivedNanos + MILLISECONDS.toNanos(call.getTimeLeftMillis());
+      Deadline deadline) {
+    this.deadline = deadline;
     this.edge = edge;
     this.call = call;
     this.typeName = typeName;
@@ -86,7 +84,7 @@ public final class Request {
 
   /** Whether it is too late to start its turn. Any thread may ask. */
   public boolean isExpired(long nowNanos) {
-    return call.getTimeLeftMillis() > 0 && nowNanos - deadlineNanos > 0;
+    return deadline.hasPassed(nowNanos);
   }
 
   /** The subscription that orders it among a room's calls, or null. */

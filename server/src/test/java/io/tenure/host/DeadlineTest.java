@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each turn waits a second for a thread. */
 class DeadlineTest {
+  private long edgeNanos;
   private final ManualLoop loop = new ManualLoop();
   private final List<Reply> replies = new ArrayList<>();
   private final StubbedHost host =
@@ -47,6 +48,15 @@ class DeadlineTest {
     assertNothingWasAdded();
   }
 
+  @Test
+  void aCallSpentAllItsTimeOnACutLink_theEdgesNextCallShowsThatAndItNeverRuns() {
+    add(9500);
+    edgeNanos += Duration.ofSeconds(12).toNanos();
+    assertNothingWasAdded();
+
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.EXPIRED, Status.OK);
+  }
+
   private void assertNothingWasAdded() {
     host.isHeapNearlyFull = false;
     add(10_000);
@@ -61,6 +71,7 @@ class DeadlineTest {
             .setMethod("add")
             .setArguments(ByteString.copyFromUtf8("{\"by\":1}"))
             .setShard(StubbedHost.SHARD)
+            .setSentNanos(edgeNanos)
             .setTimeLeftMillis(timeLeftMillis)
             .build());
   }

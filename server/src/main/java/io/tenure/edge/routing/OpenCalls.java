@@ -101,8 +101,8 @@ public final class OpenCalls {
   }
 
   /** How long a host may still keep the call waiting. At least 1, since 0 means for ever. */
-  int timeLeftMillis(PendingCall call) {
-    long leftNanos = call.startedNanos + DEADLINE_NANOS - REPLY_NANOS - nanoTime();
+  int timeLeftMillis(PendingCall call, long nowNanos) {
+    long leftNanos = call.startedNanos + DEADLINE_NANOS - REPLY_NANOS - nowNanos;
     return (int) Math.max(1, NANOSECONDS.toMillis(leftNanos));
   }
 

@@ -45,7 +45,8 @@ public abstract class PendingCall {
   }
 
   public Call.Builder toCall(int shard, Priority priority) {
-    Call.Builder call = Call.newBuilder();
+    long nowNanos = calls.nanoTime();
+    Call.Builder call = Call.newBuilder().setSentNanos(nowNanos);
     if (!invocation.caller().getSubject().isEmpty()) {
       call.setCaller(invocation.caller());
     }
@@ -58,7 +59,7 @@ public abstract class PendingCall {
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
         .setPriority(priority)
-        .setTimeLeftMillis(calls.timeLeftMillis(this));
+        .setTimeLeftMillis(calls.timeLeftMillis(this, nowNanos));
   }
 
   protected boolean mayWrite() {

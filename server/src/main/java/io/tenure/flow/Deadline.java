@@ -1,0 +1,46 @@
+package io.tenure.flow;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.wire.Call;
+
+/**
+ * The moment after which a call's turn must not start. Any thread may ask whether it has passed.
+ *
+ * <p>Clocks differ between nodes, so a call carries the time that is left, and the receiver counts
+ * that down. But that misses the time that the call spent on its way, which after a partition or a
+ * pause can be all of it. So the deadline has also passed once a later call shows that the sender's
+ * own clock is beyond it.
+ */
+public final class Deadline {
+  public static final Deadline NEVER = new Deadline(null, 0, 0);
+
+  /** The latest reading of one sender's clock. */
+  public static final class SenderClock {
+    private volatile long latestNanos;
+
+    /** Takes note of a call that has just arrived, and returns its deadline. */
+    public Deadline deadlineOf(Call call, long nowNanos) {
+      if (call.getTimeLeftMillis() == 0) {
+        return NEVER;
+      }
+      latestNanos = call.getSentNanos();
+      long leftNanos = MILLISECONDS.toNanos(call.getTimeLeftMillis());
+      return new Deadline(this, call.getSentNanos() + leftNanos, nowNanos + leftNanos);
+    }
+  }
+
+  private final SenderClock sender;
+  private final long senderNanos;
+  private final long ownNanos;
+
+  private Deadline(SenderClock sender, long senderNanos, long ownNanos) {
+    this.sender = sender;
+    this.senderNanos = senderNanos;
+    this.ownNanos = ownNanos;
+  }
+
+  public boolean hasPassed(long nowNanos) {
+    return sender != null && (nowNanos - ownNanos > 0 || sender.latestNanos - senderNanos > 0);
+  }
+}
