@@ -74,7 +74,7 @@ public final class OverloadDetector {
     servedInSlice = 0;
   }
 
-  /** There are signs that it is not draining, though too few to refuse calls for. */
+  /** There are signs that it is not draining, though perhaps too few to refuse calls for. */
   public boolean isStanding() {
     return evidence >= ENOUGH_EVIDENCE / 2;
   }
