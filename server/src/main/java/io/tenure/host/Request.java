@@ -4,6 +4,7 @@ import io.tenure.api.Caller;
 import io.tenure.api.Json;
 import io.tenure.flow.Deadline;
 import io.tenure.flow.Limiter;
+import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
@@ -43,6 +44,9 @@ public final class Request {
   public Limiter.Permit lookupPermit;
 
   public long queuedNanos;
+
+  /** Null unless this is a turn for an alarm. */
+  public AlarmAttempt alarm;
 
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
@@ -101,7 +105,9 @@ public final class Request {
   }
 
   public Arguments arguments() {
-    return new Arguments(call.getArguments(), call.getFromQuery(), this::caller);
+    return alarm != null
+        ? alarm.arguments()
+        : new Arguments(call.getArguments(), call.getFromQuery(), this::caller);
   }
 
   private Optional<Caller> caller() {

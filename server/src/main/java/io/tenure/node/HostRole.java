@@ -9,9 +9,12 @@ import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.ApplicationDescription;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
+import io.tenure.yjs.Yjs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,10 +34,17 @@ final class HostRole {
   private record Running(Host host, Loop loop, Mailbox mailbox) {}
 
   private final Application types;
+  private final Map<String, ObjectType> builtInTypes;
   private final List<Running> running = new ArrayList<>();
 
   HostRole(NodeOptions options, Wiring wiring, Application types, HeapMonitor heap) {
     this.types = types;
+    this.builtInTypes =
+        Map.of(
+            ApplicationDescription.TYPE,
+            new ApplicationDescription(types),
+            Yjs.TYPE,
+            Application.of(Yjs.class).type(Yjs.TYPE).orElseThrow());
     HostOptions own = options.host;
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
@@ -50,7 +60,7 @@ final class HostRole {
               address,
               loop,
               tagged(wiring.meters, number),
-              context -> new Host(context, types::type, loop, own.idleRelease, memory));
+              context -> new Host(context, this::typeNamed, loop, own.idleRelease, memory));
       Mailbox mailbox = wiring.newMailbox(loop, host);
       loop.execute(() -> host.watchMailbox(mailbox::length));
       running.add(new Running(host, loop, mailbox));
@@ -59,6 +69,11 @@ final class HostRole {
     heap.asLastResort(this::reloadCode);
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
+  }
+
+  private Optional<ObjectType> typeNamed(String name) {
+    Optional<ObjectType> own = types.type(name);
+    return own.isPresent() ? own : Optional.ofNullable(builtInTypes.get(name));
   }
 
   Optional<String> obstacle() {

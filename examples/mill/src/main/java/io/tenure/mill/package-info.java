@@ -1,2 +1,5 @@
-/** An object type with a capacity that is small and known, so that it is easy to overload. */
+/**
+ * Object types for tests from outside: one that is easy to overload, one that sets alarms, and one
+ * that deletes itself.
+ */
 package io.tenure.mill;

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -19,6 +20,7 @@ import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.wire.CallerInfo;
+import io.tenure.yjs.Yjs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,10 +31,15 @@ import java.util.concurrent.CompletableFuture;
 /** Says what each path means, for the connections of one event loop. */
 final class Routes {
   private static final String OBJECTS = "/v1/objects/";
+  private static final String YJS = "/yjs/";
   private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
   private static final AsciiString READ = AsciiString.cached("tenure-read");
+
+  /** A read of the type that every host has built in for this purpose. */
+  private static final Invocation DESCRIBE_APPLICATION =
+      new Invocation(".application/any", "openapi", ByteString.EMPTY, true, "", "", false);
 
   final EventLoop loop;
   final Holdings holdings;
@@ -68,6 +75,11 @@ final class Routes {
       serveObject(request, path.substring(OBJECTS.length()).split("/", -1), query, client);
       return;
     }
+    if (path.startsWith(YJS)) {
+      // The client puts a room's name into the path as it is, slashes included.
+      serveObject(request, new String[] {Yjs.TYPE, path.substring(YJS.length())}, query, client);
+      return;
+    }
     access.admitOther(request, path);
     if (ClusterRoutes.has(path)) {
       ClusterControls cluster =
@@ -88,6 +100,10 @@ final class Routes {
         client.respond(readiness(node.edgeObstacles()));
       }
       case "/metrics" -> client.respond(Responses.text(200, node.metrics()));
+      case "/v1/openapi.json" -> {
+        allow(request, GET, HEAD);
+        edge().call(client.share, DESCRIBE_APPLICATION, client::answer);
+      }
       case "/v1/admin/shards" -> {
         allow(request, GET, HEAD);
         answer(client, edge().inspector().shards());
@@ -97,13 +113,43 @@ final class Routes {
             path.startsWith(ADMIN_OBJECTS)
                 ? path.substring(ADMIN_OBJECTS.length()).split("/", -1)
                 : new String[0];
-        if (segments.length != 2) {
-          throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
-        }
-        allow(request, GET, HEAD);
-        answer(client, edge().inspector().object(Inputs.object(segments[0], segments[1])));
+        serveAdminObjects(request, segments, query, client);
       }
     }
+  }
+
+  private void serveAdminObjects(
+      FullHttpRequest request, String[] segments, String query, HttpConnection client)
+      throws Refusal {
+    if (segments.length == 1 && !segments[0].isEmpty()) {
+      allow(request, GET, HEAD);
+      answer(client, list(Inputs.type(segments[0]), Inputs.parameters(query)));
+      return;
+    } else if (segments.length != 2) {
+      throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
+    }
+    allow(request, GET, HEAD, DELETE);
+    String object = Inputs.object(segments[0], segments[1]);
+    if (request.method().equals(DELETE)) {
+      String key = Inputs.key(request.headers().get(KEY));
+      edge().call(client.share, Invocation.delete(object, key), client::answer);
+    } else {
+      answer(client, edge().inspector().object(object));
+    }
+  }
+
+  private CompletableFuture<?> list(String type, Map<String, String> query) throws Refusal {
+    String limit = query.getOrDefault("limit", "100");
+    if (!limit.matches("[1-9][0-9]{0,2}|1000")) {
+      throw Refusal.badRequest("'limit' is a number from 1 to 1000");
+    }
+    return edge()
+        .lister()
+        .list(
+            type,
+            query.getOrDefault("prefix", ""),
+            query.getOrDefault("after", ""),
+            Integer.parseInt(limit));
   }
 
   private EncodedResponse readiness(List<String> obstacles) {
@@ -125,7 +171,10 @@ final class Routes {
     Lane edge = edge();
     if (segments.length == 2) {
       OptionalLong after = Inputs.after(query);
-      var socket = new Socket(request, client, flusher, Inputs.wantsPresence(query));
+      var socket =
+          request.uri().startsWith(YJS)
+              ? new YjsSocket(request, client, flusher)
+              : new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
       socket.seated(edge.join(object, home, after, socket));
       return;

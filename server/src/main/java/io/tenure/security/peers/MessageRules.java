@@ -32,6 +32,8 @@ import io.tenure.wire.Role;
 import io.tenure.wire.Roster;
 import io.tenure.wire.Suspended;
 import io.tenure.wire.Unsubscribe;
+import io.tenure.wire.WakeUp;
+import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -90,6 +92,8 @@ public final class MessageRules {
     allow(BatchResult.class, REPLICA);
     allow(Contested.class, REPLICA);
     allow(Roster.class, REPLICA);
+    allow(WakeUp.class, REPLICA);
+    allow(WakeUpResult.class, HOST);
 
     // Between edges and hosts.
     allow(Call.class, EDGE);
@@ -120,6 +124,7 @@ public final class MessageRules {
     allow(Question.KindCase.FIND_KEY, HOST);
     allow(Question.KindCase.READ_EVENTS, EDGE);
     allow(Question.KindCase.DESCRIBE, EDGE);
+    allow(Question.KindCase.LIST_NAMES, EDGE);
     allow(Question.KindCase.ROSTER, EDGE.or(HOST));
   }
 

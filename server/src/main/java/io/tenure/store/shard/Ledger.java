@@ -28,6 +28,8 @@ final class Ledger {
   final Tenancies tenancies;
   final Contents contents;
   final KeyRecords keys;
+  final AlarmIndex alarms;
+  final NameIndex names;
 
   private final Table table;
   private final Leases leases;
@@ -39,6 +41,8 @@ final class Ledger {
     this.heirs = new Heirs(tenancies);
     this.contents = new Contents(table, eventsKept);
     this.keys = new KeyRecords(table);
+    this.alarms = new AlarmIndex(table);
+    this.names = new NameIndex(table);
     this.leases = new Leases(table, leaseCacheBytes);
   }
 
@@ -139,6 +143,8 @@ final class Ledger {
   private void write(String object, Commit commit, Lease lease) {
     Lease.Builder next = lease.toBuilder().setSequence(commit.getSequence());
     contents.write(object, commit, next);
+    alarms.update(object, commit, next);
+    names.update(object, commit, next);
     if (commit.hasKey()) {
       keys.add(object, commit.getKey(), next);
     }
