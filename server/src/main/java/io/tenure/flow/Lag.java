@@ -27,11 +27,6 @@ public final class Lag {
     return delayNanos;
   }
 
-  /** How long the last message that came back had waited. */
-  public long latestNanos() {
-    return lastNanos;
-  }
-
   public void returned(Echo echo) {
     // A full mailbox drops messages, so earlier ones may never come. A host's loops hear each
     // other's too.

@@ -24,7 +24,6 @@ public final class OverloadDetector {
 
   private static final long BURST_NANOS = Duration.ofMillis(2500).toNanos();
 
-  /** A slice also ends once the queue has grown by a whole burst. */
   private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final double ENOUGH_EVIDENCE = 4;
@@ -56,9 +55,14 @@ public final class OverloadDetector {
     servedInSlice++;
   }
 
+  /** A slice ends early if the queue has grown by a whole burst. */
+  public boolean hasSurgedTo(int length) {
+    return length - lengthAtSliceStart >= BURST_CALLS;
+  }
+
   /** Takes the number of calls in the queue, and how long one that joined it now would wait. */
   public void observe(int length, long delayNanos, long nowNanos) {
-    if (nowNanos - sliceStartNanos < SLICE_NANOS && length - lengthAtSliceStart < BURST_CALLS) {
+    if (nowNanos - sliceStartNanos < SLICE_NANOS && !hasSurgedTo(length)) {
       return;
     }
     double growth = (double) (length - lengthAtSliceStart) / Math.max(1, servedInSlice);

@@ -68,11 +68,10 @@ final class HostAdmission {
     return overload.pressure(delayNanos);
   }
 
-  /** For a call that is now being taken from the mailbox, where it has already waited. */
   Deadline deadlineOf(Address edge, Call call) {
     return edgeClocks
         .computeIfAbsent(edge, _ -> new Deadline.SenderClock())
-        .deadlineOf(call, context.nanoTime() - lag.latestNanos());
+        .deadlineOf(call, context.nanoTime());
   }
 
   void linkLost(String node) {

@@ -59,7 +59,7 @@ public final class Request {
     this(edge, call, typeName, type, replier, Deadline.NEVER);
   }
 
-  Request(
+  public Request(
       Address edge,
       Call call,
       String typeName,

@@ -3,7 +3,6 @@ package io.tenure.host.alarms;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
-import io.tenure.flow.Pressure;
 import io.tenure.host.HostContext;
 import io.tenure.host.Request;
 import io.tenure.runtime.ObjectType;
@@ -26,7 +25,6 @@ import java.util.function.Function;
  * that is falling behind with its calls declines them all.
  */
 public final class WakeUps {
-  private static final int DECLINE_AT_PRESSURE = Pressure.FULL / 2;
 
   private final HostContext shared;
   private final Function<String, Optional<ObjectType>> types;
@@ -45,7 +43,7 @@ public final class WakeUps {
 
   public void receive(Address leader, WakeUp wakeUp) {
     var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
-    if (shared.pressure().percent() >= DECLINE_AT_PRESSURE || !beingWoken.add(wakeUp.getObject())) {
+    if (shared.isFull() || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());
     } else {
       new Waking(leader, wakeUp, result).offerTurn();

@@ -16,8 +16,8 @@ final class Backlog {
    */
   private static final int CALLS_PER_SAMPLE = 8;
 
-  /** However quick the object is, its queue is on target when it is half full. */
-  private static final long LEAST_NANOS_PER_CALL = TARGET.toNanos() / (CallQueue.MAX_WAITING / 2);
+  /** However quick the object is, its queue is on target when it is a fifth full. */
+  private static final long LEAST_NANOS_PER_CALL = TARGET.toNanos() / (CallQueue.MAX_WAITING / 5);
 
   final OverloadDetector detector;
 
@@ -41,7 +41,8 @@ final class Backlog {
     sampledTurnNanos += turnNanos;
     lastServedNanos = nowNanos;
     if (sampledTurnNanos >= TARGET.toNanos()
-        || (sampledNanos >= TARGET.toNanos() && sampledCalls >= CALLS_PER_SAMPLE)) {
+        || (sampledNanos >= TARGET.toNanos() && sampledCalls >= CALLS_PER_SAMPLE)
+        || detector.hasSurgedTo(stillWaiting)) {
       // The better of two samples counts, since one long wait says nothing about the object.
       long latest = sampledNanos / sampledCalls;
       nanosPerCall = Math.min(latest, earlierNanosPerCall);

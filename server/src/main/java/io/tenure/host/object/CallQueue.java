@@ -14,7 +14,8 @@ import java.util.function.Predicate;
 
 /** The calls that wait for one object. The first is the one that is running, if any is. */
 final class CallQueue {
-  static final int MAX_WAITING = 20_000;
+  /** Edges keep well below this, since refusing a socket's call here ends its subscription. */
+  static final int MAX_WAITING = 50_000;
 
   /** So few calls are no queue: nothing is measured, and none is refused. */
   private static final int SHORTEST_QUEUE = 8;

@@ -2,6 +2,7 @@ package io.tenure.host.object;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.flow.Deadline;
 import io.tenure.host.Request;
 import io.tenure.quillroom.Counter;
 import io.tenure.runtime.Application;
@@ -94,6 +95,18 @@ class CallQueueTest {
   }
 
   @Test
+  void aVeryQuickObjectIsFlooded_itIsOverloadedLongBeforeItsQueueIsFull() {
+    int waiting = 0;
+    for (; queue.pressure() == 0 && waiting < CallQueue.MAX_WAITING; waiting += 4) {
+      arrive(5);
+      nowNanos += 10_000;
+      queue.served(10_000, nowNanos);
+    }
+
+    assertThat(waiting).isLessThan(CallQueue.MAX_WAITING / 2);
+  }
+
+  @Test
   void everyTurnTakesSeconds_aQueueOfThemIsOverload() {
     for (int turn = 0; turn < 8; turn++) {
       arrive(5);
@@ -125,12 +138,10 @@ class CallQueueTest {
   }
 
   private static Request requestFor(Call.Builder call) {
+    Call built = call.setMethod("add").build();
+    Deadline deadline = new Deadline.SenderClock().deadlineOf(built, 0);
     return new Request(
-        Address.edgeLane("edge", 0),
-        call.setMethod("add").build(),
-        "counter",
-        COUNTER,
-        (_, _, _) -> {});
+        Address.edgeLane("edge", 0), built, "counter", COUNTER, (_, _, _) -> {}, deadline);
   }
 
   private void arrive(int calls) {
