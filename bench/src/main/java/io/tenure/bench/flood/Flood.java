@@ -41,7 +41,10 @@ public final class Flood implements Scenario {
   public String devOptions() {
     return settings.workMicros() == 0
         ? ""
-        : "--app " + means.root().resolve("examples/mill/target/mill.jar");
+        : "--app %s --app %s"
+            .formatted(
+                means.root().resolve("examples/mill/target/mill.jar"),
+                means.root().resolve("examples/quillroom/target/quillroom.jar"));
   }
 
   @Override

@@ -1,0 +1,75 @@
+# One model of flow
+
+[docs/flow.md](../docs/flow.md) says what was built. This page says why, and what we measured.
+
+## The problem
+
+Five classes each guessed whether a long queue was a flood or a failover: a catch-up of ten seconds, a leeway of thirty, a flag on each call, and two excuses for an object's pace.
+Each had been added for one failing seed or one bad run. The simulation's seed 6762 still failed. There, faults left 600 calls for an object that serves 90 a second, and 420 of them were refused, though the load was light.
+
+All the guesses judged a queue by its length or its delay. By those a failover and a flood do look alike. They differ in what happens next: one queue shrinks, and the other does not.
+
+A host also did not know when an edge had given up on a call, so it ran calls for which nobody was waiting.
+
+## Options
+
+We built only the last of these. The others were ruled out on paper, and have no figures.
+
+| | Why not |
+|---|---|
+| CoDel, which refuses once the delay has stood above a target | The delay of a failover's backlog stands too. This is the rule that we had, and it needs the excuses |
+| An allowance that shrinks with the queue's age | [It had failed before](overload.md#wrong-guesses) for slow objects |
+| A class that exempts what a failover held up, and nothing else | An edge cannot mark calls that waited in a cut link, or in its own kernel while it was frozen |
+| Hosts announce a share of calls to admit, as in WeChat's DAGOR | A share is wrong as soon as the offered load changes, and clients that retry change it at once. A limit on open calls corrects itself |
+| **Judge whether the queue drains, with a cumulative sum** | built |
+
+The edge had two controllers, tokens for objects and hosts and a window for the lane. Tokens had swung for the lane, so the window now serves all three. That also removed the refunds, the write-offs
+and the trickle, since a call that ends in any way gives its place back. The table of equal shares went too: whether a client has lately been refused tells light ones from heavy ones about as well.
+
+## What we measured
+
+All runs shared a machine of 32 cores whose load was between 40 and 115, and the pinned cores were not ours alone. Old (`0476bc1`) and new ran in turn, and each figure is one run. **Read only large differences.**
+Goodput is against a given capacity, which is lower than the true one, so it compares the two sides and nothing else.
+
+| | | Old | New |
+|---|---|---|---|
+| `flood`, 3 cores, 125,000 writes/s offered | goodput, writes/s | 30,700; 33,200 | 39,800; 40,800 |
+| | refusals' p99, s | 1.6; 1.8 | 1.4; 1.4 |
+| | light clients served over HTTP, % | 88; 88 | 77; 88 |
+| `hot-counter-flood`, 4 cores, 200,000 offered | goodput, writes/s | 92,600 | 88,600 |
+| | p99 of objects on other hosts, ms | 741 | 545 |
+HOTROWS
+| A region lost at a tenth of `peak`, 3 cores | last object back, s | 7.9; 8.4 | 7.3; 8.5 |
+| | others' p99, ms | 453; 372 | 295; 398 |
+TIGHTROWS
+
+No request failed in any run with a lost region.
+
+## Wrong guesses
+
+- *A lane that is late has taken on too much.* In the first `flood` (`8c3a4ab`), goodput was 36,400 against the old 38,000, and then 23,000. The lanes had only a few hundred calls open, and were late because of the refusals, which a lower limit cannot cure.
+  A lane now keeps at least 1,000 calls open. A surge is also noticed by its size, and no longer only after 400 ms.
+- *A detector needs no help from the hard limit.* A plain counter serves 100,000 calls a second, so its queue reached the limit of 20,000 before the delay had passed the target for long. Each overflow ended a room's subscription and emptied the queue, and the evidence with it.
+  Goodput was 64,000 against 93,000, and light sockets got half of their calls through. The limit is now five times the target, and a surge ends a sample early.
+- *The time left is all that a deadline needs.* The simulation cut a link for 18 s with a flood inside it. When the link came back, the host got 1,200 dead calls that each claimed to have 9.5 s, and a live call expired behind them.
+  A call now carries a reading of its edge's clock, which the host compares only with later readings from that edge.
+- *A host can subtract its mailbox's delay from a call's time.* After a freeze of twelve seconds, the last measured delay was twelve seconds, and fresh calls expired on arrival, in four seeds of 24,000. We took that out.
+
+## How seed 6762 got past the tests
+
+The ordinary run has 3,000 seeds, and the unit tests of an object's pace were each written after a seed had failed, with that seed's timings. None asked the general question. `CallQueueTest` now leaves seven seconds of calls
+under a light load with a hundred different draws, and `OverloadDetectorTest` does the same for a host. They do not depend on the simulation's draws, which every change shifts.
+
+## Size
+
+Admission, with its detectors and limits, had 1,046 lines at the start and 1,201 after [bytes were bounded](bytes-per-process.md). It now has SIZE, deadlines included. So it has fewer rules, but it is hardly smaller. The batching clocks were left as they are:
+they are tuned for the hot path, and a shared machine could not show that a single clock costs nothing.
+
+## What is left
+
+- **Refusals are not free.** A crowd that retries at once takes about a core, and makes a lane late by its whole target of 100 ms. So objects beside a flooded counter still wait far more than 25 ms, and we have not shown a goodput of 85% of the true capacity.
+  Longer rests or a lower target are the things to try, on a quiet machine.
+- **Refusals fall on the busiest connections first.** That is fair among connections, and not even among calls.
+- **Calls to objects with no known owner are held back only by the lane, and by a host that is 1.5 s behind.** A flood of new names therefore pushes back the ordinary calls of its hosts.
+- A single burst of more than 9.5 s of work is draining, so it is not refused. Its tail is dropped at the deadline.
+- An edge still sends a call again after 6.5 s, unless its host is overloaded. A client cannot set a deadline of its own.
