@@ -38,12 +38,29 @@ Goodput is against a given capacity, which is lower than the true one, so it com
 | | light clients served over HTTP, % | 88; 88 | 77; 88 |
 | `hot-counter-flood`, 4 cores, 200,000 offered | goodput, writes/s | 92,600 | 88,600 |
 | | p99 of objects on other hosts, ms | 741 | 545 |
-HOTROWS
+| `hot-flood`, 4 cores, 4,600 offered | goodput, writes/s | 818 | 811 |
+| | p99 of other objects on its host, ms | 103 | 197 |
+| | and on other hosts, ms | 194 | 175 |
 | A region lost at a tenth of `peak`, 3 cores | last object back, s | 7.9; 8.4 | 7.3; 8.5 |
 | | others' p99, ms | 453; 372 | 295; 398 |
-TIGHTROWS
 
-No request failed in any run with a lost region.
+No request failed in those runs. The `flood` and the lost region were measured at `5044f58`, and the hot objects after the last two corrections below.
+
+### Survivors that are short of cores come out worse
+
+These runs of `bench peak-region-loss --scale 0.14` had quiet machines of eight cores to themselves, and are the ones to trust. "Before" already has leases by share, and differs from "after" only by this change.
+Each cell gives the time until the last object was back, and the p99 of warm writes to the other objects. No call failed.
+
+| | `0476bc1` | Before | After |
+|---|---|---|---|
+| A machine with room | 5.8 s, 385 ms | 5.2 s, 368 ms | 4.6 s, 211 ms |
+| A slower one, whose survivors are short of cores | 12.8 s, 5.7 s | 11.2 s, 5.5 s | **12.2 s, 9.3 s** |
+| Another such | 12.8 s, 5.0 s | 10.0 s, 4.9 s | **12.0 s, 8.8 s** |
+
+So the change misses its own condition, that a region's loss comes out no worse, and P5 is still broken there. We have not confirmed the cause. Most likely the survivors' queues really do not drain for some seconds, so they count as overloaded and are cut to
+their targets. The backlog then waits at the clients, which back off, and the busiest sockets are refused again and again. The old leeway kept it in a queue of four seconds, in order.
+
+Two pairs of runs on two cores of the shared machine had pointed the other way: the last object was back after 13.6 and 10.4 s, against 22.1 and 18.6 s for `0476bc1`. But three of those four were already refusing calls in their warm-up, so they mostly measured the neighbours.
 
 ## Wrong guesses
 
@@ -62,7 +79,7 @@ under a light load with a hundred different draws, and `OverloadDetectorTest` do
 
 ## Size
 
-Admission, with its detectors and limits, had 1,046 lines at the start and 1,201 after [bytes were bounded](bytes-per-process.md). It now has SIZE, deadlines included. So it has fewer rules, but it is hardly smaller. The batching clocks were left as they are:
+Admission, with its detectors and limits, had 1,046 lines at the start and 1,201 after [bytes were bounded](bytes-per-process.md). It now has 1,136, deadlines included. So it has fewer rules, but it is hardly smaller. The batching clocks were left as they are:
 they are tuned for the hot path, and a shared machine could not show that a single clock costs nothing.
 
 ## What is left

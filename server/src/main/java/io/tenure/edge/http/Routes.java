@@ -175,6 +175,7 @@ final class Routes {
           request.uri().startsWith(YJS)
               ? new YjsSocket(request, client, flusher)
               : new Socket(request, client, flusher, Inputs.wantsPresence(query));
+      socket.setParameters(Inputs.socketParameters(query));
       socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
       socket.seated(edge.join(object, home, after, socket));
       return;

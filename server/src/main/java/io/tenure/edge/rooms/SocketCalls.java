@@ -143,7 +143,9 @@ final class SocketCalls {
       Order.Builder order =
           Order.newBuilder().setSubscription(subscription.id()).setNumber(++lastOrder);
       Hint route = subscription.route();
-      sent = router.hosts.send(route, toCall(route.shard(), priority).setOrder(order), this);
+      sent =
+          router.hosts.send(
+              route, toCall(route.shard(), priority).setOrder(order).setSocket(seat.id), this);
     }
 
     @Override

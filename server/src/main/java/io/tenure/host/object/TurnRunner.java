@@ -10,6 +10,7 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
@@ -97,9 +98,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         // If the key clock is later set back, a resend must not apply behind the socket's next
         // call.
         Reply.Builder refusal = repeat(request, seen);
-        finish(live.nextCommit().setKey(recordOf(request, refusal)), refusal);
+        finish(live.nextCommit().setKey(recordOf(request, refusal)), refusal, List.of());
       } else if (seen.hasRecord() || seen.getExpired()) {
-        respond(repeat(request, seen), null, 0);
+        respond(repeat(request, seen));
       } else if (request.isJoin()) {
         join(request);
       } else if (request.call.getMethod().equals(Methods.DELETE)) {
@@ -207,12 +208,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void join(Request request) {
     Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK).setLastEvent(live.lastEvent());
+    reply.setAdmitsSockets(request.type.hasConnectHook());
     if (request.call.hasSubscribe()) {
       tenancy.shared.subscriptions().start(request, activation);
       reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
       reply.setWantsIds(request.type.hasPresenceHook());
     }
-    respond(reply, null, 0);
+    respond(reply);
   }
 
   /** It runs no code, and so works for an object that is quarantined or cannot read its state. */
@@ -227,7 +229,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Turn look = live.newTurn();
     try {
       if (!request.alarm.choose(look)) {
-        respond(Reply.newBuilder().setStatus(Status.OK), null, 0);
+        respond(Reply.newBuilder().setStatus(Status.OK));
       } else if (request.type.hasAlarmHook()) {
         return true;
       } else {
@@ -331,11 +333,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       live.quarantine =
           live.quarantine.after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
       commit.setStrikes(live.quarantine.strikes());
+      live.quarantine.logTermOf(request.call.getObject());
     }
     if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
       commit.setKey(recordOf(request, reply));
     }
-    finish(commit, reply);
+    finish(commit, reply, outcome instanceof Outcome.Returned ? turn.socketOutputs() : List.of());
   }
 
   private KeyRecord.Builder recordOf(Request request, Reply.Builder reply) {
@@ -348,7 +351,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   /** Sends the first call's commit, unless it is empty, and has its reply wait for that. */
-  private void finish(Commit.Builder commit, Reply.Builder reply) {
+  private void finish(Commit.Builder commit, Reply.Builder reply, List<SocketOutput> direct) {
     Request request = waiting.first();
     Events events = null;
     int commitBytes = 0;
@@ -375,10 +378,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       }
     }
     live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
-    respond(reply, events, commitBytes);
+    respond(reply, events, direct, commitBytes);
   }
 
-  private void respond(Reply.Builder reply, Events events, int commitBytes) {
+  private void respond(Reply.Builder reply) {
+    respond(reply, null, List.of(), 0);
+  }
+
+  private void respond(
+      Reply.Builder reply, Events events, List<SocketOutput> direct, int commitBytes) {
     long nowNanos = tenancy.nanoTime();
     Request request = waiting.served(turnNanos, nowNanos);
     turnNanos = 0;
@@ -388,10 +396,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     reply.setTenancy(tenancy.id()).setEpoch(live.epoch).setObjectPressure(waiting.pressure());
     // A later batch that is applied proves, without any clock, that the lease was still ours.
     // A write has such a batch already, and its events must not fall behind those of the next.
-    boolean confirm = request.call.getQuorum() && events == null;
+    boolean confirm = request.call.getQuorum() && events == null && direct.isEmpty();
     long batch = confirm ? tenancy.nextBatch() : live.lastBatch();
     var response =
-        new Response(request, reply, activation, events, activation.subscribers(), commitBytes);
+        new Response(
+            request, reply, activation, events, direct, activation.subscribers(), commitBytes);
     tenancy.shared.outputSizes().record(request, response.bytes());
     tenancy.hold(batch, response);
     waiting.takeExcess().forEach(activation::shed);
