@@ -46,6 +46,7 @@ public enum Code {
       case KEY_REUSED -> KEY_REUSED;
       case KEY_EXPIRED -> KEY_EXPIRED;
       case OVERLOADED -> OVERLOADED;
+      case EXPIRED -> UNAVAILABLE;
       case FORBIDDEN -> FORBIDDEN;
       default -> null;
     };

@@ -2,8 +2,10 @@ package io.tenure.host;
 
 import io.tenure.api.Caller;
 import io.tenure.api.Json;
+import io.tenure.flow.Deadline;
 import io.tenure.flow.Limiter;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -50,9 +52,21 @@ public final class Request {
   int home;
 
   private final Replier replier;
+  private final Deadline deadline;
   private boolean isAnswered;
 
   public Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
+    this(edge, call, typeName, type, replier, Deadline.NEVER);
+  }
+
+  public Request(
+      Address edge,
+      Call call,
+      String typeName,
+      ObjectType type,
+      Replier replier,
+      Deadline deadline) {
+    this.deadline = deadline;
     this.edge = edge;
     this.call = call;
     this.typeName = typeName;
@@ -67,9 +81,19 @@ public final class Request {
     return !call.getKey().isEmpty() && !(readOnly && call.getEdgeKey());
   }
 
-  /** It runs no code, and a room that could not make it would miss its events. */
+  /** It runs no code, and only learns the number of the last event. */
   public boolean isJoin() {
     return call.getMethod().isEmpty();
+  }
+
+  /** Whether it is too late to start its turn. Any thread may ask. */
+  public boolean isExpired(long nowNanos) {
+    return deadline.hasPassed(nowNanos);
+  }
+
+  /** The subscription that orders it among a room's calls, or null. */
+  public Subscriptions.Id subscription() {
+    return call.hasOrder() ? new Subscriptions.Id(edge, call.getOrder().getSubscription()) : null;
   }
 
   public boolean isAnswered() {

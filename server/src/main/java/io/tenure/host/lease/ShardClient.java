@@ -142,6 +142,12 @@ public final class ShardClient {
     return tenancy.claim(object, contests);
   }
 
+  public void dropExpiredCalls() {
+    if (tenancy != null) {
+      tenancy.runners.toList().forEach(runner -> runner.activation.dropExpired());
+    }
+  }
+
   private boolean isUnreachable() {
     return tenancy != null
         ? tenancy.stream.unansweredNanos() > timeouts().shardUnreachableNanos()
