@@ -10,13 +10,20 @@
  * entries, so a log is just its length. joint.pml and restart.pml look inside those steps. Each
  * entry stands for the writes around it as well.
  *
+ * With SHRINK, a leader may at any time drop any other voter of three, whatever the map says. That
+ * covers every old map and every wrong suspicion. Two voters change only by gaining a third.
+ * Instead of the disk fault, a replica may be lost for good. If it was one of two voters, an
+ * operator vouches for the other.
+ *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1.
  */
 
 #define NOTHING_LOST 1 /* every leader has every committed entry */
+#define TWO_REGIONS 2  /* no two voters of one set are in the same region */
+#define NONE_RETIRED 4 /* the map lists every voter */
 #ifndef PROMISES
-#define PROMISES NOTHING_LOST
+#define PROMISES (NOTHING_LOST | TWO_REGIONS | NONE_RETIRED)
 #endif
 #define promise(which, kept) assert(!(PROMISES & which) || (kept))
 
@@ -28,7 +35,9 @@
 #define has(set, r) (((set) & only(r)) != 0)
 #define count(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1) + \
                   (s >> 5 & 1) + (s >> 6 & 1))
-#ifdef RETURNS_TO_A_ONLY
+#if defined(NO_MOVES)
+#define mayMove(r) false
+#elif defined(RETURNS_TO_A_ONLY)
 #define mayMove(r) (r < 2) /* a quicker search, in which the replica in b stays where it is */
 #else
 #define mayMove(r) (r != C && r % 3 != 2)
@@ -54,13 +63,16 @@ byte leader = 0;
 
 /* ---- The replicas ---- */
 
-byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS;
+byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS, lost;
 byte length[REPLICAS], floor[REPLICAS];
-#ifdef NO_DISK_FAULT
-bool diskHasFailed = true;
+#if defined(NO_DISK_FAULT)
+byte diskFaultsLeft = 0;
+#elif defined(TWO_DISK_FAULTS)
+byte diskFaultsLeft = 2;
 #else
-bool diskHasFailed;
+byte diskFaultsLeft = 1;
 #endif
+byte lengthAtFault; /* a second disk fails only after the group has committed a further entry */
 
 /* ---- The map: the voters that it wants, and the replicas that it has not retired ---- */
 
@@ -103,6 +115,7 @@ inline commit(new, old) {
     if
     :: isMajority(chosen, new) && isMajority(chosen, old) ->
        last++; voters[last] = new; oldVoters[last] = old;
+       promise(TWO_REGIONS, count((new & 7)) <= 1 && count((new & 56)) <= 1);
        printf("entry %d is committed: voters %x, old voters %x, held by %x\n", last, new, old, chosen);
        for (i : 0 .. REPLICAS - 1) { if :: has(chosen, i) -> catchUp(i) :: else fi }
     :: else
@@ -111,23 +124,49 @@ inline commit(new, old) {
   }
 }
 
+#define isSettled (leader != NOBODY && oldVoters[last] == 0)
+#define areAllMembers(set) ((set & ~members) == 0)
+
+/* VoterChanges.next */
+#define mayChange (count(voters[last]) == 3 || areAllMembers(voters[last]))
+
+/* Planner.noteLeaders */
+#ifdef END_MOVE_OF_ANY_TWO
+#define isMoveOver (voters[last] == members || count(voters[last]) == 2)
+#else
+#define isMoveOver (areAllMembers(voters[last]) && has(voters[last], arriving))
+#endif
+
+#define dropVoter(r) atomic { \
+    isSettled && count(voters[last]) == 3 && has(voters[last], r) && r != leader && last < LAST_INDEX -> \
+    present = voters[last]; commit((present & ~only(r)), present); present = 0 }
+
 proctype Group() {
   byte present;
   do
   /* LeaderDuties: the newcomer must have been let in, and the leader must be staying. */
   :: atomic {
        leader != NOBODY && oldVoters[last] == 0 && voters[last] != members && last < LAST_INDEX &&
-       has(members, leader) && (members & ~voters[last] & ~admitted) == 0 ->
+       mayChange && has(members, leader) && (members & ~voters[last] & ~admitted) == 0 ->
        present = voters[last]; commit(members, present); present = 0
      }
   :: atomic {
-       leader != NOBODY && oldVoters[last] != 0 -> present = voters[last]; commit(present, 0); present = 0
+       leader != NOBODY && oldVoters[last] != 0 && last < LAST_INDEX ->
+       present = voters[last]; commit(present, 0); present = 0
      }
+#ifdef SHRINK
+  :: dropVoter(0) :: dropVoter(1) :: dropVoter(2) :: dropVoter(3) :: dropVoter(4) :: dropVoter(5)
+  :: dropVoter(C)
+#endif
+#ifdef TWO_DISK_FAULTS
+  :: atomic { isSettled && last < LAST_INDEX -> present = voters[last]; commit(present, 0); present = 0 }
+#endif
   /* Planner.noteLeaders and ReplicaIds: the move is over, and whoever is not a member is retired. */
   :: d_step {
-       leaving != NOBODY && leader != NOBODY && oldVoters[last] == 0 && voters[last] == members ->
+       leaving != NOBODY && isSettled && isMoveOver ->
        printf("the map retires %d\n", leaving);
-       listed = members; leaving = NOBODY; arriving = NOBODY
+       listed = members; leaving = NOBODY; arriving = NOBODY;
+       promise(NONE_RETIRED, (voters[last] & ~listed) == 0)
      }
   /* StalledMoves and Evacuation: the move is called off. */
   :: d_step { leaving != NOBODY -> i = leaving; chosen = arriving; move(chosen, i); clearScratch }
@@ -137,8 +176,45 @@ proctype Group() {
 /* RestartGate.neededButSilent, for one set of voters. */
 #define hasHeardEnough(set) (count((set & ~chosen)) < 2)
 
+/* TwoVoters.pairIn and TwoVoters.threeFor, by the log of this length. */
+#define pairAt(n) (count(voters[n]) == 2 -> voters[n] : (count(oldVoters[n]) == 2 -> oldVoters[n] : 0))
+#ifdef VOUCH_AMONG_MEMBERS
+#define threeAt(n) members
+#else
+#define threeAt(n) (oldVoters[n] == 0 -> members : voters[n] | oldVoters[n])
+#endif
+
 proctype Replica(byte r) {
+  byte three;
   do
+#ifdef SHRINK
+  :: d_step {
+       diskFaultsLeft > 0 && has(running, r) && last > 1 ->
+       printf("%d is lost for good\n", r);
+       diskFaultsLeft = 0; lost = only(r); running = running & ~only(r); forget(r)
+     }
+  /* LoneSurvivor: it stands among three, and its first entry names them. */
+  :: atomic {
+       has(admitted, r) && floor[r] == 0 && has(pairAt(length[r]), r) &&
+       (pairAt(length[r]) & lost) != 0 && has(threeAt(length[r]), r) && last < LAST_INDEX ->
+       three = threeAt(length[r]);
+       for (i : 0 .. REPLICAS - 1) {
+         if
+         :: has(admitted, i) && length[i] <= length[r] && floor[i] <= length[r] ->
+            chosen = chosen | only(i)
+         :: else
+         fi
+       }
+       if
+       :: isMajority(chosen, three) ->
+          printf("%d is vouched for, and elected by %x, with %d entries of %d\n", r, chosen, length[r], last);
+          promise(NOTHING_LOST, length[r] == last);
+          leader = r; commit(three, 0); leader = NOBODY
+       :: else
+       fi;
+       three = 0; clearScratch
+     }
+#endif
   :: d_step {
        leaving == NOBODY && has(members, r) && mayMove(r) &&
        !has(everRan, successor(r)) -> chosen = successor(r); move(r, chosen); clearScratch
@@ -147,7 +223,7 @@ proctype Replica(byte r) {
   :: d_step { leaving == NOBODY && has(members, r) && r % 3 == 1 -> chosen = r - 1; move(r, chosen); clearScratch }
 #endif
   :: d_step {
-       has(listed, r) && !has(running, r) ->
+       has(listed, r) && !has(running, r) && !has(lost, r) ->
        printf("%d starts, empty\n", r);
        running = running | only(r); everRan = everRan | only(r)
      }
@@ -157,9 +233,10 @@ proctype Replica(byte r) {
        running = running & ~only(r); forget(r)
      }
   :: atomic {
-       !diskHasFailed && has(everRan, r) ->
+       diskFaultsLeft > 0 && last > lengthAtFault && has(everRan, r) ->
        highest = (has(running, r) -> length[r] : last);
-       forget(r); diskHasFailed = true; running = running | only(r);
+       forget(r); diskFaultsLeft--; lengthAtFault = (diskFaultsLeft > 0 -> last : 0);
+       running = running | only(r);
        do :: length[r] < highest -> length[r]++ :: break od;
        printf("%d restarts from a disk with %d entries\n", r, length[r]);
        clearScratch

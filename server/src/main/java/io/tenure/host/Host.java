@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /**
  * The host role. Renewals are sent from the same loop that serves calls, so a host whose loop is
@@ -48,6 +49,9 @@ public final class Host implements Receiver {
 
   /** One shard that cannot be reached must not keep the host from the others for longer. */
   private static final Duration LONGEST_START = Duration.ofSeconds(4);
+
+  /** A call is checked just before its turn. This finds those that wait behind something stuck. */
+  private static final Duration EXPIRY_SWEEP = Duration.ofMillis(200);
 
   private static final int TRAFFIC_SECONDS = 5;
 
@@ -84,8 +88,16 @@ public final class Host implements Receiver {
     this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
+    context
+        .loop()
+        .every(EXPIRY_SWEEP, () -> residences.values().forEach(ShardClient::dropExpiredCalls));
     context.loop().after(LONGEST_START.toNanos(), () -> isStarting = false);
     context.loop().every(Duration.ofSeconds(TRAFFIC_SECONDS), this::measureTraffic);
+  }
+
+  /** Lets the host see how many messages wait for its loop. Call it on that loop. */
+  public void watchMailbox(IntSupplier length) {
+    admission.mailboxLength = length;
   }
 
   /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
@@ -165,7 +177,9 @@ public final class Host implements Receiver {
           call,
           Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
     } else {
-      var request = new Request(edge, call, typeName, type, admission::finish);
+      var request =
+          new Request(
+              edge, call, typeName, type, admission::finish, admission.deadlineOf(edge, call));
       if (call.getShard() == 0) {
         trials.run(request);
       } else if (call.getGuessed()) {
@@ -222,6 +236,7 @@ public final class Host implements Receiver {
   public void linkLost(String node) {
     shared.asker().linkLost(node);
     shared.subscriptions().endAllOf(node);
+    admission.linkLost(node);
     residences.forEach(
         (shard, shardClient) -> {
           if (shared.asker().leaders().guess(shard).orElse("").equals(node)) {

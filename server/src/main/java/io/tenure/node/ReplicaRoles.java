@@ -44,7 +44,11 @@ final class ReplicaRoles {
     this.transport = wiring.transport;
     this.layout = wiring::layout;
     var settings =
-        new Replicas.Settings(folder, options.store.checkpointBytes, options.store.cacheBytes);
+        new Replicas.Settings(
+            folder,
+            options.store.checkpointBytes,
+            options.store.cacheBytes,
+            options.store.shrinkAfter);
     this.replicas = new Replicas(options.id, settings, transport::outbox);
     transport.register(Address.raft(options.id), replicas);
     measure(wiring.meters);

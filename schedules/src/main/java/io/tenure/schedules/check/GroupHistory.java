@@ -51,6 +51,7 @@ public final class GroupHistory {
   private final Map<PeerId, Long> lastAppendedIndexes = new HashMap<>();
   private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
   private final Map<Node, Long> closedNanos = new HashMap<>();
+  private List<String> lastThreeVoters = List.of();
   private long committedIndex;
   private Replica leader;
   private long leaderTerm;
@@ -79,6 +80,11 @@ public final class GroupHistory {
   /** Whether the node's disk has anything of this group's to forget. */
   public boolean isHeldBy(Node node) {
     return holders.contains(node.id()) || voters.includeNode(node.id());
+  }
+
+  /** Whether it votes, or was left out by two voters and has not been replaced since. */
+  public boolean hasSeatFor(Node node) {
+    return voters.includeNode(node.id()) || lastThreeVoters.contains(node.id());
   }
 
   public boolean isChangingVoters() {
@@ -150,6 +156,9 @@ public final class GroupHistory {
   void opened(Replica replica) {
     latestReplicas.put(replica.node.id(), replica);
     running.add(replica);
+    if (voters.all().size() == 2 && voters.all().contains(replica.peer)) {
+      trace.count(RarePath.ONE_OF_TWO_VOTERS_RESTARTED);
+    }
     holders.add(replica.node.id());
   }
 
@@ -269,6 +278,15 @@ public final class GroupHistory {
       return;
     }
     trace.event("%s: entry %d commits the voters %s", this, committedIndex, voters);
+    // A node's id begins with its region.
+    List<PeerId> peers = committed.getPeers();
+    if (peers.stream().map(it -> it.getIp().charAt(0)).distinct().count()
+        < Math.max(2, peers.size())) {
+      violated(Violation.ONE_REGION, "a quorum of %s fits in one region".formatted(voters));
+    }
+    if (peers.size() == 3) {
+      lastThreeVoters = peers.stream().map(PeerId::getIp).toList();
+    }
     if (!before.isEmpty() && !Set.copyOf(before).equals(Set.copyOf(voters.newest()))) {
       countMove(before);
     }
@@ -285,6 +303,12 @@ public final class GroupHistory {
     changesOfVoters.add(committedIndex);
 
     trace.count(RarePath.VOTERS_CHANGED);
+    if (voters.newest().size() < before.size()) {
+      trace.count(RarePath.SHRANK_TO_TWO_VOTERS);
+    } else if (voters.newest().size() > before.size()) {
+      trace.count(RarePath.GREW_BACK_TO_THREE_VOTERS);
+      return;
+    }
     for (PeerId peer : voters.newest()) {
       if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
         trace.count(RarePath.FORMER_VOTER_SEATED_AGAIN);

@@ -8,6 +8,7 @@ import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import io.tenure.schedules.trace.Violation;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -101,6 +102,10 @@ public final class Cluster {
 
   public void resetConnections(Node node) {
     network.resetConnections(node.id());
+  }
+
+  public Duration shrinkAfter() {
+    return topology.shrinkAfter();
   }
 
   private void start(Node node, List<Node> known) {

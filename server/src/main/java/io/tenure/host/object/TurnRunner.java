@@ -51,6 +51,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private EventRateLimiter eventRate;
   private boolean busy;
 
+  /** How long the last turn took, until its call is answered. */
+  private long turnNanos;
+
   TurnRunner(Activation activation, LiveObject live) {
     this.activation = activation;
     this.tenancy = activation.tenancy;
@@ -79,6 +82,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         && tenancy.mayRun(activation, expectedBytes())
         && keepsTempo()) {
       Request request = waiting.first();
+      if (request.isExpired(tenancy.nanoTime())) {
+        dropExpired();
+        continue;
+      }
       FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
       if (seen == null) {
         if (!live.keys.hasFreshLookup(request)) {
@@ -104,6 +111,22 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
     }
+  }
+
+  /** Returns whether there were any. */
+  boolean dropExpired() {
+    long nowNanos = tenancy.nanoTime();
+    List<Request> dropped = waiting.takeExpired(busy ? waiting.first() : null, nowNanos);
+    for (Request request : dropped) {
+      if (!request.isExpired(nowNanos)) {
+        request.reply(Status.NOT_HERE);
+      } else if (waiting.pressure() > 0) {
+        activation.shed(request);
+      } else {
+        request.reply(Replies.error(Status.EXPIRED, "the call's turn did not come in time"));
+      }
+    }
+    return !dropped.isEmpty();
   }
 
   private int expectedBytes() {
@@ -221,6 +244,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void run(Request request) {
     busy = true;
+    long startedNanos = tenancy.nanoTime();
     Turn turn = live.newTurn();
     if (request.alarm != null) {
       request.alarm.removeIn(turn);
@@ -232,8 +256,14 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         .turns()
         .run(
             request.kind(),
-            () -> tenancy.mayStart(expectedBytes) ? code.get() : turn.callOff(),
-            outcome -> ran(turn, outcome),
+            () ->
+                tenancy.mayStart(expectedBytes) && !request.isExpired(tenancy.nanoTime())
+                    ? code.get()
+                    : turn.callOff(),
+            outcome -> {
+              turnNanos = tenancy.nanoTime() - startedNanos;
+              ran(turn, outcome);
+            },
             this::abandoned);
   }
 
@@ -358,7 +388,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void respond(
       Reply.Builder reply, Events events, List<SocketOutput> direct, int commitBytes) {
     long nowNanos = tenancy.nanoTime();
-    Request request = waiting.served(nowNanos);
+    Request request = waiting.served(turnNanos, nowNanos);
+    turnNanos = 0;
     if (eventRate != null && events != null) {
       eventRate.emitted(events.getDataCount());
     }
@@ -372,6 +403,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             request, reply, activation, events, direct, activation.subscribers(), commitBytes);
     tenancy.shared.outputSizes().record(request, response.bytes());
     tenancy.hold(batch, response);
-    waiting.takeExcess(nowNanos).forEach(activation::shed);
+    waiting.takeExcess().forEach(activation::shed);
   }
 }
