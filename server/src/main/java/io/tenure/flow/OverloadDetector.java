@@ -83,6 +83,12 @@ public final class OverloadDetector {
     return evidence >= ENOUGH_EVIDENCE / 2;
   }
 
+  /** For a queue that is too long to be served within its deadlines, however well it drains. */
+  public void declareOverloaded(long nowNanos) {
+    isOverloaded = true;
+    lastCrowdedNanos = nowNanos;
+  }
+
   public boolean isOverloaded() {
     return isOverloaded;
   }

@@ -31,13 +31,15 @@ final class HostAdmission {
   /** Commits cross regions, and may be this many times later than usual. */
   private static final int COMMIT_TOLERANCE = 4;
 
+  private record ClockId(String node, int id) {}
+
   final Lag lag;
   IntSupplier mailboxLength = () -> 0;
 
   private final Context context;
   private final Subscriptions subscriptions;
   private final OverloadDetector overload;
-  private final Map<Address, Deadline.SenderClock> edgeClocks = new HashMap<>();
+  private final Map<ClockId, Deadline.SenderClock> edgeClocks = new HashMap<>();
   private final Counter refusals;
   private final Counter expiries;
   private final Limiter limiter;
@@ -70,12 +72,13 @@ final class HostAdmission {
 
   Deadline deadlineOf(Address edge, Call call) {
     return edgeClocks
-        .computeIfAbsent(edge, _ -> new Deadline.SenderClock())
+        .computeIfAbsent(
+            new ClockId(edge.node(), call.getClockId()), _ -> new Deadline.SenderClock())
         .deadlineOf(call, context.nanoTime());
   }
 
   void linkLost(String node) {
-    edgeClocks.keySet().removeIf(edge -> edge.node().equals(node));
+    edgeClocks.keySet().removeIf(clock -> clock.node().equals(node));
   }
 
   /** Every reply from now on says so. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Each turn waits a second for a thread. */
 class DeadlineTest {
   private long edgeNanos;
+  private int clockId;
   private final ManualLoop loop = new ManualLoop();
   private final List<Reply> replies = new ArrayList<>();
   private final StubbedHost host =
@@ -57,6 +58,17 @@ class DeadlineTest {
     assertThat(replies).map(Reply::getStatus).containsExactly(Status.EXPIRED, Status.OK);
   }
 
+  @Test
+  void aCallOfTheEdgesEarlierProcessStragglesIn_itsClockExpiresNothing() {
+    add(9500);
+    clockId = 1;
+    edgeNanos += Duration.ofDays(1).toNanos();
+    add(9500);
+    loop.runFor(3000);
+
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.OK, Status.OK);
+  }
+
   private void assertNothingWasAdded() {
     host.isHeapNearlyFull = false;
     add(10_000);
@@ -72,6 +84,7 @@ class DeadlineTest {
             .setArguments(ByteString.copyFromUtf8("{\"by\":1}"))
             .setShard(StubbedHost.SHARD)
             .setSentNanos(edgeNanos)
+            .setClockId(clockId)
             .setTimeLeftMillis(timeLeftMillis)
             .build());
   }

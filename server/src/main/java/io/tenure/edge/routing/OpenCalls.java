@@ -32,6 +32,7 @@ public final class OpenCalls {
   private static final int MAX_CALLS = 100_000;
 
   final KeyMaker keys;
+  final int clockId;
   public final AdmissionController admission;
   public final ReadDelayLimit patience = new ReadDelayLimit();
 
@@ -46,6 +47,7 @@ public final class OpenCalls {
     this.limiter = budget.newLimiter(MAX_CALLS);
     this.admission = new AdmissionController(context, owners);
     this.context = context;
+    this.clockId = Long.hashCode(context.nanoTime());
     this.keys = new KeyMaker(context);
     this.taken = context.meters().counter("tenure.edge.calls");
     this.waits =

@@ -46,7 +46,7 @@ public abstract class PendingCall {
 
   public Call.Builder toCall(int shard, Priority priority) {
     long nowNanos = calls.nanoTime();
-    Call.Builder call = Call.newBuilder().setSentNanos(nowNanos);
+    Call.Builder call = Call.newBuilder().setSentNanos(nowNanos).setClockId(calls.clockId);
     if (!invocation.caller().getSubject().isEmpty()) {
       call.setCaller(invocation.caller());
     }

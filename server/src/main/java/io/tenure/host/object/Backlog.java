@@ -19,6 +19,11 @@ final class Backlog {
   /** However quick the object is, its queue is on target when it is a fifth full. */
   private static final long LEAST_NANOS_PER_CALL = TARGET.toNanos() / (CallQueue.MAX_WAITING / 5);
 
+  /** With this much work at its quickest pace, an object would miss the last calls' deadlines. */
+  private static final long HOPELESS_NANOS = Duration.ofMillis(7500).toNanos();
+
+  private static final int SAMPLES_FOR_QUICKEST_PACE = 4;
+
   final OverloadDetector detector;
 
   private long lastServedNanos;
@@ -27,6 +32,8 @@ final class Backlog {
   private long sampledTurnNanos;
   private long earlierNanosPerCall;
   private long nanosPerCall;
+  private long quickestTurnNanos = Long.MAX_VALUE;
+  private int samples;
 
   Backlog(int waiting, long nowNanos) {
     detector = new OverloadDetector(TARGET, waiting, nowNanos);
@@ -48,6 +55,11 @@ final class Backlog {
       nanosPerCall = Math.min(latest, earlierNanosPerCall);
       earlierNanosPerCall = latest;
       detector.observe(stillWaiting, delayNanos(stillWaiting), nowNanos);
+      quickestTurnNanos = Math.min(quickestTurnNanos, sampledTurnNanos / sampledCalls);
+      if (++samples >= SAMPLES_FOR_QUICKEST_PACE
+          && stillWaiting * quickestTurnNanos > HOPELESS_NANOS) {
+        detector.declareOverloaded(nowNanos);
+      }
       sampledCalls = 0;
       sampledNanos = 0;
       sampledTurnNanos = 0;

@@ -107,6 +107,16 @@ class CallQueueTest {
   }
 
   @Test
+  void oneBurstIsMoreThanCanBeServedInTime_itsExcessIsRefusedThoughItDrains() {
+    arrive(1200);
+    for (int turn = 0; turn < 100; turn++) {
+      serve(10);
+    }
+
+    assertThat(millisBeforeRefusal).isNotEmpty();
+  }
+
+  @Test
   void everyTurnTakesSeconds_aQueueOfThemIsOverload() {
     for (int turn = 0; turn < 8; turn++) {
       arrive(5);
