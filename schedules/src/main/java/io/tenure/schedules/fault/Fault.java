@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Fault {
   CRASH,
   CRASH_SEVERAL,
+  LONG_OUTAGE,
   STOP,
   EMPTY_DISK,
   OLD_DISK,
