@@ -70,7 +70,9 @@ Two pairs of runs on two cores of the shared machine had pointed the other way: 
   Goodput was 64,000 against 93,000, and light sockets got half of their calls through. The limit is now five times the target, and a surge ends a sample early.
 - *The time left is all that a deadline needs.* The simulation cut a link for 18 s with a flood inside it. When the link came back, the host got 1,200 dead calls that each claimed to have 9.5 s, and a live call expired behind them.
   A call now carries a reading of its edge's clock, which the host compares only with later readings from that edge.
-- *A host can subtract its mailbox's delay from a call's time.* After a freeze of twelve seconds, the last measured delay was twelve seconds, and fresh calls expired on arrival, in four seeds of 24,000. We took that out.
+- *An edge's address names its clock.* After an edge restarted, a straggling call of its earlier process brought a reading from another clock, and live calls expired on arrival, in about ten seeds of 24,000. Each clock now has an id.
+  We first blamed an estimate of the mailbox's delay that the host subtracted from each call's time, and took it out. The failing seeds then passed, but only because other changes had shifted their draws.
+- *A queue that drains needs no refusals.* A frozen edge woke with twelve seconds of a flood for one object, and a write behind it timed out (seed 9861). An object with more work than a deadline allows is now overloaded however it drains.
 
 ## How seed 6762 got past the tests
 
@@ -88,5 +90,5 @@ they are tuned for the hot path, and a shared machine could not show that a sing
   Longer rests or a lower target are the things to try, on a quiet machine.
 - **Refusals fall on the busiest connections first.** That is fair among connections, and not even among calls.
 - **Calls to objects with no known owner are held back only by the lane, and by a host that is 1.5 s behind.** A flood of new names therefore pushes back the ordinary calls of its hosts.
-- A single burst of more than 9.5 s of work is draining, so it is not refused. Its tail is dropped at the deadline.
+- A host has no such rule for a single huge burst that is spread over many objects. Its tail is dropped at the deadline.
 - An edge still sends a call again after 6.5 s, unless its host is overloaded. A client cannot set a deadline of its own.

@@ -22,7 +22,7 @@ final class Backlog {
   /** With this much work at its quickest pace, an object would miss the last calls' deadlines. */
   private static final long HOPELESS_NANOS = Duration.ofMillis(7500).toNanos();
 
-  private static final int SAMPLES_FOR_QUICKEST_PACE = 4;
+  private static final int SAMPLES_FOR_QUICKEST_PACE = 8;
 
   final OverloadDetector detector;
 

@@ -109,7 +109,7 @@ class CallQueueTest {
   @Test
   void oneBurstIsMoreThanCanBeServedInTime_itsExcessIsRefusedThoughItDrains() {
     arrive(1200);
-    for (int turn = 0; turn < 100; turn++) {
+    for (int turn = 0; turn < 200; turn++) {
       serve(10);
     }
 
