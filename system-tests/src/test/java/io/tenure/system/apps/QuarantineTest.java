@@ -115,6 +115,8 @@ class QuarantineTest {
     assertThat(cluster.nodes()).allMatch(Node::isAlive);
     assertThat(edge.insist(eat(neighbour)).epoch()).isEqualTo(epoch);
     assertThat(harmBy(neighbour).isNull()).isTrue();
+    // The rest of the leak would excuse the next test's glutton, which must fill the heap itself.
+    cluster.kill(List.of(cluster.ownerOf(leaky)));
   }
 
   @Test
