@@ -56,6 +56,9 @@ Each cell gives the time until the last object was back, and the p99 of warm wri
 | A machine with room | 5.8 s, 385 ms | 5.2 s, 368 ms | 4.6 s, 211 ms |
 | A slower one, whose survivors are short of cores | 12.8 s, 5.7 s | 11.2 s, 5.5 s | **12.2 s, 9.3 s** |
 | Another such | 12.8 s, 5.0 s | 10.0 s, 4.9 s | **12.0 s, 8.8 s** |
+| The first machine again | 5.9 s, 311 ms | 4.8 s, 211 ms | 5.1 s, 283 ms |
+| The second again | 11.6 s, 6.3 s | 11.9 s, 5.6 s | **12.7 s, 9.0 s** |
+| The third again | 12.2 s, 4.5 s | 9.6 s, 4.9 s | **10.6 s, 7.2 s** |
 
 So the change misses its own condition, that a region's loss comes out no worse, and P5 is still broken there. We have not confirmed the cause. Most likely the survivors' queues really do not drain for some seconds, so they count as overloaded and are cut to
 their targets. The backlog then waits at the clients, which back off, and the busiest sockets are refused again and again. The old leeway kept it in a queue of four seconds, in order.

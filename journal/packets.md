@@ -127,6 +127,6 @@ The simulation's seed 78 began to fail: after its faults, an object with 15 call
 A quick object that has stood still for a second now gets the allowance of a new one (`Backlog`).
 
 Seed 895 later showed a hole in that, when a change to sockets had shifted the draws. The object stood still 10 ms after its queue had formed, so it had no pace yet by which to count as quick. Now the calls
-that it served before the wait give it one. That is not the end of it: of seeds 1 to 24,000, two had such refusals before these changes, and **6762 still has**.
+that it served before the wait give it one. That is not the end of it: of seeds 1 to 24,000, two had such refusals before these changes, and 6762 still had, until [the mechanism was replaced](one-model-of-flow.md).
 There, faults in a row leave 600 calls for an object that serves 90 a second. It refuses 420 of them, with `applied: "no"`, where the simulation demands that a light load only wait. They would have taken seven seconds.
 Excusing any queue of held-up calls that can be served within 8.5 s did not cure it, and we did not keep that.
