@@ -46,10 +46,10 @@ public enum PlantedBug {
   /** A GET takes the answer of an identical one that was already out. */
   READ_JOINS_EARLIER_CALL(
       "edge/Lane.java",
-      "gets.add(invocation, then);",
+      "gets.add(invocation, admitted);",
       """
       boolean isFirst = !out.containsKey(invocation);
-      out.computeIfAbsent(invocation, _ -> new java.util.ArrayList<>()).add(then);
+      out.computeIfAbsent(invocation, _ -> new java.util.ArrayList<>()).add(admitted);
       if (isFirst) get(invocation, out.get(invocation), () -> out.remove(invocation));""",
       "edge/Lane.java",
       "private final Router router;",
