@@ -58,7 +58,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
     this.raft = raft;
     this.schedule = schedule;
     this.firstLogIndex = firstLogIndex;
-    this.proposals = new Proposals(raft::propose);
+    this.proposals = new Proposals(raft::propose, System::nanoTime);
     this.tableFolder = context.folder().resolve("table");
     openTable();
   }

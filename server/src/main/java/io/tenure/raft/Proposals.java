@@ -5,8 +5,12 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Log;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The log as a machine sees it: open only while it leads, and only while little is un-applied. */
 public final class Proposals implements Log {
@@ -15,14 +19,29 @@ public final class Proposals implements Log {
   /** Fewer than JRaft's queues hold, so that no thread of its ever blocks on a slow machine. */
   public static final int MOST_ENTRIES = 2048;
 
+  /**
+   * A log that is this late, with more than a little waiting, takes no more. On slow links the
+   * bound in bytes alone is over a minute of traffic, which a new leader must send before it
+   * commits.
+   */
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long ALWAYS_TAKEN_BYTES = 1 << 20;
+
   private final Consumer<Task> raft;
+  private final LongSupplier nanoTime;
+
+  /** When each pending entry was proposed, oldest first. Entries end in the same order. */
+  private final Queue<Long> proposedNanos = new ConcurrentLinkedQueue<>();
+
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicLong pendingEntries = new AtomicLong();
   private final AtomicLong lastArrivalNanos = new AtomicLong(System.nanoTime());
   private volatile long leadingTerm;
 
-  Proposals(Consumer<Task> raft) {
+  Proposals(Consumer<Task> raft, LongSupplier nanoTime) {
     this.raft = raft;
+    this.nanoTime = nanoTime;
   }
 
   void open(long term) {
@@ -47,18 +66,27 @@ public final class Proposals implements Log {
   @Override
   public void propose(ByteString entry) {
     long term = leadingTerm;
-    if (term == 0 || pendingBytes.get() >= MOST_BYTES || pendingEntries.get() >= MOST_ENTRIES) {
+    if (term == 0 || isFull()) {
       return;
     }
     int bytes = entry.size();
     pendingBytes.addAndGet(bytes);
     pendingEntries.incrementAndGet();
+    proposedNanos.add(nanoTime.getAsLong());
     Closure appliedOrDropped =
         _ -> {
           pendingBytes.addAndGet(-bytes);
           pendingEntries.decrementAndGet();
+          proposedNanos.poll();
         };
     entriesArrive();
     raft.accept(new Task(ByteBuffer.wrap(entry.toByteArray()), appliedOrDropped, term));
+  }
+
+  private boolean isFull() {
+    Long oldestNanos = proposedNanos.peek();
+    boolean isLate = oldestNanos != null && nanoTime.getAsLong() - oldestNanos > LONGEST_WAIT_NANOS;
+    return pendingBytes.get() >= (isLate ? ALWAYS_TAKEN_BYTES : MOST_BYTES)
+        || pendingEntries.get() >= MOST_ENTRIES;
   }
 }
