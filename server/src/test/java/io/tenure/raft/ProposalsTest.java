@@ -6,46 +6,67 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ProposalsTest {
   private static final ByteString LARGE = ByteString.copyFrom(new byte[600_000]);
 
-  private final Queue<Task> pending = new ArrayDeque<>();
+  private final List<Task> proposed = new ArrayList<>();
   private long nowNanos;
-  private final Proposals proposals = new Proposals(pending::add, () -> nowNanos);
+  private final Proposals proposals = new Proposals(proposed::add, () -> nowNanos);
 
-  @BeforeEach
-  void lead() {
-    proposals.open(1);
+  @Test
+  void tooManyBytesAreUnapplied_proposalsAreDropped_untilOneIsApplied() {
+    ByteString half = ByteString.copyFrom(new byte[(int) Proposals.MOST_BYTES / 2]);
+    proposals.open(7);
+    for (int i = 0; i < 3; i++) {
+      proposals.propose(half);
+    }
+    assertThat(proposed).extracting(Task::getExpectedTerm).containsExactly(7L, 7L);
+
+    proposed.getFirst().getDone().run(Status.OK());
+    proposals.propose(half);
+
+    assertThat(proposed).hasSize(3);
+  }
+
+  @Test
+  void tooManyEntriesAreUnapplied_proposalsAreDropped() {
+    proposals.open(7);
+    for (int i = 0; i <= Proposals.MOST_ENTRIES; i++) {
+      proposals.propose(ByteString.EMPTY);
+    }
+
+    assertThat(proposed).hasSize(Proposals.MOST_ENTRIES);
   }
 
   @Test
   void theLogIsSecondsBehindWithMegabytes_itTakesNoMoreUntilThoseAreApplied() {
+    proposals.open(1);
     propose(LARGE, 10);
     nowNanos += Duration.ofSeconds(3).toNanos();
 
     propose(LARGE, 1);
-    assertThat(pending).hasSize(10);
+    assertThat(proposed).hasSize(10);
 
-    while (!pending.isEmpty()) {
-      pending.remove().getDone().run(Status.OK());
+    while (!proposed.isEmpty()) {
+      proposed.removeFirst().getDone().run(Status.OK());
     }
     propose(LARGE, 10);
-    assertThat(pending).hasSize(10);
+    assertThat(proposed).hasSize(10);
   }
 
   @Test
   void theLogIsLateWithLittleWaiting_itStillTakesEntries() {
+    proposals.open(1);
     propose(ByteString.copyFromUtf8("small"), 10);
     nowNanos += Duration.ofSeconds(3).toNanos();
 
     propose(LARGE, 1);
 
-    assertThat(pending).hasSize(11);
+    assertThat(proposed).hasSize(11);
   }
 
   private void propose(ByteString entry, int times) {
