@@ -3,10 +3,15 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
@@ -76,6 +81,49 @@ class DivergentLogTest extends GroupTestBase {
 
     await().until(reply::isDone);
     assertThat(response(reply.join()).getSuccess()).isTrue();
+  }
+
+  @Test
+  void offeredCheckpointIsOlderThanWhatTheFollowerApplied_itIsAcknowledgedAndNotFetched()
+      throws InvalidProtocolBufferException {
+    AtomicReference<RaftMessage> envelope = new AtomicReference<>();
+    group.network.tamper(
+        message -> {
+          if (request(message).getPeerId().startsWith("c")) {
+            envelope.set((RaftMessage) message);
+          }
+          return message;
+        });
+    group.write("a", 4);
+    group.awaitAllSavedOn("c");
+    assertThat(group.status("c").checkpoints()).isZero();
+    AppendEntriesRequest append = request(envelope.get());
+    long term = append.getTerm();
+    ByteString offer =
+        InstallSnapshotRequest.newBuilder()
+            .setGroupId(append.getGroupId())
+            .setServerId(append.getServerId())
+            .setPeerId(append.getPeerId())
+            .setTerm(term)
+            .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(2).setLastIncludedTerm(term))
+            .setUri("")
+            .build()
+            .toByteString();
+    RaftMessage.Builder message = envelope.get().toBuilder().setFromReplica(1);
+    message
+        .getCallBuilder()
+        .clearHasEntries()
+        .setKind(RaftMessage.Call.Kind.INSTALL_CHECKPOINT)
+        .setBody(offer)
+        .setChecksum(RaftCalls.checksum(offer));
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    group.network.listen(Address.raft("echo"), (_, answer) -> reply.complete(answer));
+
+    group.network.outbox(Address.raft("echo")).send(Address.raft("c"), message.build());
+
+    await().until(reply::isDone);
+    ByteString body = ((RaftMessage) reply.join()).getReply().getBody();
+    assertThat(InstallSnapshotResponse.parser().parsePartialFrom(body).getSuccess()).isTrue();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.Message;
 import io.tenure.raft.CatchUp;
@@ -67,9 +68,11 @@ public final class CheckpointTransfers implements AutoCloseable {
     if (installing.get() || offer.getTerm() != ownTerm) {
       // Heartbeats settle a difference of terms.
       responder.sendResponse(Responder.refusal("not ready for a checkpoint"));
-    } else if (index <= engine.raft.checkpointIndex()) {
-      // JRaft answers that it has these entries already.
-      install(offer, responder, null);
+    } else if (index <= Math.max(engine.raft.checkpointIndex(), engine.raft.lastApplied())) {
+      // The leader has missed our answers. JRaft would refuse to load a checkpoint that is older
+      // than its state, and be offered it for ever. This answer counts toward no commit.
+      responder.sendResponse(
+          InstallSnapshotResponse.newBuilder().setTerm(ownTerm).setSuccess(true).build());
     } else if (downloadOf(offer, responder.peer()).stage() == Stage.READY) {
       install(offer, responder, download);
     } else {
