@@ -31,6 +31,9 @@ public final class OverloadDetector {
   /** A queue is draining if it shrinks by at least one call for every four that it serves. */
   private static final double LEAST_DRAIN = 0.25;
 
+  /** A queue that grows more slowly than this, for each call served, may first reach 2.5 s. */
+  private static final double FLOOD_GROWTH = 1;
+
   /** Overload ends once the delay has been under half of the target for this long. */
   private static final long CALM_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -42,6 +45,7 @@ public final class OverloadDetector {
   private int lengthAtSliceStart;
   private int servedInSlice;
   private double evidence;
+  private double floodEvidence;
   private boolean isOverloaded;
   private long lastCrowdedNanos;
 
@@ -68,11 +72,14 @@ public final class OverloadDetector {
     double growth = (double) (length - lengthAtSliceStart) / Math.max(1, servedInSlice);
     double news = delayNanos > targetNanos ? Math.clamp(growth + LEAST_DRAIN, -1, 1) : -1;
     evidence = Math.clamp(evidence + news, 0, ENOUGH_EVIDENCE);
+    double floodNews = delayNanos > targetNanos ? Math.clamp(growth - FLOOD_GROWTH, -1, 1) : -1;
+    floodEvidence = Math.clamp(floodEvidence + floodNews, 0, ENOUGH_EVIDENCE);
     lastCrowdedNanos = delayNanos > targetNanos / 2 ? nowNanos : lastCrowdedNanos;
     isOverloaded =
         isOverloaded
             ? nowNanos - lastCrowdedNanos < CALM_NANOS
-            : evidence >= ENOUGH_EVIDENCE && (length > BURST_CALLS || delayNanos > BURST_NANOS);
+            : (evidence >= ENOUGH_EVIDENCE && delayNanos > BURST_NANOS)
+                || (floodEvidence >= ENOUGH_EVIDENCE && length > BURST_CALLS);
     sliceStartNanos = nowNanos;
     lengthAtSliceStart = length;
     servedInSlice = 0;

@@ -34,7 +34,7 @@ class OverloadDetectorTest {
 
   @Test
   void aLongQueueNeitherGrowsNorShrinks_thatIsOverloadButTakesLongerToProve() {
-    length = 10_000;
+    length = 30_000;
     run(1000, SERVED_PER_MILLI);
     assertThat(wasOverloaded).isFalse();
 
