@@ -63,6 +63,9 @@ Each cell gives the time until the last object was back, and the p99 of warm wri
 So the change misses its own condition, that a region's loss comes out no worse, and P5 is still broken there. We have not confirmed the cause. Most likely the survivors' queues really do not drain for some seconds, so they count as overloaded and are cut to
 their targets. The backlog then waits at the clients, which back off, and the busiest sockets are refused again and again. The old leeway kept it in a queue of four seconds, in order.
 
+We then tried a detector that lets a slowly growing queue reach 2.5 s (`6964994`, in the history but not adopted). In turns with `6c95984` on the two slower machines, the last object was back after
+11.9, 12.2, 11.9 and 12.9 s, against 6.1, 9.2, 12.9 and 10.8 s. The other objects' p99 was 5.9, 7.1, 4.7 and 5.9 s, against 3.0, 4.1, 7.8 and 10.2 s. That is no gain, and it shows how widely runs scatter so near to capacity.
+
 Two pairs of runs on two cores of the shared machine had pointed the other way: the last object was back after 13.6 and 10.4 s, against 22.1 and 18.6 s for `0476bc1`. But three of those four were already refusing calls in their warm-up, so they mostly measured the neighbours.
 
 ## Wrong guesses

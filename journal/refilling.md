@@ -55,3 +55,12 @@ Each figure is from one run. The 210 MB took 4.6 s over a round trip of 150 ms. 
 Replicas share no files, so a download starts afresh when another replica becomes the leader. What came from the old one is kept, and is
 used if leadership returns to it. RocksDB reports no progress while it checks a checkpoint, so that stage counts as idle only once a disk
 that reads 1 MiB/s would have finished.
+
+## A checkpoint that the follower had already passed
+
+Torture's seed 11 once left a follower behind for good after a partial partition. Its files told the story. It had applied entry 566, but its answers had not reached the leader, which had compacted its log and
+offered checkpoint 563. JRaft refuses to load a checkpoint that is older than the replica's state, and the leader made no newer one, because it keeps its checkpoint while a follower is fetching it. So the two
+repeated the offer and the refusal for ever. `/readyz` did report the replica as stuck.
+
+A follower now acknowledges any offer that does not reach beyond what it has applied, and fetches nothing. We inferred the cause from the files and from JRaft's source, since 80 further partial partitions did not repeat it.
+`DivergentLogTest` makes such an offer directly. The earlier tests cut a follower off in both directions at once, so it was never ahead of what its leader believed.

@@ -64,6 +64,9 @@ So a thousand schedules are enough to find a defect that needs about four things
 **A floor that no voter has.** A leader sent some entries to a learner alone, and its disk was then rolled back. The three voters restarted. Their gates heard the learner too, and
 took its log as the floor below which they would back no candidate. The learner cannot stand, so the group stayed down with every node up. It took 42 seeds. The floor now comes only from voters.
 
+**A backlog that outlives its leader.** With `full-links`, five of seeds 1 to 1,000 at 9fb31a0 acknowledged nothing for over 30 s. A leader took up to 32 MB of proposals however slow its links were, and its successor had
+to send them all before it could commit. A log that is two seconds late with over a megabyte waiting now takes no more, and four of the five pass. [What still fails](../docs/guarantees.md#results) is listed with the results.
+
 ### Two retired replicas come back
 
 We found this one by reading, while deciding what the fault model should allow, and confirmed it with a hand-written scenario. C misses two moves, A to A2 and B to B2. Later the disks of A and B are
