@@ -26,5 +26,13 @@ Safety does not depend on nodes agreeing about the setting, because a tenancy's 
 For a frozen host, the first claims by its successor came after 1.6 s. [The whole failover](leases-by-share.md#measurements) gained less than that suggests.
 
 The price is that a host which pauses for 1.2 s may lose its objects, where it used to be safe for 2 s. That costs time and never an answer.
-Torture's `freeze-near-lease` now also wakes its victims around the new limit. False failovers in an hour of `peak` on busy machines have **not** been counted, so the
-default is reasoned and not yet proven. `--failure-timeout 2500ms` restores the old length.
+Torture's `freeze-near-lease` now also wakes its victims around the new limit. `--failure-timeout 2500ms` restores the old length.
+
+We ran `peak` at 15,000 requests/s for an hour with each setting, at `a1079df`. Each run had a machine of eight cores for all nine nodes and the generator.
+
+| Tenancy | The machine was busy | Tenancies lost | Elections | Failed requests |
+|---|--:|--:|--:|--:|
+| 1.5 s | 78% | 0 | 0 | 0 |
+| 2.5 s | 70% | 0 | 0 | 0 |
+
+So the shorter one cost nothing here, and it is the default. An hour at the full rate, with its larger heaps, has not been run.

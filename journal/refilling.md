@@ -63,4 +63,4 @@ offered checkpoint 563. JRaft refuses to load a checkpoint that is older than th
 repeated the offer and the refusal for ever. `/readyz` did report the replica as stuck.
 
 A follower now acknowledges any offer that does not reach beyond what it has applied, and fetches nothing. We inferred the cause from the files and from JRaft's source, since 80 further partial partitions did not repeat it.
-`DivergentLogTest` makes such an offer directly. The earlier tests cut a follower off in both directions at once, so it was never ahead of what its leader believed.
+`DivergentLogTest` makes such an offer directly.
