@@ -64,3 +64,12 @@ repeated the offer and the refusal for ever. `/readyz` did report the replica as
 
 A follower now acknowledges any offer that does not reach beyond what it has applied, and fetches nothing. We inferred the cause from the files and from JRaft's source, since 80 further partial partitions did not repeat it.
 `DivergentLogTest` makes such an offer directly.
+
+## An open defect: a leader that stops offering
+
+At 5da3abf, torture's seed 14 left a replica behind for the 96 s that the run waited. The same seed had passed at 6c95984, so it is a race. In `move-and-forget`, a store was killed and its disk rolled back.
+It restarted with a log that ended near entry 10,376, was offered a checkpoint, and fetched it within a second. It then seems to have got no further offer, since it gave the download up exactly 30 s after the first.
+The leader stayed in its term and went on committing with the third replica. It also still held an old checkpoint, as if a reader had never been closed.
+
+We have not confirmed the cause. The lead is in JRaft's `Replicator`: a refused append discards all requests in flight without leaving the state `Snapshot`, and in that state every later offer is skipped.
+If an offer was in flight behind such an append, nothing would ever be sent again. A change of leader should end it, since that makes new replicators. A fix needs a test that delays an append's refusal until an offer has gone out.
