@@ -65,11 +65,21 @@ repeated the offer and the refusal for ever. `/readyz` did report the replica as
 A follower now acknowledges any offer that does not reach beyond what it has applied, and fetches nothing. We inferred the cause from the files and from JRaft's source, since 80 further partial partitions did not repeat it.
 `DivergentLogTest` makes such an offer directly.
 
-## An open defect: a leader that stops offering
+## A leader that stopped offering
 
-At 5da3abf, torture's seed 14 left a replica behind for the 96 s that the run waited. The same seed had passed at 6c95984, so it is a race. In `move-and-forget`, a store was killed and its disk rolled back.
-It restarted with a log that ended near entry 10,376, was offered a checkpoint, and fetched it within a second. It then seems to have got no further offer, since it gave the download up exactly 30 s after the first.
-The leader stayed in its term and went on committing with the third replica. It also still held an old checkpoint, as if a reader had never been closed.
+At 5da3abf, torture's seed 14 left a replica behind for the 96 s that the run waited. The same seed had passed at 6c95984, so it was a race. A store had been killed and its disk rolled back.
+It was offered a checkpoint once, fetched it within a second, and never got the second offer that would have installed it.
 
-We have not confirmed the cause. The lead is in JRaft's `Replicator`: a refused append discards all requests in flight without leaving the state `Snapshot`, and in that state every later offer is skipped.
-If an offer was in flight behind such an append, nothing would ever be sent again. A change of leader should end it, since that makes new replicators. A fix needs a test that delays an append's refusal until an offer has gone out.
+JRaft's `Replicator` can do exactly that. A refused append discards all requests in flight, but does not leave the state `Snapshot`, and in that state every later offer is skipped. So if an offer is on its way
+behind such an append, nothing more is sent for the rest of the term. `DivergentLogTest` forces this order of replies, and without the fix its follower shows the same signs: one offer, one download, and no progress.
+We cannot prove that seed 14 took this path, since JRaft's own log was off. Reading the class showed a second way to stall: an exception while a heartbeat's answer is handled ends that peer's heartbeats.
+
+| Option | Verdict |
+|---|---|
+| Reset the replicator's state by reflection when an append is refused | Mends the one path that we know, and adds three private members to those that we depend on |
+| Make the leader step down when a follower is stuck | Costs every object in the shard an election, for a fault that touches none of them |
+| Judge each replicator by its requests, and replace one that has gone quiet (`ReplicatorWatchdog`) | Chosen. It covers both paths, and any that we have not found |
+
+A replicator is replaced after about four seconds without a heartbeat, or without any other request while its peer lacks part of the log. Replacing a sound one by mistake costs one probe.
+
+The earlier tests missed this because the leader must compact its log within the round trip of one append. A thousand schedules never arranged that.

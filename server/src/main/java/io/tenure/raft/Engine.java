@@ -107,6 +107,7 @@ public final class Engine implements AutoCloseable {
 
   void tick(long nowNanos) {
     calls.expire(nowNanos);
+    calls.replaceStalledReplicators(nowNanos);
     transfers.tick();
     retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
   }

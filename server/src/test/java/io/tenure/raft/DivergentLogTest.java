@@ -16,6 +16,7 @@ import io.tenure.raft.log.LogMatching;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -153,6 +154,54 @@ class DivergentLogTest extends GroupTestBase {
 
     await().until(() -> heartbeatsUntilNextProbe.get() >= 0);
     assertThat(heartbeatsUntilNextProbe).as("the time limit is 15 heartbeats").hasValueLessThan(10);
+  }
+
+  /** JRaft then forgets the offer, but goes on waiting for its answer, and never makes another. */
+  @Test
+  void appendIsRefusedWhileAnOfferIsOnItsWay_theFollowerStillCatchesUp() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    AtomicReference<RaftMessage> firstLostAppend = new AtomicReference<>();
+    AtomicBoolean isCompacted = new AtomicBoolean();
+    AtomicBoolean isOffered = new AtomicBoolean();
+    group.network.tamper(
+        message -> {
+          RaftMessage raft = (RaftMessage) message;
+          if (isOffered.get()) {
+            return message;
+          } else if (raft.getCall().getKind() == RaftMessage.Call.Kind.INSTALL_CHECKPOINT) {
+            isOffered.set(true);
+            refuseOnBehalfOfC(firstLostAppend.get());
+          } else if (!request(message).getPeerId().startsWith("c")) {
+            return message;
+          } else if (raft.getCall().getHasEntries()) {
+            firstLostAppend.compareAndSet(null, raft);
+            return RaftMessage.getDefaultInstance();
+          } else if (isCompacted.get()) {
+            // A refused heartbeat makes the leader look for c's position, which it has compacted.
+            refuseOnBehalfOfC(raft);
+            return RaftMessage.getDefaultInstance();
+          }
+          return message;
+        });
+
+    group.writePastCheckpoints("a", 2);
+    isCompacted.set(true);
+
+    await().untilTrue(isOffered);
+    group.awaitAllSavedOn("c");
+  }
+
+  private void refuseOnBehalfOfC(RaftMessage append) {
+    AppendEntriesResponse refusal =
+        AppendEntriesResponse.newBuilder()
+            .setTerm(request(append).getTerm())
+            .setSuccess(false)
+            .setLastLogIndex(1)
+            .build();
+    RaftMessage.Builder reply = RaftMessage.newBuilder().setGroup(append.getGroup());
+    reply.getReplyBuilder().setId(append.getCall().getId()).setBody(refusal.toByteString());
+    group.network.outbox(Address.raft("c")).send(Address.raft("a"), reply.build());
   }
 
   private static AppendEntriesRequest request(Message message) {

@@ -51,12 +51,16 @@ final class Appends {
     this.sentNanos = loop.nanoTime();
   }
 
+  /** A probe has no entries either, but it has empty data, where a heartbeat has none. */
+  static boolean isHeartbeat(AppendEntriesRequest request) {
+    return request.getEntriesCount() == 0 && !request.hasData();
+  }
+
   synchronized void send(Message request, InvokeCallback done, long timeoutMillis) {
     switch (request) {
       case AppendEntriesRequest append when append.getEntriesCount() > 0 ->
           join(append, done, timeoutMillis);
-      // A probe has empty data, and a heartbeat has none.
-      case AppendEntriesRequest append when !append.hasData() ->
+      case AppendEntriesRequest append when isHeartbeat(append) ->
           sender.send(peer, request, timed(done), timeoutMillis);
       default -> {
         flush();

@@ -36,12 +36,16 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The requests that a replica has sent and not yet heard back from. Any thread may send; everything
  * else, JRaft's callbacks included, runs on the raft loop.
  */
 public final class RaftCalls {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftCalls.class);
+
   /** An append has longer to be answered, by as much as its own bytes take on a link this slow. */
   private static final long SLOWEST_LINK_BYTES_PER_SECOND = 128 << 10;
 
@@ -65,6 +69,7 @@ public final class RaftCalls {
   private final LogMatching matching;
   private final RaftNode raft;
   private final AtomicLong nextId;
+  private final ReplicatorWatchdog watchdog;
   private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
 
@@ -89,6 +94,7 @@ public final class RaftCalls {
     this.context = context;
     this.latch = latch;
     this.nextId = new AtomicLong(firstId);
+    this.watchdog = new ReplicatorWatchdog(context.loop().nanoTime());
   }
 
   /** Every call carries one, so that an entry that is damaged on its way is not saved. */
@@ -110,7 +116,8 @@ public final class RaftCalls {
         .send(request, done, timeoutMillis);
   }
 
-  private void sendNow(String peer, Message request, InvokeCallback done, long timeoutMillis) {
+  private void sendNow(String peer, Message request, InvokeCallback answer, long timeoutMillis) {
+    InvokeCallback done = watched(request, answer);
     Pending call = describe(request);
     // A failing leader may still say who should follow it, which promises nothing.
     boolean silenced = latch.isBlown() && call.kind != Kind.TIMEOUT_NOW;
@@ -142,6 +149,35 @@ public final class RaftCalls {
     } else {
       transmit(call);
     }
+  }
+
+  /** Tells the watchdog of a replicator's request now, and of its end when that comes. */
+  private InvokeCallback watched(Message request, InvokeCallback done) {
+    return switch (request) {
+      case AppendEntriesRequest heartbeat when Appends.isHeartbeat(heartbeat) -> {
+        watchdog.heartbeatSent(heartbeat.getPeerId());
+        yield (response, failure) -> {
+          watchdog.heartbeatEnded(heartbeat.getPeerId());
+          done.complete(response, failure);
+        };
+      }
+      case AppendEntriesRequest append ->
+          watched(append.getPeerId(), append.getPrevLogIndex() + append.getEntriesCount(), done);
+      case InstallSnapshotRequest offer ->
+          watched(offer.getPeerId(), offer.getMeta().getLastIncludedIndex(), done);
+      default -> done;
+    };
+  }
+
+  private InvokeCallback watched(String peerId, long lastIndex, InvokeCallback done) {
+    watchdog.transferSent(peerId);
+    return (response, failure) -> {
+      boolean isAccepted =
+          (response instanceof AppendEntriesResponse appended && appended.getSuccess())
+              || (response instanceof InstallSnapshotResponse installed && installed.getSuccess());
+      watchdog.transferEnded(peerId, isAccepted ? lastIndex : 0);
+      done.complete(response, failure);
+    };
   }
 
   /** Makes the change, and then sends the appends that there is room for. */
@@ -229,6 +265,15 @@ public final class RaftCalls {
 
   public void expire(long nowNanos) {
     fail(call -> nowNanos - call.sinceNanos > call.timeoutNanos, "no reply in time");
+  }
+
+  /** See {@link ReplicatorWatchdog}. */
+  public void replaceStalledReplicators(long nowNanos) {
+    for (String peerId : watchdog.takeOverdue(raft.lastIndex(), nowNanos)) {
+      if (raft.replaceReplicator(peerId)) {
+        LOG.warn("Group {}: replication to {} stalled, and starts afresh", context.group(), peerId);
+      }
+    }
   }
 
   public void linkLost(String peer) {

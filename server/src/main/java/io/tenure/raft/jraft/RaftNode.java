@@ -16,11 +16,13 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotExecutorImpl;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.util.ThreadId;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.election.RestartGate.Position;
@@ -138,6 +140,10 @@ public final class RaftNode {
     return applying.getLastAppliedIndex();
   }
 
+  long lastIndex() {
+    return log.getLastLogIndex();
+  }
+
   /** 0 if the log does not hold that entry. */
   public long termAt(long index) {
     return log.getTerm(index);
@@ -242,6 +248,26 @@ public final class RaftNode {
     lock.lock();
     try {
       replicators().stopReplicator(peer(learner));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Starts replication to this peer afresh, as a new leader would. Returns false if this replica is
+   * not meant to send it anything.
+   */
+  boolean replaceReplicator(String peerId) {
+    PeerId peer = PeerId.parsePeer(peerId);
+    lock.lock();
+    try {
+      ThreadId replicator = leads() ? replicators().getReplicator(peer) : null;
+      if (replicator == null) {
+        return false;
+      }
+      ReplicatorOptions options = Internals.field(replicator.getData(), "options");
+      replicators().stopReplicator(peer);
+      return replicators().addReplicator(peer, options.getReplicatorType());
     } finally {
       lock.unlock();
     }

@@ -74,7 +74,7 @@ public final class CheckpointTransfers implements AutoCloseable {
       responder.sendResponse(
           InstallSnapshotResponse.newBuilder().setTerm(ownTerm).setSuccess(true).build());
     } else if (downloadOf(offer, responder.peer()).stage() == Stage.READY) {
-      install(offer, responder, download);
+      install(offer, responder);
     } else {
       responder.sendResponse(Responder.refusal("the checkpoint is being fetched"));
     }
@@ -184,7 +184,8 @@ public final class CheckpointTransfers implements AutoCloseable {
   }
 
   /** One at a time: JRaft mishandles a second offer that comes while it loads the first. */
-  private void install(InstallSnapshotRequest offer, Responder responder, CheckpointDownload from) {
+  private void install(InstallSnapshotRequest offer, Responder responder) {
+    CheckpointDownload from = download;
     installing.set(true);
     RpcRequestClosure reply =
         new RpcRequestClosure(responder) {
