@@ -13,6 +13,7 @@ import io.tenure.runtime.ApplicationDescription;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
+import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.wire.Address;
 import io.tenure.yjs.Yjs;
 import java.time.Duration;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +35,7 @@ final class HostRole {
 
   private final Application types;
   private final Map<String, ObjectType> builtInTypes;
+  private final HostLoops loops;
   private final List<Running> running = new ArrayList<>();
 
   HostRole(NodeOptions options, Wiring wiring, Application types, HeapMonitor heap) {
@@ -51,9 +52,10 @@ final class HostRole {
     Address address = Address.host(options.id);
     var buffers = HostBudgets.ofHeap();
     var rollCall = new RollCall(threads);
+    loops = new HostLoops("host", threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
-      var loop = new HostLoop("host-" + number);
+      HostLoop loop = loops.get(number);
       var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
       Host host =
           wiring.build(
@@ -100,19 +102,7 @@ final class HostRole {
    * the moment of the change, so that no call meant for the new version meets an old instance.
    */
   void deploy(Application next) {
-    var change = new Phaser(running.size() + 1);
-    for (Running it : running) {
-      it.loop()
-          .execute(
-              () -> {
-                change.arriveAndAwaitAdvance();
-                change.arriveAndAwaitAdvance();
-                it.host().releaseObjects();
-              });
-    }
-    change.arriveAndAwaitAdvance();
-    types.replaceWith(next);
-    change.arriveAndAwaitAdvance();
+    loops.whilePaused(() -> types.replaceWith(next), i -> running.get(i).host().releaseObjects());
     Application.forgetOldClasses();
   }
 

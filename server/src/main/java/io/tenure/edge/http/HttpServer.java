@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.loop.LoadSpreader;
 import io.tenure.net.Sockets;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ public final class HttpServer {
     List<Routes> routes =
         all.stream().map(loop -> new Routes(node, lanes.get(loop), loop, budgets)).toList();
     measure(routes.stream().map(each -> each.holdings).toList(), meters);
-    var spreader = new ConnectionSpreader(all.size());
+    var spreader = new LoadSpreader(all.size());
     if (all.size() > 1) {
       LoopUsage.watch(all, spreader::observe);
     }

@@ -5,27 +5,25 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
- * The host's one thread, which runs turns as well as the host's own tasks.
+ * One of a host's loops, which runs turns as well as the host's own tasks.
  *
  * <p>Nearly every turn takes microseconds, so it runs right here. When one does not come back, the
- * {@link Watchdog} leaves it the thread and the loop moves to a new one. Tasks therefore run one at
- * a time and each sees what the earlier ones did, but they must not rely on <em>which</em> thread
- * they are on. All threads are daemons.
+ * {@link Watchdog} leaves it the thread and the loop moves to a new one. Under a light load the
+ * loop also shares a {@link LoopThread} with the host's other loops. Tasks therefore run one at a
+ * time and each sees what the earlier ones did, but they must not rely on <em>which</em> thread
+ * they are on, and must never wait for another loop. All threads are daemons.
  *
  * <p>What a task throws is a bug in the host, and goes to the uncaught exception handler.
  */
 public final class HostLoop implements Loop, Turns, AutoCloseable {
   public static final Duration DEFAULT_TURN_LIMIT = Duration.ofSeconds(5);
-
-  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
 
   /**
    * Objects take turns by time, not by the call. One that got a single quick turn for each round of
@@ -42,9 +40,16 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   /** The turn on the loop's thread. Whoever takes it out of here carries the loop on. */
   private final AtomicReference<TurnExecution> inline = new AtomicReference<>();
 
-  private final AtomicBoolean parked = new AtomicBoolean();
-  private volatile TurnThread thread;
+  /** The thread that the loop has when the host is busy. */
+  final LoopThread home;
+
+  /** The thread that runs the loop now. Only that thread changes it, between two tasks. */
+  volatile LoopThread carrier;
+
   private volatile boolean closed;
+
+  /** Not null while the loop stands still. It completes with the task that is to run first. */
+  private CompletableFuture<Runnable> resumption;
 
   /** Set while a turn is being finished. One that it asks for then is its object's next. */
   private Thread finisher;
@@ -61,7 +66,9 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
     watchdog = new Watchdog(name + "-watchdog", turnLimit, new Watched());
     lanes = new SideLanes(this, new SideThreads(name + "-side", watchdog, this::endedAside)::run);
     watchdog.start();
-    startThread(() -> {});
+    home = new LoopThread(name);
+    carrier = home;
+    home.start(this);
   }
 
   @Override
@@ -114,43 +121,55 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   public void close() {
     closed = true;
     watchdog.close();
-    TurnThread last = thread;
-    LockSupport.unpark(last);
-    if (!Thread.currentThread().equals(last)) {
-      try {
-        last.join(CLOSE_PATIENCE);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
+    home.close();
+  }
+
+  /**
+   * Has the loop stand still after the tasks that are waiting, without holding up its thread.
+   *
+   * @param next when it completes, the loop runs that task and then carries on
+   * @return completes once the loop stands still
+   */
+  CompletableFuture<Void> pauseUntil(CompletableFuture<Runnable> next) {
+    next.thenRun(this::wake);
+    return CompletableFuture.runAsync(() -> resumption = next, this);
+  }
+
+  /** Runs the timers that are due and one task, on the carrier. Returns whether there were any. */
+  boolean runSome(long nowNanos) {
+    if (resumption != null) {
+      return resume();
     }
-  }
-
-  private void startThread(Runnable first) {
-    var next = new TurnThread(name, () -> carryOn(first));
-    thread = next;
-    next.start();
-  }
-
-  private void carryOn(Runnable first) {
-    runTask(first);
-    while (!closed) {
-      long now = nanoTime();
-      for (Runnable due = timers.pollDue(now); due != null; due = timers.pollDue(now)) {
-        runTask(due);
-      }
-      Runnable task = tasks.poll();
-      if (task == null) {
-        park();
-      } else {
-        runTask(task);
-        if (TurnThread.current().hasLostLoop()) {
-          return;
-        }
-      }
+    boolean hasRun = false;
+    for (Runnable due = timers.pollDue(nowNanos); due != null; due = timers.pollDue(nowNanos)) {
+      runTask(due);
+      hasRun = true;
     }
+    Runnable task = tasks.poll();
+    if (task != null) {
+      runTask(task);
+    }
+    return hasRun || task != null;
   }
 
-  private static void runTask(Runnable task) {
+  private boolean resume() {
+    Runnable first = resumption.getNow(null);
+    if (first != null) {
+      resumption = null;
+      runTask(first);
+    }
+    return first != null;
+  }
+
+  /** How long the carrier may sleep, as far as this loop goes. */
+  long idleNanos(long nowNanos) {
+    if (resumption != null) {
+      return resumption.isDone() ? 0 : Long.MAX_VALUE;
+    }
+    return tasks.isEmpty() ? timers.nanosUntilNext(nowNanos) : 0;
+  }
+
+  static void runTask(Runnable task) {
     try {
       task.run();
     } catch (Throwable bug) {
@@ -159,20 +178,8 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
     }
   }
 
-  private void park() {
-    parked.set(true);
-    // Whoever adds work from here on sees the flag; what was added before is seen here.
-    if (tasks.isEmpty() && !closed) {
-      Thread.interrupted();
-      LockSupport.parkNanos(this, timers.nanosUntilNext(nanoTime()));
-    }
-    parked.set(false);
-  }
-
   private void wake() {
-    if (parked.get() && parked.compareAndSet(true, false)) {
-      LockSupport.unpark(thread);
-    }
+    carrier.wake();
   }
 
   private void runSlice(TurnExecution first) {
@@ -229,7 +236,7 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
         return false;
       }
       turn.thread().setName(name + "-side");
-      startThread(() -> lanes.adopt(turn, stalled));
+      carrier.moveToNewThread(() -> lanes.adopt(turn, stalled));
       return true;
     }
 

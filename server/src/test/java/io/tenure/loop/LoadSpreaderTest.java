@@ -1,4 +1,4 @@
-package io.tenure.edge.http;
+package io.tenure.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,23 +6,23 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ConnectionSpreaderTest {
+class LoadSpreaderTest {
   private static final int LOOPS = 4;
 
-  private final ConnectionSpreader spreader = new ConnectionSpreader(LOOPS);
+  private final LoadSpreader spreader = new LoadSpreader(LOOPS);
 
   @Test
-  void underALastingLightLoad_connectionsGatherOnOneLoop() {
-    observe(0.3, ConnectionSpreader.CALM_SAMPLES - 1);
+  void underALastingLightLoad_workGathersOnOneLoop() {
+    observe(0.3, LoadSpreader.CALM_SAMPLES - 1);
     assertThat(loopsInUse()).containsExactly(0, 1, 2, 3);
 
-    observe(0.3, LOOPS * ConnectionSpreader.CALM_SAMPLES);
+    observe(0.3, LOOPS * LoadSpreader.CALM_SAMPLES);
     assertThat(loopsInUse()).containsExactly(0);
   }
 
   @Test
   void whenTheOneLoopIsSaturated_oneSampleWidensIt() {
-    observe(0.3, LOOPS * ConnectionSpreader.CALM_SAMPLES);
+    observe(0.3, LOOPS * LoadSpreader.CALM_SAMPLES);
 
     observe(1, 1);
     assertThat(loopsInUse()).containsExactly(0, 1, 2);
@@ -33,9 +33,9 @@ class ConnectionSpreaderTest {
   @Test
   void underASteadyLoad_theWidthSettles() {
     for (int percent = 1; percent < 100 * LOOPS; percent++) {
-      observe(percent / 100.0, LOOPS * ConnectionSpreader.CALM_SAMPLES);
+      observe(percent / 100.0, LOOPS * LoadSpreader.CALM_SAMPLES);
       List<Integer> settled = loopsInUse();
-      for (int i = 0; i < 2 * ConnectionSpreader.CALM_SAMPLES; i++) {
+      for (int i = 0; i < 2 * LoadSpreader.CALM_SAMPLES; i++) {
         observe(percent / 100.0, 1);
         assertThat(loopsInUse()).isEqualTo(settled);
       }
