@@ -55,6 +55,21 @@ paths:
       responses:
         "101": {description: Upgraded.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/names:
+    post:
+      summary: Generate a name that nobody has used, and that needs no record in the directory
+      parameters:
+        - name: Tenure-Home
+          in: header
+          description: The region where its object will live; by default, the edge's own.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The name. Any text may be put in front of it.
+          content:
+            application/json:
+              schema: {type: object, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.json:
     get:
       summary: Describe the deployed types, with a path for each method

@@ -32,6 +32,14 @@ export class Tenure {
   object<Methods = AnyMethods, Event = any>(type: string, name: string): ObjectRef<Methods, Event> {
     return new ObjectRef(this.#caller, `/v1/objects/${segment(type)}/${segment(name)}`);
   }
+
+  /**
+   * Asks for a name that nobody has used or could guess. You may put any text in front of it. Its
+   * object lives in the region `home`, or else in the edge's, and its first write is quicker.
+   */
+  async newName(options: CallOptions = {}): Promise<string> {
+    return ((await this.#caller.write("/v1/names", {}, options)) as { name: string }).name;
+  }
 }
 
 /** One object. Calls that are not awaited one after another may be applied in any order. */

@@ -21,6 +21,13 @@ test("a call is retried under one key, and the next call gets another", async (t
   assert.notEqual(next.key, first.key);
 });
 
+test("a new name is asked for in a region", async (t) => {
+  const edge = await scriptedEdge(t, ok({ name: "~abc" }));
+
+  assert.equal(await new Tenure({ edges: edge.url }).newName({ home: "b" }), "~abc");
+  assert.equal(edge.requests[0].url, "/v1/names");
+});
+
 test("dead and frozen edges are passed over, and are not tried by the next call", async (t) => {
   const frozen = await scriptedEdge(t, silence);
   const healthy = await scriptedEdge(t, ok(1));

@@ -489,6 +489,13 @@ var Tenure = class {
   object(type, name) {
     return new ObjectRef(this.#caller, `/v1/objects/${segment(type)}/${segment(name)}`);
   }
+  /**
+   * Asks for a name that nobody has used or could guess. You may put any text in front of it. Its
+   * object lives in the region `home`, or else in the edge's, and its first write is quicker.
+   */
+  async newName(options = {}) {
+    return (await this.#caller.write("/v1/names", {}, options)).name;
+  }
 };
 var ObjectRef = class {
   #caller;

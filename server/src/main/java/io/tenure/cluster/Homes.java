@@ -9,7 +9,11 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
-/** Asks the directory which shard a name lives in. Each answer is a shard, or 0 for none. */
+/**
+ * Finds out which shard a name lives in. Each answer is a shard, or 0 for a name that is not in
+ * use. An ordinary name's directory partition knows that. A {@link GeneratedNames generated name}
+ * can live in one shard only, so that shard is asked, and nothing has to be recorded for a new one.
+ */
 public final class Homes {
   private record Lookup(String object, boolean creates) {}
 
@@ -38,6 +42,11 @@ public final class Homes {
 
   /** Gives the name a home in this shard, unless it has one. */
   public void create(String object, int shard, BooleanSupplier wanted, IntConsumer then) {
+    int generated = context.layout().generatedHome(object);
+    if (generated != 0) {
+      then.accept(generated);
+      return;
+    }
     share(
         new Lookup(object, true),
         Question.newBuilder().setCreateHome(shard),
@@ -79,8 +88,9 @@ public final class Homes {
 
   private void ask(
       String object, Question.Builder question, BooleanSupplier wanted, IntConsumer then) {
-    int partition = context.layout().partitionOf(object);
+    int generated = context.layout().generatedHome(object);
+    int group = generated != 0 ? generated : context.layout().partitionOf(object);
     groupClient.ask(
-        partition, question.setObject(object), wanted, answer -> then.accept(answer.getHome()));
+        group, question.setObject(object), wanted, answer -> then.accept(answer.getHome()));
   }
 }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 
 /** One version of the cluster map, indexed for the questions that roles ask of it. */
 public final class Layout {
@@ -32,6 +33,7 @@ public final class Layout {
 
   private final ClusterMap map;
   private final Timeouts timeouts;
+  private final GeneratedNames generatedNames;
   private final Map<String, NodeInfo> nodes = new HashMap<>();
   private final Map<Integer, Group> groups = new HashMap<>();
   private final Map<List<String>, Integer> distances = new HashMap<>();
@@ -43,6 +45,7 @@ public final class Layout {
   public Layout(ClusterMap map) {
     this.map = map;
     this.timeouts = Timeouts.of(map);
+    this.generatedNames = new GeneratedNames(map.getCluster());
     for (NodeInfo node : map.getNodesList()) {
       nodes.put(node.getId(), node);
       nodesByRegion.computeIfAbsent(node.getRegion(), _ -> new ArrayList<>()).add(node);
@@ -135,6 +138,22 @@ public final class Layout {
     long hash = Hashes.of(object);
     return Collections.max(shards, comparingLong(shard -> Hashes.mix(hash + shard.getId())))
         .getId();
+  }
+
+  /** A name that nobody has used, and whose home is in this region or the nearest with a shard. */
+  public String generateName(String region, RandomGenerator random) {
+    return generatedNames.generate(unique -> shardForNew(unique, region), random);
+  }
+
+  /** The shard that a {@link GeneratedNames generated name} lives in, or 0 for any other name. */
+  public int generatedHome(String object) {
+    return generatedNames.shardOf(object);
+  }
+
+  /** The shard that the name would live in if this region were the first to write to it. */
+  public int homeForNew(String object, String region) {
+    int generated = generatedHome(object);
+    return generated != 0 ? generated : shardForNew(object, region);
   }
 
   /** Whether the first groups have been placed, by the distances as they were known then. */

@@ -1,9 +1,11 @@
 package io.tenure.edge;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Homes;
+import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** The edge role on one thread. Call it only from its loop. */
 public final class Lane implements Receiver {
@@ -121,6 +124,19 @@ public final class Lane implements Receiver {
   /** How long a request may be left unread, for the sake of reading several at once. */
   public long patienceNanos() {
     return calls.patience.nanos();
+  }
+
+  /** Makes up a name whose object will live in this region, or in the edge's own if it is empty. */
+  public Result generateName(String home, RandomGenerator random) {
+    Layout layout = context.layout();
+    if (!layout.canServe()) {
+      return Result.refusal(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet");
+    } else if (!home.isEmpty() && !layout.regions().contains(home)) {
+      return Result.refusal(Code.BAD_REQUEST, "Tenure-Home must be one of " + layout.regions());
+    }
+    String name = layout.generateName(home.isEmpty() ? context.self().getRegion() : home, random);
+    return new Result(
+        Code.OK, ByteString.copyFromUtf8("{\"name\":\"" + name + "\"}"), "", 0, false);
   }
 
   public ObjectLister lister() {

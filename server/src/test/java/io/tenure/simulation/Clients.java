@@ -74,7 +74,7 @@ final class Clients {
     if (stopped) {
       return;
     }
-    String object = "tape/" + objects.size();
+    String object = "tape/" + objects.size() + (world.chance(0.3) ? cluster.generateName() : "");
     objects.add(object);
     for (int count = 0; count < 4; count++) {
       SimNode edge = cluster.edges.get(count % cluster.edges.size());

@@ -63,6 +63,15 @@ class GuessTest {
   }
 
   @Test
+  void nameIsGenerated_noHomeIsCreatedAndAnotherEdgeFindsIt() {
+    String object = "tape/" + cluster.layout.generateName("a", world.random);
+
+    assertThat(write(object, "c")).containsExactly("lookup", "trial", "call");
+    cluster.splitEdgesInto(1);
+    assertThat(write(object, "")).containsExactly("guess");
+  }
+
+  @Test
   void objectLivesInAnotherRegion_theHostSaysWhere() {
     create("c", 0, 1);
 
@@ -101,10 +110,14 @@ class GuessTest {
   }
 
   private List<String> write(int name, String home) {
+    return write("tape/" + name, home);
+  }
+
+  private List<String> write(String object, String home) {
     trips.clear();
     List<Result> results = new ArrayList<>();
     var arguments = ByteString.copyFromUtf8("{\"mark\":1,\"padBytes\":0,\"refuse\":false}");
-    var invocation = new Invocation("tape/" + name, "append", arguments, false, "", home, false);
+    var invocation = new Invocation(object, "append", arguments, false, "", home, false);
     cluster.laneOf(edge).call(new Client(), invocation, results::add);
     while (results.isEmpty()) {
       world.runFor(10);

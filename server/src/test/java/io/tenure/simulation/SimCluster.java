@@ -220,6 +220,16 @@ final class SimCluster {
         .forEach(home -> homes.putIfAbsent(home.getObject(), home.getShard()));
   }
 
+  String generateName() {
+    return layout.generateName(world.pick(List.copyOf(layout.regions())), world.random);
+  }
+
+  /** Null if the name has none yet. */
+  private Integer homeOf(String object) {
+    int generated = layout.generatedHome(object);
+    return generated != 0 ? Integer.valueOf(generated) : homes.get(object);
+  }
+
   /** Whether a shard that did not become the name's home has granted a lease on it. */
   boolean wasClaimedInVain(String object) {
     return oracles.values().stream().filter(oracle -> oracle.hasGranted(object)).count() > 1;
@@ -227,7 +237,7 @@ final class SimCluster {
 
   /** The edge tells the host to claim an object, if the object has a home by now. */
   void claimAhead(String object, SimNode edge, SimNode host) {
-    Integer home = homes.get(object);
+    Integer home = homeOf(object);
     if (home != null) {
       ClaimAhead claim = ClaimAhead.newBuilder().setShard(home).setObject(object).build();
       network.outbox(Address.edgeLane(edge.id(), 0)).send(Address.host(host.id()), claim);
@@ -236,7 +246,7 @@ final class SimCluster {
 
   /** Only a lease in the name's home counts, and so none before it has one. */
   private void turnStarts(SimNode host, String object) {
-    Integer home = homes.get(object);
+    Integer home = homeOf(object);
     if (home == null
         || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {
       throw new AssertionError(

@@ -54,6 +54,20 @@ public final class TenureClient implements AutoCloseable {
     return new RemoteObject(caller, path, new CallOptions(timeout, null, null, false), heartbeat);
   }
 
+  /**
+   * Asks for a name that nobody has used or could guess. You may put any text in front of it. Its
+   * object lives in the edge's region, and its first write is quicker.
+   */
+  public String newName() {
+    return newName(null);
+  }
+
+  /** As {@link #newName()}, for an object that is to live in this region. */
+  public String newName(String home) {
+    String answer = caller.write("/v1/names", "{}", new CallOptions(timeout, null, home, false));
+    return Encoding.JSON.readTree(answer).get("name").asString();
+  }
+
   /** Ends all subscriptions. Calls that are under way fail with the code {@code aborted}. */
   @Override
   public void close() {

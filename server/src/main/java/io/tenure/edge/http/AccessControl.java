@@ -63,6 +63,15 @@ public final class AccessControl {
     return caller;
   }
 
+  /** For a request that touches no object, so that any valid token will do. */
+  void admitAnyClient(HttpRequest request, Channel channel) throws Refusal {
+    CallerInfo.Builder caller = CallerInfo.newBuilder();
+    if (tokens != null) {
+      caller.setSubject(verify(bearerIn(request)).subject());
+    }
+    takeFromRate(caller.build(), channel);
+  }
+
   /** The session counts among its caller's sockets until it is ended. */
   SocketSession admitSocket(HttpRequest request, String query, String object, Channel channel)
       throws Refusal {

@@ -21,6 +21,7 @@ import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.wire.CallerInfo;
 import io.tenure.yjs.Yjs;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 /** Says what each path means, for the connections of one event loop. */
 final class Routes {
   private static final String OBJECTS = "/v1/objects/";
+  private static final String NAMES = "/v1/names";
   private static final String YJS = "/yjs/";
   private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
@@ -40,6 +42,8 @@ final class Routes {
   /** A read of the type that every host has built in for this purpose. */
   private static final Invocation DESCRIBE_APPLICATION =
       new Invocation(".application/any", "openapi", ByteString.EMPTY, true, "", "", false);
+
+  private static final SecureRandom UNGUESSABLE = new SecureRandom();
 
   final EventLoop loop;
   final Holdings holdings;
@@ -78,6 +82,12 @@ final class Routes {
     if (path.startsWith(YJS)) {
       // The client puts a room's name into the path as it is, slashes included.
       serveObject(request, new String[] {Yjs.TYPE, path.substring(YJS.length())}, query, client);
+      return;
+    }
+    if (path.equals(NAMES)) {
+      access.admitAnyClient(request, client.context().channel());
+      allow(request, POST);
+      client.answer(edge().generateName(request.headers().get(HOME, ""), UNGUESSABLE));
       return;
     }
     access.admitOther(request, path);

@@ -47,6 +47,10 @@ final class Guesses {
 
   /** A name that had no hint turns out to have this home. */
   void score(String object, int home, boolean wasGuessed) {
+    if (context.layout().generatedHome(object) != 0) {
+      // It was no guess, and says nothing about other names.
+      return;
+    }
     boolean isRight = home == likelyHome(object);
     shareRight += ((isRight ? 1 : 0) - shareRight) / REMEMBERED;
     if (wasGuessed && !isRight) {
@@ -55,6 +59,6 @@ final class Guesses {
   }
 
   private int likelyHome(String object) {
-    return context.layout().shardForNew(object, context.self().getRegion());
+    return context.layout().homeForNew(object, context.self().getRegion());
   }
 }

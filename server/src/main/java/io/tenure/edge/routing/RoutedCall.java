@@ -229,7 +229,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private void create() {
     String region =
         invocation.home().isEmpty() ? router.context.self().getRegion() : invocation.home();
-    int proposed = router.context.layout().shardForNew(object(), region);
+    int proposed = router.context.layout().homeForNew(object(), region);
     router.homes.create(object(), proposed, () -> !isFinished(), this::settle);
     ClaimAhead claim = ClaimAhead.newBuilder().setShard(proposed).setObject(object()).build();
     router

@@ -214,4 +214,9 @@ final class Ledger {
         .setState(StateRows.inLease(lease))
         .build();
   }
+
+  /** Says on another thread whether the name has ever had a lease here. It may also never say. */
+  void findAside(String object, Consumer<Boolean> then) {
+    leases.readAside(List.of(object), found -> then.accept(found.getFirst().getEpoch() > 0));
+  }
 }

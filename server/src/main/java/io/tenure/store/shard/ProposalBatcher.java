@@ -8,6 +8,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.Command;
 import io.tenure.wire.ShardEntry;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -24,14 +25,18 @@ final class ProposalBatcher {
   private static final Duration WAIT_FOR_OTHER_HOSTS = Duration.ofNanos(1_200_000);
 
   private static final int ENTRY_BYTES = 1 << 20;
+  private static final int MOST_BARRIERS = 100_000;
 
   private record Logged(String host, long batch, long entry) {}
+
+  private record Barrier(long entry, Runnable then) {}
 
   private final Log log;
   private final Leadership leadership;
   private final Pacer pacer;
   private final ShardEntry.Builder next = ShardEntry.newBuilder().setNumber(1);
   private final Map<Long, Logged> latestByTenancy = new HashMap<>();
+  private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private int nextBytes;
 
   ProposalBatcher(Log log, Loop loop, Leadership leadership) {
@@ -65,6 +70,18 @@ final class ProposalBatcher {
     }
   }
 
+  /**
+   * Runs the task once an entry that is proposed after this call has been applied, which proves
+   * that this replica still led. The task is dropped if leadership ends first, or if too many wait.
+   */
+  void afterNextEntry(Runnable task) {
+    if (barriers.size() == MOST_BARRIERS) {
+      barriers.remove();
+    }
+    barriers.add(new Barrier(next.getNumber(), task));
+    pacer.request();
+  }
+
   private Duration waitForOthers() {
     if (latestByTenancy.size() <= 1) {
       return Duration.ZERO;
@@ -79,6 +96,9 @@ final class ProposalBatcher {
   void applied(ShardEntry entry) {
     if (entry.getTerm() == leadership.term()) {
       latestByTenancy.values().removeIf(logged -> logged.entry() <= entry.getNumber());
+      while (!barriers.isEmpty() && barriers.element().entry() <= entry.getNumber()) {
+        barriers.remove().then().run();
+      }
     }
   }
 
@@ -89,6 +109,7 @@ final class ProposalBatcher {
 
   void leaderChanged() {
     latestByTenancy.clear();
+    barriers.clear();
   }
 
   private void propose() {

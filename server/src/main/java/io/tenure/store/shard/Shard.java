@@ -149,9 +149,13 @@ public final class Shard implements Machine {
     if (question.hasRoster()) {
       rosterWatchers.add(asker);
     }
-    // Events never change, so any replica that has them may hand them out.
-    if (!leadership.leads() && !question.hasReadEvents()) {
+    if (question.hasFindHome()) {
+      sayWhetherInUse(asker, question);
+    } else if (!leadership.leads() && !question.hasReadEvents()) {
+      // Events never change, so any replica that has them may hand them out.
       leadership.decline(asker, question);
+    } else if (question.hasConfirmHome()) {
+      batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
     } else if (question.hasOpenTenancy()) {
       batcher.add(
           Command.newBuilder()
@@ -163,6 +167,15 @@ public final class Shard implements Machine {
     } else if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
       leadership.decline(asker, question);
     }
+  }
+
+  /** For a generated name, a shard answers what the directory would for another. */
+  private void sayWhetherInUse(Address asker, Question question) {
+    ledger.findAside(
+        question.getObject(),
+        isInUse ->
+            leadership.answer(
+                asker, question.getId(), Answer.newBuilder().setHome(isInUse ? parts.group() : 0)));
   }
 
   /** Any thread may call this. An asker that is declined for want of room asks again soon. */

@@ -101,6 +101,23 @@ class ShardTest {
   }
 
   @Test
+  void askedToConfirmThatANameIsUnused_itWaitsForItsLogAndSoSeesAClaimThatWasOnItsWay() {
+    long tenancy = open();
+    Question.Builder confirm =
+        Question.newBuilder().setConfirmHome(Question.Plain.getDefaultInstance());
+    assertThat(ask(confirm).getHome()).isZero();
+
+    shard.receive(Address.host("host"), batch(tenancy, 1, claim()));
+    sent.clear();
+    shard.receive(Address.edgeLane("edge", 0), confirm.build());
+    loop.runFor(100);
+    assertThat(sent).noneMatch(Answer.class::isInstance);
+    pass(10);
+
+    assertThat(sent).contains(Answer.newBuilder().setHome(1).build());
+  }
+
+  @Test
   void anotherHostUsesATenancy_canNeitherCommitUnderItNorEndIt() {
     long tenancy = open();
     send(tenancy, 1, claim());

@@ -108,6 +108,16 @@ class SecureClientsTest extends OnSecureCluster {
     }
   }
 
+  @Test
+  void nameIsGenerated_onlyForAClientWithAValidToken() {
+    var builder = TenureClient.builder(List.of(edge)).tls(Credentials.at(edge).orElseThrow().tls());
+    try (TenureClient stranger = builder.token(() -> "forged").build();
+        TenureClient reader = builder.token(() -> briefToken("read:chat/x")).build()) {
+      assertThatThrownBy(stranger::newName).hasMessageContaining("unauthenticated");
+      assertThat(reader.newName()).startsWith("~");
+    }
+  }
+
   private static String briefToken(String scope) {
     try {
       return TokensTest.signed(Tokens.claims("ada", scope, 4));
