@@ -150,8 +150,11 @@ final class BenchCommand implements Callable<Integer> {
       throws IOException {
     Plan plan = plan(settings, cluster, sharing.part());
     int sockets = plan.seating().seats().size();
+    int crowd = plan.workload().traffic().crowds().sockets();
     int count =
-        processes == null ? Processes.neededFor(sockets + plan.allConnections()) : processes;
+        processes == null
+            ? Processes.neededFor(sockets + crowd + plan.allConnections())
+            : processes;
     log(
         "seed %d; %s, %d objects, %d sockets, %.0f deliveries/s, from %d processes"
             .formatted(

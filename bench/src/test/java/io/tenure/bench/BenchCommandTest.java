@@ -109,6 +109,23 @@ class BenchCommandTest {
   }
 
   @Test
+  void crowd_joinsARoomThatIsBeingWrittenToAndGetsItsEvents() {
+    String[] crowd = {
+      "--set=sockets=0",
+      "--set=crowd.sockets=20",
+      "--set=crowd.rate=300",
+      "--set=crowd.period=1s",
+      "--set=crowd.ramp=100ms",
+      "--set=crowd.stay=900ms"
+    };
+    assertThat(run(Flaw.NONE, crowd)).as("%s", out).isZero();
+
+    assertThat(report().tally().get(Count.CROWD_JOINS)).isPositive();
+    assertThat(report().tally().absolute(Kind.DELIVERY).count()).isPositive();
+    assertThat(report().tally().get(Count.SOCKETS_LOST)).isZero();
+  }
+
+  @Test
   void closedLoop_hasOneCallUnderWayForEachClient() {
     assertThat(run(Flaw.NONE, "--set=clients=3")).as("%s", out).isZero();
 

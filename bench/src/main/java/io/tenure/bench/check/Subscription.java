@@ -6,6 +6,7 @@ public final class Subscription {
 
   private final Ledger ledger;
   private final boolean hasEvents;
+  private boolean mayStartLater;
   private int lastSeq;
   private int lastCallId;
   private int lastCallSeq;
@@ -15,6 +16,13 @@ public final class Subscription {
     this.ledger = ledger;
     this.hasEvents = hasEvents;
     this.lastSeq = latestEventSeq();
+  }
+
+  /** For a socket that joins while others write, and so may be greeted at any later event. */
+  public static Subscription joining(Ledger ledger) {
+    Subscription subscription = new Subscription(ledger, true);
+    subscription.mayStartLater = true;
+    return subscription;
   }
 
   public int lastSeq() {
@@ -31,6 +39,11 @@ public final class Subscription {
   }
 
   public void hello(int seq) {
+    if (mayStartLater) {
+      mayStartLater = false;
+      ledger.read(seq, lastSeq);
+      lastSeq = seq;
+    }
     if (seq != lastSeq) {
       throw new WrongAnswer("a hello at seq %d, not %d".formatted(seq, lastSeq));
     }

@@ -39,7 +39,7 @@ public record Books(Origin origin, String layout, Usage usage, int[] seqs, long[
 
   private static String layoutOf(Plan plan) {
     Workload workload = plan.workload();
-    return "%s, %s, %s, %s remote, clients in %s of %d regions"
+    return "%s, %s, %s, %s remote, clients in %s of %d regions, dealt in rounds"
         .formatted(
             workload.census(),
             workload.mix(),

@@ -101,6 +101,7 @@ public final class Run implements AutoCloseable {
 
   private CompletableFuture<Void> begin(Lane lane, long startNanos, double rate) {
     lane.recorder().startAt(startNanos);
+    new CrowdVisits(lane, startNanos).schedule();
     return plan.workload().clients() > 0
         ? ClosedLoop.start(lane, startNanos)
         : Pacer.start(lane, startNanos, rate);

@@ -33,6 +33,7 @@ final class Socket {
   private Channel channel;
   private Runnable onFirstHello;
   private boolean greeted;
+  private boolean left;
 
   /** The calls that wait while it reconnects at once, or null. */
   private List<Call> held;
@@ -53,7 +54,24 @@ final class Socket {
     connect("");
   }
 
+  /** Like {@link #open}, for a room that is being written to. */
+  void join(Runnable onFirstHello) {
+    this.onFirstHello = onFirstHello;
+    subscription = Subscription.joining(ledger);
+    connect("");
+  }
+
+  /** Closes it for good, and returns whether it was ever greeted. */
+  boolean leave() {
+    left = true;
+    channel.close();
+    return onFirstHello == null;
+  }
+
   private void connect(String query) {
+    if (left) {
+      return;
+    }
     Plan plan = lane.plan();
     pool = lane.pools().anyInService(seat.region());
     edge = pool.edge();
@@ -121,7 +139,7 @@ final class Socket {
   }
 
   private void closed() {
-    if (lane.loop().isShuttingDown()) {
+    if (left || lane.loop().isShuttingDown()) {
       return;
     }
     if (greeted) {

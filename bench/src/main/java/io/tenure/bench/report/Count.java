@@ -22,7 +22,10 @@ public enum Count {
   /** Dormant objects that answered from their old epoch, and so were not cold. */
   NOT_DORMANT("notDormant"),
   SOCKETS("sockets"),
-  SOCKETS_LOST("socketsLost");
+  SOCKETS_LOST("socketsLost"),
+  /** Sockets of a crowd that were greeted, and those that left before they were. */
+  CROWD_JOINS("crowdJoins"),
+  CROWD_UNGREETED("crowdUngreeted");
 
   final String key;
 

@@ -1,5 +1,6 @@
 package io.tenure.bench.report;
 
+import io.tenure.bench.workload.Settings;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -101,6 +102,13 @@ public record Report(
     return perSecond(tally.get(Count.ANSWERED_IN_TIME));
   }
 
+  /** The ten measured seconds in a row in which warm writes had the highest p99. */
+  public Timeline.Window worstTenSeconds() {
+    double warmUpSeconds = new Settings(subject.settings()).duration("warm-up").toMillis() / 1e3;
+    int end = (int) Math.ceil(warmUpSeconds + subject.measuredSeconds());
+    return tally.timeline().worst((int) Math.ceil(warmUpSeconds), end, 10);
+  }
+
   /** By node. Generators on one machine all see the same servers, which must count once. */
   public Map<String, Double> serverCores() {
     Map<String, Double> cores = new TreeMap<>();
@@ -130,6 +138,7 @@ public record Report(
       json.put("serverMicrosPerRequest", serverMicrosPerRequest());
     }
     json.put("generatorCores", generatorCores());
+    json.set("worstTenSeconds", MAPPER.valueToTree(worstTenSeconds()));
     json.set("subject", MAPPER.valueToTree(subject));
     json.set("generators", MAPPER.valueToTree(generators));
     json.set("figures", MAPPER.valueToTree(figures));

@@ -80,6 +80,13 @@ public final class Table {
                 tally.get(Count.SOCKETS),
                 tally.get(Count.SOCKETS_LOST),
                 decimal(report.perSecond(tally.absolute(Kind.DELIVERY).count()), 0)));
+    if (tally.get(Count.CROWD_JOINS) > 0) {
+      line("crowds     %d further sockets came and went".formatted(tally.get(Count.CROWD_JOINS)));
+    }
+    Timeline.Window worst = report.worstTenSeconds();
+    line(
+        "worst      the ten seconds from %d s after the warm-up began; the generator was late by %s ms at most"
+            .formatted(worst.firstSecond(), decimal(worst.lateMillis(), 1)));
     line(
         "epochs     %d changes on active objects, by release or by failover"
             .formatted(tally.get(Count.EPOCH_CHANGES)));
@@ -137,6 +144,7 @@ public final class Table {
     }
     warn(Count.UNSENT, "requests were not sent, since their generator began late");
     warn(Count.QUEUED, "requests waited for a free connection (the setting 'connections')");
+    warn(Count.CROWD_UNGREETED, "sockets of a crowd left without ever having been greeted");
     warn(Count.NOT_DORMANT, "dormant objects had not been released, and count as warm");
     // After a kill, clients and objects may be nearer to each other than the workload put them.
     if (tally.aftermaths().isEmpty()) {
@@ -158,6 +166,9 @@ public final class Table {
     if (!report.serverCores().isEmpty()) {
       line("server cores: " + decimal(report.totalServerCores(), 2));
       line("server CPU per request: " + decimal(report.serverMicrosPerRequest(), 1) + " us");
+    }
+    if (tally.excess(Kind.WARM_WRITE).count() > 0) {
+      line("worst ten seconds' p99: " + decimal(report.worstTenSeconds().p99Millis(), 1) + " ms");
     }
     for (Kind kind : new Kind[] {Kind.DELIVERY, Kind.COLD_WRITE, Kind.WARM_WRITE}) {
       if (tally.excess(kind).count() > 0) {

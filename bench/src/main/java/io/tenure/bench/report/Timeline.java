@@ -19,6 +19,9 @@ public final class Timeline {
     }
   }
 
+  /** The warm writes' p99 above the floor in some seconds, and the generator's worst lateness. */
+  public record Window(int firstSecond, double p99Millis, double lateMillis) {}
+
   private final List<Second> seconds = new ArrayList<>();
 
   /** Each second keeps the generator's worst lateness, so that a spike can be laid at its door. */
@@ -56,6 +59,29 @@ public final class Timeline {
 
   public Waits warmWrites(int second) {
     return second(second).warmWrites;
+  }
+
+  /**
+   * Of all windows of this length from one second up to another, the one with the highest p99. If
+   * those seconds are fewer, the window is all of them.
+   */
+  Window worst(int from, int to, int length) {
+    Window worst = window(from, Math.min(from + length, to));
+    for (int first = from + 1; first + length <= to; first++) {
+      Window window = window(first, first + length);
+      worst = window.p99Millis > worst.p99Millis ? window : worst;
+    }
+    return worst;
+  }
+
+  private Window window(int from, int to) {
+    Waits waits = new Waits(2);
+    double lateMillis = 0;
+    for (int index = from; index < to; index++) {
+      waits.add(second(index).warmWrites);
+      lateMillis = Math.max(lateMillis, second(index).lateMillis);
+    }
+    return new Window(from, waits.percentileMillis(99), lateMillis);
   }
 
   private Second at(long elapsedNanos) {

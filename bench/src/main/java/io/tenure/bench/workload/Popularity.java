@@ -1,5 +1,7 @@
 package io.tenure.bench.workload;
 
+import java.time.Duration;
+
 /**
  * Ranks, each asked for in proportion to {@code (rank + offset) ^ -exponent}.
  *
@@ -7,16 +9,22 @@ package io.tenure.bench.workload;
  * which has an inverse in closed form, so a draw needs no table of millions of weights.
  */
 public final class Popularity {
+  // Steps of this share of a circle never come back near to where an earlier one landed.
+  private static final double SHIFT_SHARE = (3 - Math.sqrt(5)) / 2;
+
   private final int ranks;
   private final double driftPerMinute;
+  private final long shiftEveryNanos;
   private final double power;
   private final double origin;
   private final double areaBefore;
   private final double area;
 
-  Popularity(int ranks, double exponent, double offset, double driftPerMinute) {
+  Popularity(
+      int ranks, double exponent, double offset, double driftPerMinute, Duration shiftEvery) {
     this.ranks = ranks;
     this.driftPerMinute = driftPerMinute;
+    this.shiftEveryNanos = shiftEvery.isZero() ? Long.MAX_VALUE : shiftEvery.toNanos();
     this.power = exponent == 1 ? 1e-6 : 1 - exponent;
     this.origin = Math.max(1, offset) - 0.5;
     this.areaBefore = Math.pow(origin, power);
@@ -37,7 +45,8 @@ public final class Popularity {
   /** The object that holds a rank, as objects circle through the band from start to end. */
   int objectAt(int rank, int bandStart, int bandEnd, long elapsedNanos) {
     int size = bandEnd - bandStart;
-    long steps = (long) (elapsedNanos / 60e9 * driftPerMinute * size);
+    long shifts = elapsedNanos / shiftEveryNanos;
+    long steps = (long) ((elapsedNanos / 60e9 * driftPerMinute + shifts * SHIFT_SHARE) * size);
     return bandStart + (int) ((rank - bandStart + steps) % size);
   }
 }

@@ -43,11 +43,11 @@ public final class Population {
 
   public int home(int object) {
     if (clientRegions.length > 1) {
-      return clientRegions[object % clientRegions.length];
+      return clientRegions[deal(object, clientRegions.length)];
     }
     // Clients that are all in one place can only be remote from objects that live elsewhere.
     return regions > 1 && isRemote(evenDraw(object))
-        ? (clientRegions[0] + 1 + object % (regions - 1)) % regions
+        ? (clientRegions[0] + 1 + deal(object, regions - 1)) % regions
         : clientRegions[0];
   }
 
@@ -55,7 +55,7 @@ public final class Population {
   public int client(int object, double draw) {
     int others = clientRegions.length - 1;
     int step = isRemote(draw) ? 1 + (int) (draw / workload.shares().remote() * others) : 0;
-    return clientRegions[(object + step) % clientRegions.length];
+    return clientRegions[(deal(object, clientRegions.length) + step) % clientRegions.length];
   }
 
   /** How many writes set-up gives the object. */
@@ -71,6 +71,21 @@ public final class Population {
       case CHAT -> workload.content().historyLimit();
       case BOARD -> workload.content().boardShapes();
     };
+  }
+
+  /**
+   * Deals objects to so many places in rounds, each of which begins at a random place. A plain
+   * remainder would give all of a region's objects to the same few lanes, since lanes take every
+   * so-manieth socket and probe.
+   */
+  private static int deal(int object, int places) {
+    return Math.floorMod(object + scramble(object / places), places);
+  }
+
+  /** A hash that leaves 0 as it is, so that the first objects live in the first regions. */
+  private static long scramble(long number) {
+    long bits = number * 0x9e3779b97f4a7c15L;
+    return (bits ^ (bits >>> 32)) * 0x9e3779b97f4a7c15L >>> 32;
   }
 
   static double evenDraw(int number) {

@@ -53,7 +53,19 @@ public final class Schedule {
   }
 
   public Request next() {
-    dueNanos += random.nextExponential() * 1e9 / rate;
+    Traffic traffic = workload.traffic();
+    // Dropping some of a Poisson stream's arrivals at random leaves a slower Poisson stream.
+    double rateShare;
+    do {
+      dueNanos += random.nextExponential() * 1e9 / rate;
+      rateShare = traffic.rateShareAt((long) dueNanos);
+    } while (rateShare < 1 && random.nextDouble() >= rateShare);
+    int crowd = traffic.crowdAt((long) dueNanos);
+    if (crowd != Traffic.NO_CROWD
+        && dueNanos < workload.times().total().toNanos()
+        && random.nextDouble() * rate * rateShare < traffic.crowds().rate()) {
+      return request(seating.roomOfCrowd(crowd), Target.ACTIVE, Request.OVER_HTTP);
+    }
     Workload.Census census = workload.census();
     double draw = random.nextDouble();
     if (draw < workload.shares().dormant()) {

@@ -25,6 +25,7 @@ public final class Seating {
   private final int[] firstSeat;
   private final int[] bandEnds;
   private final double deliveriesPerSecond;
+  private final int[] crowdRooms;
 
   public Seating(Workload workload, Population population, RandomGenerator random) {
     this.workload = workload;
@@ -51,6 +52,32 @@ public final class Seating {
       }
       firstSeat[object + 1] = seats.size();
     }
+    crowdRooms = findCrowdRooms();
+  }
+
+  /** The least popular rooms, one for each crowd as long as there are enough. */
+  private int[] findCrowdRooms() {
+    int crowds = workload.traffic().crowdsWithin(workload.times().total());
+    int[] rooms =
+        IntStream.iterate(workload.census().active() - 1, room -> room >= 0, room -> room - 1)
+            .filter(room -> population.type(room).hasEvents())
+            .limit(crowds)
+            .toArray();
+    if (crowds > 0 && rooms.length == 0) {
+      throw new IllegalArgumentException(
+          "a crowd needs an active chat or board, and there is none");
+    }
+    return rooms;
+  }
+
+  int roomOfCrowd(int crowd) {
+    return crowdRooms[crowd % crowdRooms.length];
+  }
+
+  /** A socket that is not among {@link #seats}, since it comes and goes during the run. */
+  public Seat inCrowd(int crowd, int member) {
+    int room = roomOfCrowd(crowd);
+    return new Seat(room, population.client(room, Population.evenDraw(member)), true);
   }
 
   private void seat(int object, int count, boolean member) {

@@ -29,7 +29,8 @@ public record Settings(Map<String, String> values) {
           "objects.filled",
           "popularity.offset",
           "sockets",
-          "deliveries");
+          "deliveries",
+          "crowd.sockets");
 
   public Settings {
     values = Collections.unmodifiableMap(new TreeMap<>(values));

@@ -12,6 +12,7 @@ public record Workload(
     Mix mix,
     Shares shares,
     Popularity popularity,
+    Traffic traffic,
     Rooms rooms,
     Content content,
     boolean opaqueKeys,
@@ -66,6 +67,10 @@ public record Workload(
     if (settings.number("clients") > 0 && settings.share("share.dormant") > 0) {
       throw settings.bad("share.dormant", "0 in a closed loop, which might use them all up");
     }
+    if (settings.number("clients") > 0
+        && (settings.share("surge.quiet") < 1 || settings.number("crowd.sockets") > 0)) {
+      throw settings.bad("clients", "0 with surges or crowds, which follow the open loop's clock");
+    }
     Census census = census(settings);
     return new Workload(
         settings.number("rate"),
@@ -78,7 +83,9 @@ public record Workload(
             census.active(),
             settings.number("popularity.exponent"),
             settings.number("popularity.offset"),
-            settings.number("popularity.drift")),
+            settings.number("popularity.drift"),
+            settings.duration("popularity.shift")),
+        Traffic.of(settings),
         rooms(settings),
         content(settings),
         settings.oneOf("keys", "uuid7", "opaque").equals("opaque"),

@@ -45,6 +45,25 @@ class ReportTest {
   }
 
   @Test
+  void worstTenSeconds_areAnyTenInARowAfterTheWarmUp() {
+    Report brief = report("1/1", 1, 40);
+    Report.Subject minute = new Report.Subject("test", brief.subject().settings(), "", 60);
+    Report report = new Report(minute, brief.generators(), brief.tally(), brief.figures());
+    // Neither of the seconds 18 and 27 has enough slow writes to move a window's p99 by itself.
+    Map<Integer, Integer> slowWrites = Map.of(4, 100, 18, 6, 27, 6);
+    for (int second = 0; second < 65; second++) {
+      for (int write = 0; write < 100; write++) {
+        long millis = write < slowWrites.getOrDefault(second, 0) ? 200 : 10;
+        report.tally().timeline().warmWritesAt(second * MILLI * 1000).record(millis * MILLI);
+      }
+    }
+
+    assertThat(report.worstTenSeconds().firstSecond()).isEqualTo(18);
+    assertThat(report.worstTenSeconds().p99Millis()).isCloseTo(200, withinPercentage(1));
+    assertThat(Table.of(report)).contains("worst ten seconds' p99: 200.");
+  }
+
+  @Test
   void onePartWithAWrongAnswer_leavesTheWholeWithoutAScore() {
     Report wrong = report("2/2", 1, 40);
     wrong.tally().wrong("a stale read");
@@ -67,7 +86,10 @@ class ReportTest {
     tally.add(Count.ANSWERED_IN_TIME, writes);
     return new Report(
         new Report.Subject(
-            "test", Map.of("rate", "100", "clients", "0", "kill", ""), "30,80,150", 10),
+            "test",
+            Map.of("rate", "100", "clients", "0", "kill", "", "warm-up", "5s"),
+            "30,80,150",
+            10),
         List.of(new Report.Generator(part, 1, "test-", 0, 0.5, Map.of("a", 2.0))),
         tally,
         Map.of(Figure.TENANCIES_LOST, 2L));
