@@ -85,7 +85,7 @@ public final class Population {
   /** A hash that leaves 0 as it is, so that the first objects live in the first regions. */
   private static long scramble(long number) {
     long bits = number * 0x9e3779b97f4a7c15L;
-    return (bits ^ (bits >>> 32)) * 0x9e3779b97f4a7c15L >>> 32;
+    return ((bits ^ (bits >>> 32)) * 0x9e3779b97f4a7c15L) >>> 32;
   }
 
   static double evenDraw(int number) {
