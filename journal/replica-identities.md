@@ -75,6 +75,24 @@ a leader dies in mid-change while the other staying replica is behind.
 - *A round of empty logs is harmless once a replica has been let in.* A newcomer could lower its floor to nothing that way, and then stand with the map's members as its voters.
   We found this by reading, and `RestartGateTest` shows it.
 
+## A map that is forgotten
+
+The second rule above rests on a majority remembering a revision of the map. But a node's saved map is on the same disk as its log, and goes back with it. The gate restored the term
+and the log's floor after a restart, and nothing restored the revision. We suspected this from reading, and `MembershipTest` then showed it with one such restart:
+
+1. A move to d is called off. The leader a and the follower b confirm that revision, so the coordinator retires d. Neither c nor d hears of it.
+2. b restarts with the older map, and then a dies.
+3. b and c elect a leader. All three of b, c and d agree on the old map, so d becomes a voter. It will delete its replica as soon as it sees a newer map.
+
+`moves.pml` could not find this, since all its replicas read one map. In the schedules it needs three particular nodes to stay cut off from every newer map.
+
+We considered writing the confirmed revision into the group's log. That is the plainest argument, but it needs a new kind of entry and a place in every checkpoint.
+Instead the revision is now learned again in the way that the term is. Every answer to a probe carries the highest revision that its sender has had or heard of. The gate opens only
+after answers from every quorum that the replica could have been in, so by then it has heard of any revision that it helped to confirm. A leader that has heard of a newer map than its own changes no voters.
+
+That argument needs the confirming leader to have had the revision before the follower restarted. So an answer now counts toward a confirmation only if the probe
+already carried that revision. `revisions.pml` checks both rules, and finds the retired voter without either.
+
 ## Not covered
 
 The schedules' author showed that two stores which have given up a group, and are both restored from backups, can form the old group again with a stale third replica.

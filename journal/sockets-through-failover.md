@@ -27,6 +27,22 @@ nothing. Three things had to change to make it so:
   `unavailable` instead of being run again, since it might see that write. Holding each write back until earlier reads
   were answered would also have done, but would add up to a round trip to writes when nothing has failed.
 
+### When hosts run different jars
+
+The list above assumed that every host judges a call alike. During an upgrade they do not, and `MixedJarsTest` shows three ways in which a call applied after
+its successor. The old jar lacks the method, or cannot bind its arguments, or takes the method for a read. None of these left a record. If that answer was lost in a failover,
+the resend ran on the new jar. No test had seen this, because the simulation gives all hosts the same types.
+
+| Option | Price |
+|---|---|
+| End the subscription, as for overload | one client's malformed calls would interrupt every socket of the room |
+| Fail the open calls whenever the jar changes | every rolling upgrade would fail calls on busy sockets |
+| Record the refusal like any result | a 400 would use up a client's key, and the corrected call would get `key_reused` |
+| **Record it, but only for a resend that may have been overtaken** | a malformed call on a socket costs a commit, as a failed one does |
+
+The edge marks a resend if it has already sent a later write of that socket. Only such a resend is answered from a recorded refusal, and any other call replaces the record.
+For the third way, the edge remembers that some owner took the call for a read, and goes on treating it as one.
+
 ## Missed events
 
 They are durable and never change, so the edge reads them straight from the shard, and the owner's work does not

@@ -75,3 +75,19 @@ The counter lost its special case for digits, and pays about 0.08 µs for it.
 `GeneratedValuesTest` compiles random types with awkward values. It stores them, sends them out as results and events and back in as
 arguments, and reads them with a randomly changed type. On 0476bc1 all three fail within five seeds. `EarlyReleaseTest` reads state that
 0476bc1 itself wrote.
+
+## A map's `put` under an older jar
+
+At first only a cell refused to replace a value that it could not read. A map's `put` did not look, because looking may mean a round trip to storage, and we documented that.
+But a profile that an old jar saves with `put` loses the member that the new jar added, and no call fails. That is the loss that the cell's rule exists to prevent.
+`remove` and `clear` are different: every version of the code means by them that the value should be gone. They are unchanged.
+
+| Option | Price |
+|---|---|
+| Always read before a `put` | a write to a cold entry takes two round trips instead of one |
+| Note the jar that wrote the map | every deployment would look like a change of type |
+| Note every member and constant that any writer knew | an upgrade that only adds would stay free, but each map would carry a list that grows with its type |
+| **Note a fingerprint of the value type** | one row of eight bytes for each map. Once two types have written, every `put` reads, until the map is cleared |
+
+The row arrives with the activation, like the map's count. It is a row of its own because earlier builds tell a count by the length of the map's head.
+A fingerprint cannot describe a subclass, or a value in a member declared as `Object`. So a codec that has written one gives up its fingerprint, and its maps read before each `put`.

@@ -11,7 +11,10 @@ public interface DurableMap<V> extends Range<V>, Versioned<V, DurableMap<V>> {
   /** Whether the key has a value. */
   boolean containsKey(String key);
 
-  /** Gives the key this value, in place of any other. */
+  /**
+   * Gives the key this value, in place of any other. The call fails if another version of the code
+   * stored a value there that this one cannot read.
+   */
   void put(String key, V value);
 
   /** Removes the key, if it is there. */

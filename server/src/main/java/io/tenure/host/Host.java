@@ -169,7 +169,10 @@ public final class Host implements Receiver {
     String typeName = call.getObject().substring(0, Math.max(0, call.getObject().indexOf('/')));
     ObjectType type = types.apply(typeName).orElse(null);
     Reply.Builder mistake = mistakeIn(call, typeName, type);
-    if (mistake != null) {
+    // Another jar may have the method, so the refusal of a socket's call has to be recorded.
+    boolean needsRecord =
+        mistake != null && call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD;
+    if (mistake != null && !needsRecord) {
       admission.send(edge, call, mistake);
     } else if (!admission.admit(call)) {
       admission.send(
@@ -180,6 +183,7 @@ public final class Host implements Receiver {
       var request =
           new Request(
               edge, call, typeName, type, admission::finish, admission.deadlineOf(edge, call));
+      request.mistake = mistake;
       if (call.getShard() == 0) {
         trials.run(request);
       } else if (call.getGuessed()) {

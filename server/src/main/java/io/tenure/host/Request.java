@@ -48,6 +48,9 @@ public final class Request {
   /** Null unless this is a turn for an alarm. */
   public AlarmAttempt alarm;
 
+  /** If not null, this refusal is recorded under the key, and no code runs. */
+  public Reply.Builder mistake;
+
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
 

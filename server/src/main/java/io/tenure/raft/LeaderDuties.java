@@ -37,6 +37,9 @@ final class LeaderDuties {
   private long stuckSinceNanos;
   private long confirmedRevision;
 
+  /** A leader with an old map could undo a move, or add a newcomer that has been retired. */
+  private boolean isMapOutdated;
+
   /** What the voters are being changed to. Null if they are not. */
   private volatile List<ReplicaId> changingTo;
 
@@ -76,8 +79,13 @@ final class LeaderDuties {
     silence.replied(peer);
   }
 
-  /** Returns the nodes to probe. When all is as it should be, there are none. */
-  Set<String> tick(Placement placement, long nowNanos) {
+  /**
+   * Returns the nodes to probe. When all is as it should be, there are none.
+   *
+   * @param heardRevision the newest revision of the map that any peer has reported since this start
+   */
+  Set<String> tick(Placement placement, long heardRevision, long nowNanos) {
+    isMapOutdated = heardRevision > placement.revision();
     Standing own = engine.raft.standing(term, placement.wantedVoters());
     checkQuorum.tick(nowNanos);
     peers.tick(engine.raft.lastApplied(), nowNanos);
@@ -161,6 +169,7 @@ final class LeaderDuties {
           .firstFit(wanted.stream().filter(voters::contains).toList(), nowNanos)
           .ifPresent(heir -> handOver(heir, "it is leaving", nowNanos));
     } else if (!asMapped
+        && !isMapOutdated
         && TwoVoters.mayChange(voters, wanted)
         && peers.agreeTo(placement, voters, nowNanos)) {
       changeVoters(voters, wanted, nowNanos);
@@ -180,7 +189,7 @@ final class LeaderDuties {
     return TwoVoters.survivors(
             voters, silence.silentFor(shrinkAfterNanos), placement.wantedVoters())
         .filter(two -> peers.isSteadilyFit(peersAmong(two).getFirst(), nowNanos))
-        .filter(_ -> peers.hasNoMapNewerThan(placement.revision()));
+        .filter(_ -> !isMapOutdated);
   }
 
   private void changeVoters(List<ReplicaId> from, List<ReplicaId> to, long nowNanos) {

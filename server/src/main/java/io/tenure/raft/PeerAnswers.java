@@ -73,20 +73,24 @@ final class PeerAnswers {
   /**
    * Whether a majority of the voters, in this term, has had this revision of the map or a later
    * one. Every later leader will then hear of that revision before it changes the voters.
+   *
+   * <p>An answer counts only if this leader had the revision when it asked. A peer that restarts
+   * after such an answer, and loses its map, hears of the revision again from this leader.
    */
   boolean isKnownToMajority(long revision, List<ReplicaId> voters) {
-    return isMajority(voters, answer -> answer.getPlacementRevision() >= revision);
+    return isMajority(
+        voters,
+        answer -> Math.min(answer.getPlacementRevision(), answer.getProbeRevision()) >= revision);
   }
 
   /**
-   * Whether the voters may be changed to match the map. A majority of them must have answered, none
-   * with a newer map, or a leader with an old map could undo a move or revive one that was called
-   * off. Every newcomer must have been let in, and have the same map.
+   * Whether the voters may be changed to match the map. A majority of them must have answered, so
+   * that the leader has heard of any newer map that is confirmed. Every newcomer must have been let
+   * in, and have the same map.
    */
   boolean agreeTo(Placement placement, List<ReplicaId> voters, long nowNanos) {
     long revision = placement.revision();
     return isMajority(voters, _ -> true)
-        && hasNoMapNewerThan(revision)
         && placement.wantedVoters().stream()
             .filter(member -> !voters.contains(member))
             .allMatch(
@@ -95,10 +99,6 @@ final class PeerAnswers {
                         .map(Peer::answer)
                         .filter(it -> it.getAdmitted() && it.getPlacementRevision() == revision)
                         .isPresent());
-  }
-
-  boolean hasNoMapNewerThan(long revision) {
-    return peers.values().stream().allMatch(peer -> peer.answer.getPlacementRevision() <= revision);
   }
 
   private boolean isMajority(List<ReplicaId> voters, Predicate<Answer> counts) {

@@ -43,6 +43,12 @@ final class RunningReplica {
   /** A leader has said that the group had two voters at this index. Only status depends on it. */
   private long twoVotersAtIndex;
 
+  /**
+   * The highest revision of the map that a peer has reported. A restart may bring back an old map,
+   * so this is learned again from the same answers that open the gate, just as the term is.
+   */
+  private long heardRevision;
+
   RunningReplica(Engine engine, Supplier<Placement> placement, long nonce) {
     this.engine = engine;
     this.context = engine.context;
@@ -183,13 +189,16 @@ final class RunningReplica {
         LOG.info(
             "Group {}: {} leads term {}", context.group(), context.shared().node(), engine.term());
       }
-      probe(leadership.tick(placement.get(), now));
+      probe(leadership.tick(placement.get(), heardRevision, now));
     }
   }
 
   private void probe(Collection<String> peers) {
     for (String peer : peers) {
-      Probe.Builder probe = Probe.newBuilder().setNonce(gate.nonce());
+      Probe.Builder probe =
+          Probe.newBuilder()
+              .setNonce(gate.nonce())
+              .setPlacementRevision(placement.get().revision());
       if (engine.raft.leads() && !TwoVoters.pairIn(standing()).isEmpty()) {
         probe.setTwoVotersAtIndex(engine.raft.lastApplied());
       }
@@ -211,13 +220,18 @@ final class RunningReplica {
             .setAdmitted(voter != null)
             .setFitToLead(voter != null && voter.isFitToLead())
             .setAppliedIndex(engine.raft.lastApplied())
-            .setPlacementRevision(placement.get().revision());
+            .setPlacementRevision(placement.get().revision())
+            .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
+            .setProbeRevision(probe.getPlacementRevision());
     if (!engine.latch.isBlown()) {
       context.send(peer, RaftMessage.newBuilder().setAnswer(answer));
     }
   }
 
   private void heard(ReplicaId peer, Answer answer) {
+    heardRevision =
+        Math.max(
+            heardRevision, Math.max(answer.getNewestRevision(), answer.getPlacementRevision()));
     Position log = new Position(answer.getLastLogTerm(), answer.getLastLogIndex());
     updateGate();
     gate.heard(

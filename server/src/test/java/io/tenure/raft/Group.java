@@ -112,7 +112,15 @@ final class Group implements AutoCloseable {
         id, members, true, revision, learners, numbers, lastNumber, Timeouts.DEFAULT);
   }
 
+  Placement placement() {
+    return placement;
+  }
+
   void tell(String... names) {
+    tell(placement, names);
+  }
+
+  void tell(Placement placement, String... names) {
     Stream.of(names).forEach(node -> place(node, placement));
   }
 

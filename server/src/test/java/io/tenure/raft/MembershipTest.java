@@ -76,6 +76,30 @@ class MembershipTest extends GroupTestBase {
   }
 
   @Test
+  void onlyWitnessOfACalledOffMoveForgetsItsMap_theRetiredNewcomerIsNotAdded() {
+    group.write("a", 1);
+    group.remap("d", "b", "c");
+    Placement calledOff = group.placement();
+    group.remap("a", "b", "c");
+    group.tell("a", "b");
+    group.tell(calledOff, "c");
+    // On this report the coordinator retires d. Neither c nor d hears of that.
+    await().until(() -> group.status("a").revision() == 3);
+
+    group.stop("b");
+    group.start(calledOff, "b");
+    await().until(() -> group.status("b").admitted());
+    group.stop("a");
+    group.start(calledOff, "d");
+    group.awaitLeader("b", "c");
+
+    await()
+        .during(Duration.ofSeconds(4))
+        .failFast(() -> Stream.of("b", "c").anyMatch(it -> group.status(it).voters().contains("d")))
+        .until(() -> true);
+  }
+
+  @Test
   void newcomerAnswersButNeverCatchesUp_theMoveCanBeCalledOffAndAnotherMade() {
     // JRaft takes a newcomer that is within a thousand entries to have caught up.
     while (group.status("a").appliedIndex() < 1100) {

@@ -3,11 +3,13 @@ package io.tenure.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.TypeOf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,6 +72,48 @@ class ShapeChangeTest {
 
     public Map<String, Money> all() {
       return prices.all();
+    }
+  }
+
+  record Wallet(Object content) {}
+
+  public static final class InCents extends DurableObject {
+    private final DurableMap<Cents> prices = map("prices", Cents.class);
+
+    public void put(String id) {
+      prices.put(id, new Cents(1));
+    }
+
+    public void remove(String id) {
+      prices.remove(id);
+    }
+
+    public void clear() {
+      prices.clear();
+    }
+  }
+
+  public static final class WithCurrency extends DurableObject {
+    private final DurableMap<Money> prices = map("prices", Money.class);
+
+    public void put(String id) {
+      prices.put(id, new Money(2, "EUR"));
+    }
+
+    public Money get(String id) {
+      return prices.get(id);
+    }
+  }
+
+  public static final class Wallets extends DurableObject {
+    private final DurableMap<Wallet> wallets = map("wallets", Wallet.class);
+
+    public void putText(String id) {
+      wallets.put(id, new Wallet("text"));
+    }
+
+    public void putMoney(String id) {
+      wallets.put(id, new Wallet(new Money(2, "EUR")));
     }
   }
 
@@ -184,6 +228,71 @@ class ShapeChangeTest {
     run(Rescaled.class, "rewrite", "");
     assertThat(run(AsCell.class, "write", "")).contains("version 2 is stored");
     assertThat(run(Rescaled.class, "rewrite", "")).isEqualTo("5");
+  }
+
+  @Test
+  void olderCodePutsIntoAMapWithoutReading_theNewerValueIsNotDropped() {
+    run(InCents.class, "put", "{'id':'a'}");
+    assertThat(run(WithCurrency.class, "put", "{'id':'a'}")).isEqualTo("null");
+    assertThat(run(InCents.class, "put", "{'id':'b'}")).isEqualTo("null");
+
+    assertThat(run(InCents.class, "put", "{'id':'a'}")).contains("needs a migration", "currency");
+    assertThat(run(WithCurrency.class, "get", "{'id':'a'}")).contains("EUR");
+  }
+
+  @Test
+  void olderCodePutsOverAMigratedValue_itIsRefused() {
+    run(First.class, "put", "{'id':'a'}");
+    run(Second.class, "raise", "{'id':'a'}");
+    assertThat(run(First.class, "put", "{'id':'a'}")).contains("version 2 is stored");
+  }
+
+  @Test
+  void olderCodeRemovesANewerValue_itIsGoneAsAsked() {
+    run(WithCurrency.class, "put", "{'id':'a'}");
+    run(InCents.class, "remove", "{'id':'a'}");
+    assertThat(run(WithCurrency.class, "get", "{'id':'a'}")).isEqualTo("null");
+  }
+
+  @Test
+  void oneTypeHasWrittenAllOfAMap_aPutReadsNoEntry() {
+    run(InCents.class, "put", "{'id':'a'}");
+    assertThat(readsAnEntry(InCents.class, "put")).isFalse();
+    run(WithCurrency.class, "put", "{'id':'b'}");
+    assertThat(readsAnEntry(InCents.class, "put")).isTrue();
+    run(InCents.class, "clear", "");
+    run(InCents.class, "put", "{'id':'a'}");
+    assertThat(readsAnEntry(InCents.class, "put")).isFalse();
+  }
+
+  @Test
+  void valueHasAClassThatItsTypeDoesNotName_laterPutsReadWhatTheyReplace() {
+    run(Wallets.class, "putText", "{'id':'a'}");
+    assertThat(readsAnEntry(Wallets.class, "putText")).isFalse();
+    run(Wallets.class, "putMoney", "{'id':'a'}");
+    assertThat(readsAnEntry(Wallets.class, "putText")).isTrue();
+  }
+
+  /** Entries lie from 0x40 up. Only they may have to be fetched from storage. */
+  private boolean readsAnEntry(Class<?> version, String method) {
+    List<ByteString> read = new ArrayList<>();
+    var watched =
+        new MemoryState() {
+          @Override
+          public ByteString get(ByteString key) {
+            read.add(key);
+            return super.get(key);
+          }
+
+          @Override
+          MemoryState copy() {
+            return this;
+          }
+        };
+    watched.entries.putAll(state.entries);
+    state = watched;
+    assertThat(run(version, method, "{'id':'a'}")).isEqualTo("null");
+    return read.stream().anyMatch(key -> key.byteAt(0) >= 0x40);
   }
 
   @Test

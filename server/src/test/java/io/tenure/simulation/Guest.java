@@ -38,8 +38,12 @@ final class Guest implements Subscriber {
   }
 
   void call(String method, Map<String, ?> arguments, Consumer<Result> then) {
+    call(method, arguments, "", then);
+  }
+
+  void call(String method, Map<String, ?> arguments, String key, Consumer<Result> then) {
     seat.call(
-        method, ByteString.copyFrom(JsonMapping.VALUES.writeValueAsBytes(arguments)), "", then);
+        method, ByteString.copyFrom(JsonMapping.VALUES.writeValueAsBytes(arguments)), key, then);
   }
 
   @Override

@@ -99,6 +99,9 @@ final class SocketCalls {
 
     private Runnable onAnswer = () -> {};
 
+    /** Some owner took it for a read. Another owner's jar may differ about the method. */
+    private boolean wasTakenForARead;
+
     SocketCall(RoomMember seat, Invocation invocation, Consumer<Result> then) {
       super(invocation, router.calls);
       this.seat = seat;
@@ -109,7 +112,8 @@ final class SocketCalls {
     void resend() {
       giveUpAttempt();
       sharers = List.of(this);
-      if (isPlainRead() && seat.lastWriteSent > serial) {
+      wasTakenForARead |= isPlainRead();
+      if (wasTakenForARead && mayBeOvertaken()) {
         fail(Code.UNAVAILABLE, "the owner changed, and a later call may already have been applied");
       } else {
         send(Priority.RECOVERY);
@@ -122,6 +126,7 @@ final class SocketCalls {
         reads.hurry(seat.gatheringRead);
       }
       if (isPlainRead()) {
+        wasTakenForARead = true;
         seat.gatheringRead = invocation;
         reads.add(invocation, this);
       } else {
@@ -141,7 +146,10 @@ final class SocketCalls {
         seat.lastWriteSent = Math.max(seat.lastWriteSent, serial);
       }
       Order.Builder order =
-          Order.newBuilder().setSubscription(subscription.id()).setNumber(++lastOrder);
+          Order.newBuilder()
+              .setSubscription(subscription.id())
+              .setNumber(++lastOrder)
+              .setMayBeOvertaken(mayBeOvertaken());
       Hint route = subscription.route();
       sent =
           router.hosts.send(
@@ -151,6 +159,10 @@ final class SocketCalls {
     @Override
     protected boolean mayWrite() {
       return !isPlainRead();
+    }
+
+    private boolean mayBeOvertaken() {
+      return seat.lastWriteSent > serial;
     }
 
     private boolean isPlainRead() {

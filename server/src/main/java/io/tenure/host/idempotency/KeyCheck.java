@@ -5,6 +5,7 @@ import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
+import io.tenure.wire.Status;
 
 /**
  * Decides whether one object has seen a key before, if possible without asking storage.
@@ -46,6 +47,22 @@ public final class KeyCheck {
       return FoundKey.getDefaultInstance();
     }
     return hasFreshLookup(request) ? request.found : null;
+  }
+
+  /**
+   * Whether what is known of the key answers the call, which then must not run.
+   *
+   * <p>A malformed call does not use up its key. But a host with another jar may find it well
+   * formed, so its refusal is recorded if it came from a socket. That record answers only a resend
+   * which would otherwise apply after the socket's later calls. Any other call replaces it.
+   */
+  public static boolean isAnswerTo(Request request, FoundKey seen) {
+    if (!seen.hasRecord()) {
+      return seen.getExpired();
+    }
+    Status status = seen.getRecord().getStatus();
+    boolean wasMalformed = status == Status.BAD_REQUEST || status == Status.UNKNOWN_METHOD;
+    return !wasMalformed || request.call.getOrder().getMayBeOvertaken();
   }
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */

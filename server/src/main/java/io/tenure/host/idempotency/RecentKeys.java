@@ -32,7 +32,12 @@ public final class RecentKeys {
 
   public void add(KeyCheck owner, KeyRecord record, long keyMillis, long batch, long nowNanos) {
     owner.recorded(keyMillis, record.getValue().size());
-    recent.put(new Id(owner, record.getKey()), new Recent(record, keyMillis, batch, nowNanos));
+    Recent replaced =
+        recent.putLast(
+            new Id(owner, record.getKey()), new Recent(record, keyMillis, batch, nowNanos));
+    if (replaced != null) {
+      bytes -= replaced.record().getValue().size() + OVERHEAD_BYTES;
+    }
     bytes += record.getValue().size() + OVERHEAD_BYTES;
   }
 

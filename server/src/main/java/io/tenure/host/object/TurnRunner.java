@@ -6,6 +6,7 @@ import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.Fingerprints;
+import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
@@ -97,10 +98,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       if (seen.getExpired() && request.call.hasOrder()) {
         // If the key clock is later set back, a resend must not apply behind the socket's next
         // call.
-        Reply.Builder refusal = repeat(request, seen);
-        finish(live.nextCommit().setKey(recordOf(request, refusal)), refusal, List.of());
-      } else if (seen.hasRecord() || seen.getExpired()) {
+        refuseAndRecord(request, repeat(request, seen));
+      } else if (KeyCheck.isAnswerTo(request, seen)) {
         respond(repeat(request, seen));
+      } else if (request.mistake != null) {
+        refuseAndRecord(request, request.mistake);
       } else if (request.isJoin()) {
         join(request);
       } else if (request.call.getMethod().equals(Methods.DELETE)) {
@@ -111,6 +113,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
     }
+  }
+
+  private void refuseAndRecord(Request request, Reply.Builder refusal) {
+    finish(live.nextCommit().setKey(recordOf(request, refusal)), refusal, List.of());
   }
 
   /** Returns whether there were any. */
@@ -335,7 +341,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       commit.setStrikes(live.quarantine.strikes());
       live.quarantine.logTermOf(request.call.getObject());
     }
-    if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
+    if (request.isKeyed()
+        && (request.call.hasOrder() || !(outcome instanceof Outcome.BadArguments))) {
       commit.setKey(recordOf(request, reply));
     }
     finish(commit, reply, outcome instanceof Outcome.Returned ? turn.socketOutputs() : List.of());

@@ -5,6 +5,7 @@ import io.tenure.runtime.values.UnfitValue;
 import io.tenure.runtime.values.ValueCodec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /**
@@ -33,6 +34,12 @@ record FieldCodec(ValueCodec current, int version, Map<Integer, Migration> migra
 
   ByteString encode(Object value) {
     return current.encode(value, version);
+  }
+
+  /** Like {@link ValueCodec#fingerprint}, but it differs between versions too. */
+  OptionalLong fingerprint() {
+    OptionalLong ofType = current.fingerprint();
+    return ofType.isEmpty() ? ofType : OptionalLong.of(ofType.getAsLong() + version);
   }
 
   Object decode(ByteString stored) {

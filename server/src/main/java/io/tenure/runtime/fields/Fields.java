@@ -59,7 +59,11 @@ public final class Fields {
 
   public <V> DurableMap<V> map(UserObject object, String name, Type type) {
     return new StoredMap<>(
-        object, head(FieldKind.MAP, name), codec(name, type), share(FieldKeys.mapPrefix(name)));
+        object,
+        head(FieldKind.MAP, name),
+        codec(name, type),
+        share(FieldKeys.mapPrefix(name)),
+        share(FieldKeys.mapFingerprint(name)));
   }
 
   public <E> DurableLog<E> log(UserObject object, String name, Type type, long keep) {

@@ -8,6 +8,7 @@ import io.tenure.runtime.UserObject;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.values.UnfitValue;
 import java.lang.reflect.Type;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /**
@@ -68,6 +69,10 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
     } catch (UnfitValue e) {
       throw refusal("cannot store this", e);
     }
+  }
+
+  final OptionalLong fingerprint() {
+    return codec.fingerprint();
   }
 
   @SuppressWarnings("unchecked") // The codec is that of T.

@@ -6,6 +6,7 @@ import io.tenure.api.Range;
 import io.tenure.runtime.UserObject;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 
 /**
@@ -13,15 +14,27 @@ import java.util.SequencedMap;
  *
  * <p>To keep count of its entries, a write must know whether its key was there, and may have to
  * wait for storage to learn that. So a map starts to keep count only when a turn asks for its size.
+ *
+ * <p>Code that could not read a value may not replace it, since that would drop the members which
+ * it does not know. To spare {@link #put} that read, a map keeps the fingerprint of its value type
+ * for as long as no other type has written to it.
  */
 final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V> {
   private static final ByteString UNCOUNTED = ByteString.copyFrom(new byte[1]);
 
   final ByteString prefix;
 
-  StoredMap(UserObject object, ByteString headKey, FieldCodec codec, ByteString prefix) {
+  private final ByteString fingerprintKey;
+
+  StoredMap(
+      UserObject object,
+      ByteString headKey,
+      FieldCodec codec,
+      ByteString prefix,
+      ByteString fingerprintKey) {
     super(object, headKey, codec);
     this.prefix = prefix;
+    this.fingerprintKey = fingerprintKey;
   }
 
   @Override
@@ -40,13 +53,32 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     Objects.requireNonNull(value, "a map's values may not be null");
     GuardedState state = state();
     ByteString storedKey = storedKey(key);
+    ByteString encoded = encode(value);
     ByteString head = state.get(headKey);
+    ByteString recorded = state.get(fingerprintKey);
+    if (head == null) {
+      recordFingerprint();
+    } else if (!isOwnFingerprint(recorded)) {
+      get(key);
+      if (recorded != null) {
+        state.delete(fingerprintKey);
+      }
+    }
     if (head == null) {
       state.put(headKey, UNCOUNTED);
     } else if (hasCount(head) && state.get(storedKey) == null) {
-      setCount(countIn(head) + 1);
+      setCount(longIn(head) + 1);
     }
-    state.put(storedKey, encode(value));
+    state.put(storedKey, encoded);
+  }
+
+  private boolean isOwnFingerprint(ByteString recorded) {
+    return recorded != null && fingerprint().equals(OptionalLong.of(longIn(recorded)));
+  }
+
+  /** For a map that has no entries. */
+  private void recordFingerprint() {
+    fingerprint().ifPresent(own -> state().put(fingerprintKey, bytesOf(own)));
   }
 
   @Override
@@ -55,7 +87,7 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     ByteString storedKey = storedKey(key);
     ByteString head = state.get(headKey);
     if (hasCount(head) && state.get(storedKey) != null) {
-      setCount(countIn(head) - 1);
+      setCount(longIn(head) - 1);
     }
     state.delete(storedKey);
   }
@@ -65,7 +97,7 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     GuardedState state = state();
     ByteString head = state.get(headKey);
     if (hasCount(head)) {
-      return countIn(head);
+      return longIn(head);
     }
     long count = state.range(prefix, end(), Integer.MAX_VALUE, /* downwards= */ false).size();
     if (state.isWritable()) {
@@ -80,6 +112,9 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
       setCount(0);
     }
     state().clear(prefix, end());
+    if (state().get(headKey) != null) {
+      recordFingerprint();
+    }
   }
 
   @Override
@@ -125,15 +160,18 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
   }
 
   private void setCount(long count) {
-    state()
-        .put(headKey, ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(count).flip()));
+    state().put(headKey, bytesOf(count));
+  }
+
+  private static ByteString bytesOf(long number) {
+    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(number).flip());
   }
 
   private static boolean hasCount(ByteString head) {
     return head != null && head.size() == Long.BYTES;
   }
 
-  private static long countIn(ByteString head) {
-    return head.asReadOnlyByteBuffer().getLong();
+  private static long longIn(ByteString stored) {
+    return stored.asReadOnlyByteBuffer().getLong();
   }
 }

@@ -28,7 +28,7 @@ final class DeclaredType {
   /**
    * A class that a value has in place of the declared one, and the name under which it is stored.
    */
-  record Subtype(String name, DeclaredType type) {}
+  record Subtype(String name, DeclaredType type, boolean isVariant) {}
 
   final JavaType generic;
 
@@ -113,12 +113,13 @@ final class DeclaredType {
     Subtype found = subtypesByClass.get(actual);
     if (found == null) {
       String simpleName = actual.getSimpleName();
-      String name = variantNamed(simpleName) == actual ? simpleName : actual.getName();
+      boolean isVariant = variantNamed(simpleName) == actual;
+      String name = isVariant ? simpleName : actual.getName();
       DeclaredType type = subtypeNamed(name);
       if (type.boxed != actual) {
         throw new UnfitValue(actual.getName() + " is not among the application's classes");
       }
-      found = new Subtype(name, type);
+      found = new Subtype(name, type, isVariant);
       subtypesByClass.put(actual, found);
     }
     return found;

@@ -6,6 +6,7 @@ import io.tenure.api.Json;
 import io.tenure.runtime.Limits;
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Stores the values of one declared type.
@@ -27,10 +28,12 @@ public final class ValueCodec {
 
   private final DeclaredType type;
   private final boolean isJson;
+  private volatile OptionalLong fingerprint;
 
   public ValueCodec(DeclaredTypes types, Type type) {
     this.type = types.of(type);
     this.isJson = this.type.boxed == Json.class;
+    this.fingerprint = TypeFingerprint.of(this.type);
   }
 
   /** Loads the classes that a first use needs, so that no turn is taken for a slow one. */
@@ -61,6 +64,9 @@ public final class ValueCodec {
       out.writeByte(version);
       var writer = new ValueWriter(out);
       writer.write(value, type);
+      if (writer.hasUndeclaredClass()) {
+        fingerprint = OptionalLong.empty();
+      }
       byte[] bytes = out.toByteArray();
       if (writer.needsReadBack() || (value == null && type.generic.isPrimitive())) {
         read(bytes);
@@ -83,6 +89,14 @@ public final class ValueCodec {
       return stored.equals(JSON_NULL) ? null : JsonTexts.trusted(stored.toStringUtf8());
     }
     return StoredJson.read(stored.toStringUtf8(), type);
+  }
+
+  /**
+   * The {@link TypeFingerprint} that describes every value encoded so far. It is empty once a value
+   * has had a class that the declared type does not lead to, such as a subclass.
+   */
+  public OptionalLong fingerprint() {
+    return fingerprint;
   }
 
   /** The name of the declared class. */

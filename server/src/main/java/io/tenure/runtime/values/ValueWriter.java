@@ -41,6 +41,7 @@ final class ValueWriter {
 
   private int depth;
   private boolean needsReadBack;
+  private boolean hasUndeclaredClass;
 
   ValueWriter(ByteSink out) {
     this(out, false, 0);
@@ -61,6 +62,11 @@ final class ValueWriter {
 
   boolean needsReadBack() {
     return needsReadBack;
+  }
+
+  /** Whether some part has a class that is neither the declared one nor one of its variants. */
+  boolean hasUndeclaredClass() {
+    return hasUndeclaredClass;
   }
 
   void write(Object value, DeclaredType declared) {
@@ -141,6 +147,7 @@ final class ValueWriter {
       return declared;
     }
     DeclaredType.Subtype subtype = declared.subtype(actual);
+    hasUndeclaredClass |= !subtype.isVariant();
     out.writeByte(Tag.SUBTYPE);
     out.writeBytes(subtype.name().getBytes(UTF_8));
     return subtype.type();
