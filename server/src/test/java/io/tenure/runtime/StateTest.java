@@ -197,7 +197,8 @@ class StateTest {
             state.entries.keySet().stream()
                 .map(ByteString::toByteArray)
                 .map(HexFormat.of()::formatHex))
-        .containsExactly("017469746c65", "026c", "036d", "106d", "40016d6b", "80016c00", "80016c0101");
+        .containsExactly(
+            "017469746c65", "026c", "036d", "106d", "40016d6b", "80016c00", "80016c0101");
   }
 
   private static void append(DurableLog<Integer> log, int count) {
