@@ -43,7 +43,7 @@ def run(place, options):
     if "witness" in place.me.roles:
         place.job(folder / "witness").fork(lambda: _witness(place, folder, options, faults))
     for victim, at, until in faults:
-        if options.freeze and victim == place.me.id:
+        if options.freeze and place.me.server_roles and victim in (place.me.id, place.me.region):
             times = [measured + int(seconds) for seconds in (at, until) if seconds]
             place.job(folder / f"freeze-{at}").fork(lambda: _freeze(place, times))
     return f"in {options.at - time.time():.0f} s"
