@@ -29,6 +29,7 @@ public final class Coordinator implements Machine {
   private static final byte[] MAP_ROW = {'m'};
   private static final Duration TICK = Duration.ofMillis(100);
   private static final long PROPOSE_AGAIN_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LONGEST_QUIET_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Parts parts;
@@ -42,6 +43,7 @@ public final class Coordinator implements Machine {
   private Census census;
   private long proposedVersion;
   private long plannedNanos;
+  private long changedNanos;
 
   /** The first map is proposed only if the group turns out to have none. */
   public Coordinator(Parts parts, Policy policy, ClusterMap firstMap) {
@@ -117,8 +119,7 @@ public final class Coordinator implements Machine {
       return;
     }
     inquiry.tick(census, layout);
-    long pauseNanos = proposedVersion > version() ? PROPOSE_AGAIN_NANOS : Cadence.nanos(layout);
-    if (nowNanos - plannedNanos < pauseNanos) {
+    if (nowNanos - plannedNanos < pauseNanos(nowNanos)) {
       return;
     }
     plannedNanos = nowNanos;
@@ -131,6 +132,15 @@ public final class Coordinator implements Machine {
       ClusterMap numbered = next.toBuilder().setVersion(proposedVersion).build();
       parts.log().propose(MapChanges.between(bytes, numbered).toByteString());
     }
+  }
+
+  /** The longer the map has needed no change, the less often it is looked over. */
+  private long pauseNanos(long nowNanos) {
+    if (proposedVersion > version()) {
+      return PROPOSE_AGAIN_NANOS;
+    }
+    long quietPauseNanos = Math.min((nowNanos - changedNanos) / 32, LONGEST_QUIET_PAUSE_NANOS);
+    return Math.max(Cadence.nanos(layout), quietPauseNanos);
   }
 
   @Override
@@ -150,6 +160,7 @@ public final class Coordinator implements Machine {
 
   /** Nodes get the map from this node's member, and never from here. */
   private void publish(MapOffered.Builder offer) {
+    changedNanos = parts.loop().nanoTime();
     layout = new Layout(Records.parse(ClusterMap.parser(), bytes));
     if (version() > 0) {
       parts.outbox().send(Address.member(parts.node()), offer.setMap(layout.map()).build());

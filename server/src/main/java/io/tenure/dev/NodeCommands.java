@@ -37,9 +37,8 @@ record NodeCommands(
       // Each would otherwise start loops enough for the whole machine, and all would keep waking.
       command.add("-XX:ActiveProcessorCount=" + coresSeenBy(node));
     }
-    if (!hasCoresToSpare(Runtime.getRuntime().availableProcessors(), nodes.size())) {
-      command.add("-Dtenure.heapReserveMib=0");
-    }
+    // A cluster on a developer's machine mostly idles, and should not take gigabytes for that.
+    command.add("-Dtenure.heapReserveMib=0");
     // Native libraries are unpacked there, and a node that is killed leaves its copies behind.
     command.add("-Djava.io.tmpdir=" + folder.scratch());
     command.addAll(jvmOptions);
@@ -125,11 +124,6 @@ record NodeCommands(
    */
   static long heapMib(long machineMib, double share) {
     return Math.clamp(Math.round(machineMib * share / 3), SMALLEST_HEAP_MIB, LARGEST_HEAP_MIB);
-  }
-
-  /** If not, nodes that touched their heaps in advance would only start later. */
-  static boolean hasCoresToSpare(int cores, int nodeCount) {
-    return cores >= 2 * nodeCount;
   }
 
   private static long machineMib() {

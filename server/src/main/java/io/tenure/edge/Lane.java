@@ -17,6 +17,7 @@ import io.tenure.edge.routing.Rosters;
 import io.tenure.edge.routing.RoutedCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
+import io.tenure.loop.Ticker;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Echo;
@@ -40,6 +41,7 @@ public final class Lane implements Receiver {
   private static final Duration TICK = Duration.ofMillis(50);
 
   private final Context context;
+  private final Ticker ticker;
   private final GroupClient groupClient;
   private final Rosters rosters;
   private final Hosts hosts;
@@ -60,11 +62,12 @@ public final class Lane implements Receiver {
     inspector = new Inspector(context, groupClient, homes);
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
-    context.loop().every(TICK, this::tick);
+    ticker = new Ticker(context.loop(), TICK, this::tick);
   }
 
   /** Answers exactly once, within the time that a failover may take. */
   public void call(Client client, Invocation invocation, Consumer<Result> then) {
+    ticker.noteWork();
     Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
     if (admitted == null) {
       refuse(client, then);
@@ -115,6 +118,7 @@ public final class Lane implements Receiver {
    * @param after the last event that the subscriber has; if empty, it wants only new ones
    */
   public RoomMember join(String object, String home, OptionalLong after, Subscriber subscriber) {
+    ticker.noteWork();
     return rooms
         .computeIfAbsent(
             object, _ -> new Room(object, router, groupClient, () -> rooms.remove(object)))
@@ -140,10 +144,12 @@ public final class Lane implements Receiver {
   }
 
   public ObjectLister lister() {
+    ticker.noteWork();
     return new ObjectLister(context, groupClient);
   }
 
   public Inspector inspector() {
+    ticker.noteWork();
     return inspector;
   }
 
@@ -174,8 +180,11 @@ public final class Lane implements Receiver {
     router.unpark();
   }
 
-  private void tick() {
-    calls.tick(TICK);
+  private void tick(Duration untilNext) {
+    if (!rooms.isEmpty()) {
+      ticker.noteWork();
+    }
+    calls.tick(untilNext);
     groupClient.tick();
     hosts.tick();
     router.unpark();

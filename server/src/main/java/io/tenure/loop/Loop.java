@@ -23,9 +23,17 @@ public interface Loop extends Executor {
   /** Runs the task no sooner than the delay. There is no cancelling: a task checks for itself. */
   void after(long delayNanos, Runnable task);
 
-  /** Runs the task for as long as the loop lives, with this pause between runs. */
+  /**
+   * Runs periodic work again after about its period. A real loop may run it up to a tenth early, so
+   * that it coincides with other such work: see {@link TimerCoalescing}.
+   */
+  default void nextTick(long periodNanos, Runnable task) {
+    after(periodNanos, task);
+  }
+
+  /** Runs the task for as long as the loop lives, with about this pause between runs. */
   default void every(Duration pause, Runnable task) {
-    after(
+    nextTick(
         pause.toNanos(),
         () -> {
           every(pause, task);

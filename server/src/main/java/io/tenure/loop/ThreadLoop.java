@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
  * A loop on a thread of its own. What a task throws goes to the thread's uncaught exception
  * handler, and the loop carries on. The queue has no bound: whoever feeds it keeps count.
  */
-public final class ThreadLoop implements Loop, AutoCloseable {
+public final class ThreadLoop implements SystemLoop, AutoCloseable {
   /** Timers are looked at this often, so that a flood of tasks cannot starve them. */
   private static final int TASKS_PER_PASS = 64;
 
@@ -31,16 +31,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   public ThreadLoop(String name) {
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
     thread.start();
-  }
-
-  @Override
-  public long nanoTime() {
-    return System.nanoTime();
-  }
-
-  @Override
-  public long wallMillis() {
-    return System.currentTimeMillis();
   }
 
   @Override

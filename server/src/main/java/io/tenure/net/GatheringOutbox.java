@@ -31,9 +31,10 @@ public final class GatheringOutbox implements Outbox {
 
   @Override
   public void send(Address to, Message message) {
-    // A batch has done its gathering already, and every write in it is waiting.
+    // A batch has done its gathering already, and every write in it is waiting. It only lets the
+    // other loops of this thread finish theirs, so that the shard's thread wakes once for all.
     if (message instanceof Batch) {
-      outbox.send(to, message);
+      loop.executeFirst(() -> outbox.send(to, message));
       return;
     }
     gathered.add(new Letter(to, message));

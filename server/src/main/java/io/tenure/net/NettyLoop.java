@@ -3,20 +3,10 @@ package io.tenure.net;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
-import io.tenure.loop.Loop;
+import io.tenure.loop.SystemLoop;
 
 /** Lets protocol logic share a thread with the sockets that it serves. */
-public record NettyLoop(EventLoop events) implements Loop {
-  @Override
-  public long nanoTime() {
-    return System.nanoTime();
-  }
-
-  @Override
-  public long wallMillis() {
-    return System.currentTimeMillis();
-  }
-
+public record NettyLoop(EventLoop events) implements SystemLoop {
   @Override
   public void execute(Runnable task) {
     events.execute(() -> run(task));

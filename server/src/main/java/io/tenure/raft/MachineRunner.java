@@ -133,6 +133,11 @@ final class MachineRunner implements Receiver, AutoCloseable {
       loop.after(delayNanos, () -> run(task));
     }
 
+    @Override
+    public void nextTick(long periodNanos, Runnable task) {
+      loop.nextTick(periodNanos, () -> run(task));
+    }
+
     void run(Runnable task) {
       call(
           latch,

@@ -147,7 +147,7 @@ final class Replica {
     if (!latch.isBlown()) {
       whileRunning(
           () -> {
-            loop.after(member.tick(), () -> tick(latch));
+            loop.nextTick(member.tick(), () -> tick(latch));
             status = member.status();
           });
     }

@@ -76,12 +76,6 @@ class PlanTest {
   }
 
   @Test
-  void nodesThatCrowdTheCores_touchNoHeapInAdvance() {
-    assertThat(NodeCommands.hasCoresToSpare(4, 3)).isFalse();
-    assertThat(NodeCommands.hasCoresToSpare(24, 12)).isTrue();
-  }
-
-  @Test
   void manyNodes_shareAThirdOfTheMachineWithinLimits() {
     assertThat(NodeCommands.heapMib(18_000, 1.0 / 12)).isEqualTo(500);
     assertThat(NodeCommands.heapMib(4_096, 1.0 / 30)).isEqualTo(256);

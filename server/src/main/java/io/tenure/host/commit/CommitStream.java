@@ -131,7 +131,7 @@ public final class CommitStream {
   public void tick(boolean renew) {
     long nowNanos = context.nanoTime();
     // Renewals that queue behind an unanswered one would be stale by the time they were applied.
-    if (renew && nowNanos - lastSealedNanos >= renewalNanos && unansweredNanos() < RESEND_NANOS) {
+    if (renew && isRenewalDue(nowNanos) && unansweredNanos() < RESEND_NANOS) {
       seal();
     }
     if (inFlight.isEmpty()) {
@@ -147,6 +147,15 @@ public final class CommitStream {
         : Math.min(sinceResentNanos, unansweredNanos()) > RESEND_NANOS) {
       resend();
     }
+  }
+
+  /**
+   * An idle tenancy renews as the clock passes a multiple of the interval, even if that is early,
+   * so that the renewals of all of a host's loops share a log entry.
+   */
+  private boolean isRenewalDue(long nowNanos) {
+    long sinceNanos = nowNanos - lastSealedNanos;
+    return sinceNanos >= renewalNanos / 2 && Math.floorMod(nowNanos, renewalNanos) < sinceNanos;
   }
 
   /** The new leader may be further away, and that is no queue. */

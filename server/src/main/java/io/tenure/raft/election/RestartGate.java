@@ -143,10 +143,11 @@ public final class RestartGate {
 
   /** What keeps it from being a full voter; empty if nothing does. */
   public Optional<String> waitingFor() {
-    String silent = neededButSilent().stream().map(ReplicaId::node).collect(joining(" and "));
     if (mayStand()) {
       return Optional.empty();
-    } else if (admitted && (silent.isEmpty() || !isOverdue())) {
+    }
+    String silent = neededButSilent().stream().map(ReplicaId::node).collect(joining(" and "));
+    if (admitted && (silent.isEmpty() || !isOverdue())) {
       return Optional.of("Catching up to index %d.".formatted(floor.index));
     } else if (admitted) {
       return Optional.of(

@@ -11,7 +11,7 @@ import java.util.Map;
  */
 public final class Tuning extends NodeOptions {
   private static final int CALL_TIMEOUT_MILLIS = 3000;
-  private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+  static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
 
   final RaftCalls calls;
 

@@ -1,6 +1,6 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.loop.Loop;
+import io.tenure.loop.SystemLoop;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
  *
  * <p>What a task throws is a bug in the host, and goes to the uncaught exception handler.
  */
-public final class HostLoop implements Loop, Turns, AutoCloseable {
+public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   public static final Duration DEFAULT_TURN_LIMIT = Duration.ofSeconds(5);
 
   /**
@@ -69,16 +69,6 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
     home = new LoopThread(name);
     carrier = home;
     home.start(this);
-  }
-
-  @Override
-  public long nanoTime() {
-    return System.nanoTime();
-  }
-
-  @Override
-  public long wallMillis() {
-    return System.currentTimeMillis();
   }
 
   @Override
