@@ -156,6 +156,15 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
   }
 
+  /** On a slow link one large frame takes seconds, and its parts show that the peer is alive. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (link != null && !saidFarewell) {
+      silence.heard();
+    }
+    context.fireChannelReadComplete();
+  }
+
   private void heed(Frame frame) {
     if (!isConfirmed) {
       isConfirmed = true;
@@ -274,6 +283,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       askForSignOfLife(KeepAlive.getDefaultInstance());
     } else if (link != null && silence.isOverdue()) {
       link.connections.noteSilence();
+    } else if (link != null && !saidFarewell && silence.takeTurnToAcknowledge()) {
+      send(Frame.of(KeepAlive.newBuilder().setAnswer(true).build()));
     }
     scheduleTick();
   }

@@ -18,12 +18,17 @@ final class Silence {
   private static final int TICKS_AFTER_SENDING = 2;
   private static final int TICKS_FOR_ANSWER = 3;
 
+  private static final int TICKS_OF_ONLY_LISTENING = 2;
+
   private final int ticksWhenUnused;
   private int silentTicks;
   private int unansweredTicks = -1;
   private int unusedTicks;
   private int hostInUseTicksLeft;
   private boolean sentSinceHeard;
+
+  /** In how many ticks in a row something has come, while nothing was sent. */
+  private int listeningTicks;
 
   Silence(int ticksWhenUnused) {
     this.ticksWhenUnused = ticksWhenUnused;
@@ -47,6 +52,7 @@ final class Silence {
 
   void sent() {
     sentSinceHeard = true;
+    listeningTicks = 0;
     used();
   }
 
@@ -56,6 +62,7 @@ final class Silence {
   }
 
   void tick() {
+    listeningTicks = silentTicks == 0 ? listeningTicks + 1 : 0;
     silentTicks++;
     unusedTicks++;
     hostInUseTicksLeft = Math.max(hostInUseTicksLeft - 1, 0);
@@ -71,6 +78,16 @@ final class Silence {
   boolean callsForQuestion() {
     return unansweredTicks < 0
         && silentTicks >= (sentSinceHeard ? TICKS_AFTER_SENDING : TICKS_WHEN_IDLE);
+  }
+
+  /**
+   * Whether to send a sign of life unasked, which then counts as sent. A peer that keeps sending
+   * cannot ask for one in time, because its question would wait behind its own backlog.
+   */
+  boolean takeTurnToAcknowledge() {
+    boolean isDue = listeningTicks >= TICKS_OF_ONLY_LISTENING;
+    listeningTicks = isDue ? 0 : listeningTicks;
+    return isDue;
   }
 
   /** Nothing has come for a whole tick, and perhaps for longer. */

@@ -105,8 +105,16 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
             });
       }
     }
+    checkpointIfDue();
+  }
+
+  /**
+   * To be called from time to time as well. JRaft skips a checkpoint if it has not yet noted that
+   * the entries were applied, and one that was held back may fall due with no further entry.
+   */
+  void checkpointIfDue() {
     if (schedule.begin(context.loop().nanoTime())) {
-      // Not from this thread: JRaft's request would wait on a queue that only this thread drains.
+      // Not from JRaft's thread: the request would wait on a queue that only that thread drains.
       context.shared().background().execute(() -> raft.checkpoint(this::checkpointEnded));
     }
   }

@@ -110,6 +110,7 @@ public final class Engine implements AutoCloseable {
     calls.replaceStalledReplicators(nowNanos);
     transfers.tick();
     retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
+    applier.checkpointIfDue();
   }
 
   long term() {

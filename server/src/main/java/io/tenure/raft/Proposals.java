@@ -7,7 +7,7 @@ import io.tenure.raft.api.Log;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -31,11 +31,13 @@ public final class Proposals implements Log {
   private final Consumer<Task> raft;
   private final LongSupplier nanoTime;
 
-  /** When each pending entry was proposed, oldest first. Entries end in the same order. */
-  private final Queue<Long> proposedNanos = new ConcurrentLinkedQueue<>();
+  /**
+   * When each pending entry was proposed, oldest first. Entries end in the same order. This kind of
+   * queue keeps count of its length.
+   */
+  private final Queue<Long> proposedNanos = new LinkedBlockingQueue<>();
 
   private final AtomicLong pendingBytes = new AtomicLong();
-  private final AtomicLong pendingEntries = new AtomicLong();
   private final AtomicLong lastArrivalNanos = new AtomicLong(System.nanoTime());
   private volatile long leadingTerm;
 
@@ -71,12 +73,10 @@ public final class Proposals implements Log {
     }
     int bytes = entry.size();
     pendingBytes.addAndGet(bytes);
-    pendingEntries.incrementAndGet();
     proposedNanos.add(nanoTime.getAsLong());
     Closure appliedOrDropped =
         _ -> {
           pendingBytes.addAndGet(-bytes);
-          pendingEntries.decrementAndGet();
           proposedNanos.poll();
         };
     entriesArrive();
@@ -87,6 +87,6 @@ public final class Proposals implements Log {
     Long oldestNanos = proposedNanos.peek();
     boolean isLate = oldestNanos != null && nanoTime.getAsLong() - oldestNanos > LONGEST_WAIT_NANOS;
     return pendingBytes.get() >= (isLate ? ALWAYS_TAKEN_BYTES : MOST_BYTES)
-        || pendingEntries.get() >= MOST_ENTRIES;
+        || proposedNanos.size() >= MOST_ENTRIES;
   }
 }

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import io.tenure.raft.election.ElectionTimer;
 import io.tenure.raft.election.RestartGate;
@@ -94,6 +95,7 @@ final class Voter {
         case VOTE -> vote(RequestVoteRequest.parseFrom(body), call, responder);
         case TIMEOUT_NOW -> standNow(TimeoutNowRequest.parseFrom(body), responder);
         case INSTALL_CHECKPOINT -> install(InstallSnapshotRequest.parseFrom(body), responder);
+        case DELIVERY_CHECK -> responder.sendResponse(Empty.getDefaultInstance());
         case UNKNOWN, UNRECOGNIZED -> responder.sendResponse(Responder.refusal("unknown request"));
       }
     } catch (IOException e) {

@@ -3,8 +3,11 @@ package io.tenure.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tenure.wire.Address;
+import io.tenure.wire.Call;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
@@ -151,6 +154,25 @@ class IdleLinkTest {
 
     assertThat(caller.channel.isOpen()).isTrue();
     assertThat(caller.transport.isHostInUse("callee")).isTrue();
+  }
+
+  @Test
+  void aBacklogTakesLongToCrossTheWire_theLinkStays_thoughQuestionsWaitBehindIt() {
+    Call large = Call.newBuilder().setArguments(ByteString.copyFrom(new byte[100_000])).build();
+    caller.transport.outbox(caller.address).send(callee.address, large);
+    caller.home.runPendingTasks();
+    ByteBuf backlog = caller.channel.readOutbound();
+
+    while (backlog.isReadable() && caller.channel.isOpen()) {
+      callee.channel.writeInbound(backlog.readBytes(Math.min(5000, backlog.readableBytes())));
+      caller.passSecond();
+      callee.passSecond();
+      callee.carryTo(caller);
+    }
+    backlog.release();
+
+    assertThat(caller.inbox.lostLinks).isEmpty();
+    assertThat(callee.inbox.messages).containsExactly(large);
   }
 
   @Test

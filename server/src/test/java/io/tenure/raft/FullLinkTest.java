@@ -4,12 +4,32 @@ import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.RaftMessage;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class FullLinkTest extends GroupTestBase {
+  @Test
+  void appendsAreQueuedForLongerThanTheirTimeout_theyAreNotSentAgain_andTheyCommit() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    group.network.queueEntriesFor(Duration.ofSeconds(5));
+    AtomicLong sentBytes = new AtomicLong();
+    group.network.tamper(
+        message -> {
+          RaftMessage.Call call = ((RaftMessage) message).getCall();
+          sentBytes.addAndGet(call.getHasEntries() ? call.getBody().size() : 0);
+          return message;
+        });
+
+    group.write("a", 1);
+    await().during(Duration.ofSeconds(4)).until(() -> true);
+
+    assertThat(sentBytes.get()).as("one line of 1 KB for each follower").isLessThan(3000);
+  }
+
   @Test
   void peersAnswerNothing_littleOfABurstIsPutOnTheirLinks_andItCommitsOnceTheyDo() {
     group.write("a", 1);

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
+import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,8 @@ final class Network implements AutoCloseable {
   private final Set<String> isolated = ConcurrentHashMap.newKeySet();
   private volatile UnaryOperator<Message> tampering = UnaryOperator.identity();
 
+  private volatile long logQueueNanos;
+
   void listen(Address address, Receiver receiver) {
     receivers.put(address, receiver);
   }
@@ -29,7 +32,9 @@ final class Network implements AutoCloseable {
     return (to, message) -> {
       List<String> link = List.of(from.node(), to.node());
       if (!cuts.contains(link) && link.stream().noneMatch(isolated::contains)) {
-        wire.after(delaysNanos.getOrDefault(link, 0L), () -> deliver(from, to, message));
+        boolean isOfLog = message instanceof RaftMessage raft && raft.getCall().getHasEntries();
+        long delayNanos = delaysNanos.getOrDefault(link, 0L) + (isOfLog ? logQueueNanos : 0);
+        wire.after(delayNanos, () -> deliver(from, to, message));
       }
     };
   }
@@ -42,6 +47,11 @@ final class Network implements AutoCloseable {
 
   void delayOneWay(String from, String to, int millis) {
     delaysNanos.put(List.of(from, to), Duration.ofMillis(millis).toNanos());
+  }
+
+  /** Entries wait this long on their connections, and all other messages pass them. */
+  void queueEntriesFor(Duration time) {
+    logQueueNanos = time.toNanos();
   }
 
   void cutOneWay(String from, String to) {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.Reports;
 import io.tenure.wire.Role;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,43 @@ class RelayTest {
     cluster.settle();
     cluster.network.resetMeters();
     world.runFor(3000);
+  }
+
+  /** It still reaches the coordinators, so its own replicas have no reason to move either. */
+  @Test
+  void aRelayIsDeadToAllWhoReportThroughIt_nothingMovesAndChangesStillReachEveryNode() {
+    ClusterMap before = cluster.newest().map();
+    String relay = busiestStore().node.id();
+
+    cluster.network.drops =
+        (from, to) ->
+            (from.equals(relay) && !isTrusted(to)) || (to.equals(relay) && !isTrusted(from));
+    world.runFor(15_000);
+
+    assertThat(cluster.newest().map()).isEqualTo(before);
+    assertNewcomerIsKnownEverywhere();
+  }
+
+  @Test
+  void aRelayAnswersButPassesNoReportOn_nothingMoves() {
+    ClusterMap before = cluster.newest().map();
+    String relay = busiestStore().node.id();
+    var omitted = new AtomicInteger();
+
+    cluster.network.omits =
+        (from, message) -> {
+          boolean isRelayed =
+              from.equals(relay)
+                  && message instanceof Reports bundle
+                  && bundle.getReportsList().stream()
+                      .anyMatch(report -> !report.getNode().getId().equals(relay));
+          omitted.addAndGet(isRelayed ? 1 : 0);
+          return isRelayed;
+        };
+    world.runFor(40_000);
+
+    assertThat(omitted).hasPositiveValue();
+    assertThat(cluster.newest().map()).isEqualTo(before);
   }
 
   @Test
@@ -124,6 +163,10 @@ class RelayTest {
       world.runFor(100);
       assertThat(nodesWithDuties()).containsAll(others);
     }
+  }
+
+  private static boolean isTrusted(String node) {
+    return node.contains("store") || node.contains("coordinator");
   }
 
   private Set<String> nodesWithDuties() {

@@ -49,6 +49,9 @@ final class ScaleNetwork {
   /** Says which messages vanish on their way, by sender and receiver. */
   BiPredicate<String, String> drops = (_, _) -> false;
 
+  /** Says which messages their sender fails to send, though its links are sound. */
+  BiPredicate<String, Message> omits = (_, _) -> false;
+
   /** How much longer than usual a message takes. It holds up those behind it. */
   Holdup holdup = (_, _) -> 0;
 
@@ -110,6 +113,9 @@ final class ScaleNetwork {
     SimNode receiver = nodes.get(to.node());
     if (!MessageRules.permits(NodeIdentity.of(sender.info), message)) {
       throw new AssertionError("with certificates, " + sender.id() + " could not send " + message);
+    }
+    if (omits.test(from.node(), message)) {
+      return;
     }
     Wire wire = wires.get(from.node()).computeIfAbsent(to.node(), _ -> new Wire());
     if (!receiver.isAlive() || drops.test(from.node(), to.node())) {

@@ -24,6 +24,7 @@ public final class Disk {
   private static final Duration SLOW_SYNC = Duration.ofMillis(400);
 
   int slowdowns;
+  final OpenFiles openFiles = new OpenFiles();
   private final Path home;
   private final Duration usualSync;
   private final RandomGenerator random;
@@ -88,6 +89,7 @@ public final class Disk {
   }
 
   private void replaceWith(Path next) {
+    openFiles.closeAll();
     delete(folder);
     folder = next;
     syncedSizes = new SyncedSizes();

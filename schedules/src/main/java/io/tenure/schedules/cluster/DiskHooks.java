@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -30,7 +32,19 @@ public final class DiskHooks {
     if (!channel.isOpen()) {
       throw new ClosedChannelException();
     }
-    nodes.apply(Scheduler.currentProcess().name()).disk().sync(pathOf(channel));
+    disk().sync(pathOf(channel));
+  }
+
+  public static FileChannel openFile(Path path, OpenOption... options) throws IOException {
+    return disk().openFiles.add(FileChannel.open(path, options));
+  }
+
+  public static RocksDB openTable(Options options, String folder) throws RocksDBException {
+    return disk().openFiles.add(RocksDB.open(options, folder));
+  }
+
+  private static Disk disk() {
+    return nodes.apply(Scheduler.currentProcess().name()).disk();
   }
 
   private static Path pathOf(FileChannel channel) {

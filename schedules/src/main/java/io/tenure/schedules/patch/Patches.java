@@ -102,6 +102,8 @@ final class Patches {
     return List.of(
         redirectCalls(
             SERVER + "|" + JRAFT + ANY, ".*/FileChannel.force", Hook.of(DiskHooks.class, "sync")),
+        redirectCalls(SERVER, ".*/FileChannel.open\\(", Hook.of(DiskHooks.class, "openFile")),
+        redirectCalls(SERVER, "org/rocksdb/RocksDB.open\\(", Hook.of(DiskHooks.class, "openTable")),
         redirectCalls(
             SERVER,
             "org/rocksdb/Checkpoint.create\\(",

@@ -46,9 +46,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftCalls {
   private static final Logger LOG = LoggerFactory.getLogger(RaftCalls.class);
 
-  /** An append has longer to be answered, by as much as its own bytes take on a link this slow. */
-  private static final long SLOWEST_LINK_BYTES_PER_SECOND = 128 << 10;
-
   private static final class Pending {
     String peer;
     Call.Builder message;
@@ -61,6 +58,11 @@ public final class RaftCalls {
     InvokeCallback done;
     long timeoutNanos;
     long sinceNanos;
+
+    /** An append with entries cannot time out while it may still be queued on the link. */
+    boolean mayBeQueued;
+
+    long deadlineNanos;
   }
 
   private final ReplicaContext context;
@@ -72,6 +74,9 @@ public final class RaftCalls {
   private final ReplicatorWatchdog watchdog;
   private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+
+  /** Only the raft loop uses these. */
+  private final Map<String, DeliveryChecks> deliveryChecks = new HashMap<>();
 
   /** Guarded by this object's monitor, under which JRaft is never called back. */
   private final Map<String, SendWindow<Pending>> windows = new HashMap<>();
@@ -141,9 +146,7 @@ public final class RaftCalls {
     call.peer = peer;
     call.done = done;
     call.bytes = body.size();
-    call.timeoutNanos =
-        TimeUnit.MILLISECONDS.toNanos(timeoutMillis)
-            + TimeUnit.SECONDS.toNanos(call.bytes) / SLOWEST_LINK_BYTES_PER_SECOND;
+    call.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     if (call.hasEntries) {
       updateWindow(peer, window -> window.add(call, call.bytes));
     } else {
@@ -199,6 +202,8 @@ public final class RaftCalls {
     RaftMessage.Builder message = RaftMessage.newBuilder().setCall(call.message.setId(id));
     call.message = null;
     call.sinceNanos = context.loop().nanoTime();
+    call.deadlineNanos = call.sinceNanos + call.timeoutNanos;
+    call.mayBeQueued = call.hasEntries;
     pending.put(id, call);
     context.send(call.peer, message);
   }
@@ -207,6 +212,9 @@ public final class RaftCalls {
   public void replied(String peer, Reply reply, BooleanSupplier mayStand) {
     Pending call = pending.get(reply.getId());
     if (call == null || !call.peer.equals(peer)) {
+      if (deliveryChecksOf(peer).answered(reply.getId())) {
+        startTimeoutsBefore(reply.getId(), peer);
+      }
       return;
     }
     pending.remove(reply.getId());
@@ -264,7 +272,35 @@ public final class RaftCalls {
   }
 
   public void expire(long nowNanos) {
-    fail(call -> nowNanos - call.sinceNanos > call.timeoutNanos, "no reply in time");
+    fail(call -> !call.mayBeQueued && nowNanos - call.deadlineNanos > 0, "no reply in time");
+    for (Pending call : pending.values()) {
+      if (call.mayBeQueued && deliveryChecksOf(call.peer).isDue(call.sinceNanos, nowNanos)) {
+        checkDelivery(call.peer, nowNanos);
+      }
+    }
+  }
+
+  /** It holds the monitor, as the sending of an append does, so that ids show their order. */
+  private synchronized void checkDelivery(String peer, long nowNanos) {
+    long id = nextId.getAndIncrement();
+    deliveryChecksOf(peer).sent(id, nowNanos);
+    Call.Builder check = Call.newBuilder().setId(id).setKind(Kind.DELIVERY_CHECK);
+    context.send(peer, RaftMessage.newBuilder().setCall(check.setHasEntries(true)));
+  }
+
+  private void startTimeoutsBefore(long checkId, String peer) {
+    long nowNanos = context.loop().nanoTime();
+    pending.forEach(
+        (id, call) -> {
+          if (call.mayBeQueued && call.peer.equals(peer) && id - checkId < 0) {
+            call.mayBeQueued = false;
+            call.deadlineNanos = nowNanos + call.timeoutNanos;
+          }
+        });
+  }
+
+  private DeliveryChecks deliveryChecksOf(String peer) {
+    return deliveryChecks.computeIfAbsent(peer, _ -> new DeliveryChecks());
   }
 
   /** See {@link ReplicatorWatchdog}. */
