@@ -10,16 +10,17 @@ import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Topology;
 import io.tenure.schedules.fault.FaultModel;
 import io.tenure.schedules.fault.Nemesis;
+import io.tenure.schedules.fault.Round;
 import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.Trace;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 
-/** One seed's run: a cluster forms, and then twice suffers faults and must come to rest. */
+/** One seed's run: a cluster forms, and then in each round suffers faults and must come to rest. */
 record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
-  private static final int ROUNDS = 2;
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** Time for a breach of safety to show what it costs the clients. */
@@ -40,8 +41,10 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
 
     cluster.startFounders();
     boolean isAtRest = convergence.await();
-    for (int round = 1; round <= ROUNDS && isAtRest; round++) {
-      new Nemesis(cluster, observer, workload, trace, random.split(), rules, model).run();
+    List<Round> rounds = rules.roundsOf(seed);
+    for (int round = 1; round <= rounds.size() && isAtRest; round++) {
+      new Nemesis(cluster, observer, workload, trace, random.split(), rules, model)
+          .run(rounds.get(round - 1));
       trace.event("the faults of round %d are over", round);
       isAtRest = convergence.await();
     }

@@ -2,6 +2,7 @@ package io.tenure.schedules;
 
 import io.tenure.schedules.fault.DiskRule;
 import io.tenure.schedules.fault.Fault;
+import io.tenure.schedules.fault.Round;
 import io.tenure.schedules.fault.Rules;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,6 +59,13 @@ public final class SchedulesCommand implements Callable<Integer> {
   private List<Fault> faults = List.of();
 
   @Option(
+      names = "--rounds",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Play these rounds, in this order: ${COMPLETION-CANDIDATES}.")
+  private List<Round> rounds = List.of();
+
+  @Option(
       names = "--disk-rule",
       paramLabel = "RULE",
       description =
@@ -102,7 +110,7 @@ public final class SchedulesCommand implements Callable<Integer> {
   private Outcome play(WorkerLauncher launcher, long seed)
       throws IOException, InterruptedException {
     long startedNanos = System.nanoTime();
-    Outcome outcome = launcher.play(seed, new Rules(faults, diskRule));
+    Outcome outcome = launcher.play(seed, new Rules(faults, diskRule, rounds));
     String times =
         "%d s simulated in %.1f s"
             .formatted(

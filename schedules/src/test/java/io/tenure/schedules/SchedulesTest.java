@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.schedules.fault.DiskRule;
 import io.tenure.schedules.fault.Fault;
+import io.tenure.schedules.fault.Round;
 import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Violation;
@@ -60,7 +61,8 @@ class SchedulesTest {
 
   @Test
   void whenSeveralDisksForgetAtOnceALostWriteIsReported() throws Exception {
-    var rules = new Rules(List.of(Fault.OLD_DISK), DiskRule.NONE);
+    var rules =
+        new Rules(List.of(Fault.OLD_DISK), DiskRule.NONE, List.of(Round.CROWDED, Round.CROWDED));
     List<Violation> found = new ArrayList<>();
     for (int tries = 0;
         tries < MOST_SEEDS_BEYOND_THE_MODEL && !found.contains(Violation.LOST_WRITE);

@@ -90,7 +90,7 @@ final class AuditedMachine implements Machine {
     replica.appliedSentNanos = operation.sentNanos;
     if (operation.isWrite) {
       lastWrite = operation.id;
-      byte[] key = rowKey(operation.id % Workload.ROWS);
+      byte[] key = rowKey(Workload.rowOf(operation.id, entry.size()));
       byte[] value = entry.toByteArray();
       rowsHash += hashOf(value) - hashOf(parts.table().get(key));
       parts.table().put(key, value);

@@ -7,8 +7,10 @@ import java.util.random.RandomGenerator;
 
 /** How much every leader proposes: a trickle, and for a time a burst in one group or another. */
 public final class Workload {
-  /** Writes overwrite so many rows in turn, so a table grows to this many times their size. */
-  static final int ROWS = 256;
+  /** Writes overwrite rows in turn. Half of the rows are kept for large writes, which so last. */
+  static final int ROWS = 512;
+
+  public static final int LARGE_ROW_BYTES = 12 << 10;
 
   private static final Duration TRICKLE_INTERVAL = Duration.ofMillis(250);
   private static final int TRICKLE_BYTES = 100;
@@ -27,6 +29,10 @@ public final class Workload {
   public Runnable burst(GroupHistory group, Rate rate) {
     bursts.put(group, rate);
     return () -> bursts.remove(group, rate);
+  }
+
+  static int rowOf(int operationId, int bytes) {
+    return operationId % (ROWS / 2) + (bytes >= LARGE_ROW_BYTES ? ROWS / 2 : 0);
   }
 
   long burstBytesPerSecond() {

@@ -30,6 +30,14 @@ public enum Fault {
     return this == SLOW_LINKS || this == FULL_LINKS || this == BURST || this == STUTTER;
   }
 
+  /** Whether its victim may miss entries that the rest of its group commits. */
+  boolean mayLeaveBehind() {
+    return switch (this) {
+      case CRASH, PAUSE, ISOLATE, PARTIAL_CUT, ONE_WAY_CUT -> true;
+      default -> false;
+    };
+  }
+
   /** Whether it takes one node away from its groups. */
   boolean disablesANode() {
     return switch (this) {

@@ -1,5 +1,6 @@
 package io.tenure.schedules.fault;
 
+import io.tenure.schedules.check.GroupHistory;
 import io.tenure.schedules.check.Observer;
 import io.tenure.schedules.check.Workload;
 import io.tenure.schedules.cluster.Cluster;
@@ -8,6 +9,7 @@ import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -22,13 +24,17 @@ import java.util.stream.Stream;
  * there are three ways of crowding them. A <em>volley</em> starts several at once. An
  * <em>ambush</em> waits for the cluster to begin something delicate. A <em>reversal</em> ends the
  * present faults and at the same instant strikes the voters that are up to date, which leaves the
- * group to those that have missed something.
+ * group to those that have missed something. Other kinds of {@link Round} give up some of that
+ * freedom, in order to go deeper into one group.
  */
 public final class Nemesis {
   private static final Duration LENGTH = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(6);
   private static final Duration LONGEST_CALM_AFTER_REVERSAL = Duration.ofSeconds(25);
+  private static final Duration LONGEST_GAP_IN_A_SIEGE = Duration.ofSeconds(4);
+  private static final Duration LONGEST_SIEGE = Duration.ofSeconds(20);
+  private static final Duration LONGEST_OUTAGE_BEFORE_RECOVERY = Duration.ofSeconds(10);
   private static final int VOLLEY_PERCENT = 30;
   private static final Set<RarePath> DELICATE_MOMENTS =
       EnumSet.of(
@@ -69,9 +75,9 @@ public final class Nemesis {
   }
 
   /** Returns once every fault has ended, or safety is broken. */
-  public void run() {
-    stage.trace.event("%s", stage.mix);
-    boolean mayJoinLater = stage.mix.faults().contains(Fault.JOIN);
+  public void run(Round round) {
+    stage.trace.event("a round of kind %s, with %s", round, stage.mix);
+    boolean mayJoinLater = round == Round.CROWDED && stage.mix.faults().contains(Fault.JOIN);
     for (Node spare : stage.cluster.nodes(node -> !node.wasEverStarted())) {
       if (!mayJoinLater || stage.dice.percent(50)) {
         new OperatorActions(stage).join(spare);
@@ -80,6 +86,52 @@ public final class Nemesis {
     if (stage.mix.faults().contains(Fault.OLD_DISK)) {
       Scheduler.currentProcess().start("backups", () -> ProcessFaults.keepTakingBackups(stage));
     }
+    switch (round) {
+      case CROWDED -> crowd();
+      case SIEGES -> laySieges();
+      case RECOVERY -> awaitRecovery();
+    }
+    while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
+      Scheduler.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void laySieges() {
+    while (!stage.isOver()) {
+      List<Node> voters = stage.votersOf(stage.anyGroup());
+      Collections.shuffle(voters, stage.dice.random());
+      // Two kinds in all, since one cause often strikes several nodes alike.
+      Fault first =
+          stage.dice.anyOf(Stream.of(Fault.values()).filter(Fault::mayLeaveBehind).toList());
+      Fault others = stage.dice.anyOf(stage.mix.faults());
+      for (Node voter : voters) {
+        start(voter.equals(voters.getFirst()) ? first : others, new Aim(voter::equals, LENGTH));
+        stage.sleep(stage.dice.upTo(LONGEST_GAP_IN_A_SIEGE));
+      }
+      stage.sleep(stage.dice.upTo(LONGEST_SIEGE));
+      reverse(/* strikesAll= */ stage.dice.percent(70));
+      stage.sleep(stage.dice.upTo(LONGEST_GAP_IN_A_SIEGE));
+    }
+  }
+
+  private void awaitRecovery() {
+    GroupHistory group = stage.focusOnOneGroup();
+    new NetworkFaults(stage, workload, new Aim(_ -> true, LENGTH)).fillTable(group);
+    Node patient = stage.dice.anyOf(stage.votersOf(group));
+    Duration outage = stage.dice.upTo(LONGEST_OUTAGE_BEFORE_RECOVERY);
+    Fault fault = stage.dice.anyOf(List.of(Fault.EMPTY_DISK, Fault.CRASH, Fault.ISOLATE));
+    start(fault, new Aim(patient::equals, outage));
+    for (Fault handicap : List.of(Fault.SLOW_LINKS, Fault.BURST, Fault.STUTTER)) {
+      if (stage.dice.percent(handicap == Fault.SLOW_LINKS ? 90 : 50)) {
+        // Only a running process can pause.
+        stage.sleep(handicap == Fault.STUTTER ? outage.plus(POLL_INTERVAL) : Duration.ZERO);
+        start(handicap, new Aim(patient::equals, LENGTH, false));
+      }
+    }
+    stage.sleep(LENGTH);
+  }
+
+  private void crowd() {
     if (stage.mix.hasHandicaps()) {
       for (Fault fault :
           stage.dice.someOf(Stream.of(Fault.values()).filter(Fault::isHandicap).toList())) {
@@ -89,13 +141,10 @@ public final class Nemesis {
     }
     for (awaitTurn(); !stage.isOver(); awaitTurn()) {
       if (isReversalDue()) {
-        reverse();
+        reverse(/* strikesAll= */ false);
       } else {
         addFault();
       }
-    }
-    while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
-      Scheduler.sleep(POLL_INTERVAL);
     }
   }
 
@@ -133,13 +182,14 @@ public final class Nemesis {
     start(stage.dice.anyOf(stage.mix.faults()), new Aim(_ -> true, stage.drawLength()));
   }
 
-  private void reverse() {
+  private void reverse(boolean strikesAll) {
     List<Node> upToDate = stage.mostUnevenGroup().upToDateVoters();
     List<Fault> faults = stage.mix.faults().stream().filter(Fault::disablesANode).toList();
     stage.trace.fault("the faults change sides");
     stage.endMostFaults();
     Duration calm = stage.dice.upTo(LONGEST_CALM_AFTER_REVERSAL);
-    for (Node victim : stage.dice.someOf(faults.isEmpty() ? List.<Node>of() : upToDate)) {
+    List<Node> candidates = faults.isEmpty() ? List.of() : upToDate;
+    for (Node victim : strikesAll ? candidates : stage.dice.someOf(candidates)) {
       Duration length = stage.dice.percent(75) ? calm : stage.drawLength();
       start(stage.dice.anyOf(faults), new Aim(victim::equals, length));
     }
@@ -179,7 +229,7 @@ public final class Nemesis {
       case FULL_LINKS -> network.fullLinks();
       case RESET_CONNECTIONS -> network.resetConnections();
       case BURST -> network.burst();
-      case DRAIN -> operator.drain();
+      case DRAIN -> operator.drain(aim);
       case REMOVE -> operator.remove();
       case JOIN -> operator.join();
     }

@@ -96,6 +96,15 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
         workload.burst(group, rate));
   }
 
+  /** Writes a few megabytes that the usual trickle will not overwrite. */
+  void fillTable(GroupHistory group) {
+    int bytes = (int) stage.dice.between(Workload.LARGE_ROW_BYTES, 2 * Workload.LARGE_ROW_BYTES);
+    stage.trace.fault("%s is filled with rows of %d bytes", group, bytes);
+    Runnable end = workload.burst(group, new Workload.Rate(Duration.ofMillis(10), bytes));
+    stage.sleep(Duration.ofSeconds(5));
+    end.run();
+  }
+
   private void cutBothWays(List<Node> one, List<Node> other) {
     cut(
         "%s is cut off from %s".formatted(one, other),

@@ -23,8 +23,8 @@ record OperatorActions(Stage stage) {
   }
 
   /** Most drains are cancelled, before or after the replicas have moved. */
-  void drain() {
-    stage.victim(node -> isWorthDraining(node)).ifPresent(this::drain);
+  void drain(Aim aim) {
+    stage.victim(aim.targets().and(this::isWorthDraining)).ifPresent(node -> drain(node, aim));
   }
 
   /** The cluster is free to refuse, and must if the node is still needed. */
@@ -32,7 +32,7 @@ record OperatorActions(Stage stage) {
     stage.victim(node -> isRemovable(node) && stage.model.mayRemove(node)).ifPresent(this::remove);
   }
 
-  private void drain(Node node) {
+  private void drain(Node node, Aim aim) {
     String path = "/v1/admin/nodes/" + node + "/drain";
     keepAsking("drain " + node, "POST", path);
     if (stage.mix.faults().contains(Fault.REMOVE) && stage.dice.percent(25)) {
@@ -42,7 +42,7 @@ record OperatorActions(Stage stage) {
       }
     }
     if (!stage.cluster.isRemoved(node) && stage.dice.percent(90)) {
-      stage.last(stage.drawLength());
+      stage.last(aim.length());
       keepAsking("cancel the drain of " + node, "DELETE", path);
     }
   }

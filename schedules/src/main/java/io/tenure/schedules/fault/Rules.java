@@ -1,5 +1,7 @@
 package io.tenure.schedules.fault;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,19 +11,30 @@ import java.util.List;
  *
  * @param faults the kinds to play, each as often as it is listed. If empty, each round draws its
  *     own.
+ * @param rounds if empty, there are two crowded rounds and then one of another kind
  */
-public record Rules(List<Fault> faults, DiskRule diskRule) {
-  public static final Rules USUAL = new Rules(List.of(), DiskRule.REFILLED);
+public record Rules(List<Fault> faults, DiskRule diskRule, List<Round> rounds) {
+  public static final Rules USUAL = new Rules(List.of(), DiskRule.REFILLED, List.of());
 
   public static Rules fromArguments(String... arguments) {
     return new Rules(
-        Arrays.stream(arguments).skip(1).map(Fault::valueOf).toList(),
-        DiskRule.valueOf(arguments[0]));
+        Arrays.stream(arguments).skip(2).map(Fault::valueOf).toList(),
+        DiskRule.valueOf(arguments[0]),
+        Arrays.stream(arguments[1].split(",", -1))
+            .filter(name -> !name.isEmpty())
+            .map(Round::valueOf)
+            .toList());
   }
 
   public List<String> toArguments() {
-    List<String> arguments = new ArrayList<>(List.of(diskRule.name()));
+    String roundNames = rounds.stream().map(Round::name).collect(joining(","));
+    List<String> arguments = new ArrayList<>(List.of(diskRule.name(), roundNames));
     faults.forEach(fault -> arguments.add(fault.name()));
     return arguments;
+  }
+
+  public List<Round> roundsOf(long seed) {
+    Round last = seed % 3 == 0 ? Round.RECOVERY : Round.SIEGES;
+    return rounds.isEmpty() ? List.of(Round.CROWDED, Round.CROWDED, last) : rounds;
   }
 }

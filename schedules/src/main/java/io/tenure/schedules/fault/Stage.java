@@ -27,6 +27,7 @@ final class Stage {
   private final long endNanos;
   private final int focus;
   private final List<CompletableFuture<Void>> faultEnds = new ArrayList<>();
+  private boolean isFocusFixed;
 
   Stage(
       Cluster cluster,
@@ -105,11 +106,25 @@ final class Stage {
   /** One whose voters are changing, if there is such a rare chance. */
   GroupHistory anyGroup() {
     List<GroupHistory> groups = observer.groups();
+    if (isFocusFixed) {
+      return groups.get(focus);
+    }
     List<GroupHistory> changing = groups.stream().filter(GroupHistory::isChangingVoters).toList();
     if (!changing.isEmpty() && dice.percent(80)) {
       return dice.anyOf(changing);
     }
     return dice.percent(mix.focusPercent()) ? groups.get(focus) : dice.anyOf(groups);
+  }
+
+  /** From now on, every fault that needs a group is given this one. */
+  GroupHistory focusOnOneGroup() {
+    isFocusFixed = true;
+    return anyGroup();
+  }
+
+  /** A list that the caller may change. */
+  List<Node> votersOf(GroupHistory group) {
+    return new ArrayList<>(group.votingNodes().stream().map(cluster::node).toList());
   }
 
   /** A group's leader, one of its voters, any node that it has had to do with, or any at all. */

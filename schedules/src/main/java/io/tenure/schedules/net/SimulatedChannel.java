@@ -66,11 +66,15 @@ public final class SimulatedChannel extends AbstractChannel {
   }
 
   private void readAll() {
+    boolean hasRead = false;
     for (byte[] segment; isOpen && wantsToRead && (segment = socket.read()) != null; ) {
       pipeline().fireChannelRead(Unpooled.wrappedBuffer(segment));
       wantsToRead = config.isAutoRead();
+      hasRead = true;
     }
-    pipeline().fireChannelReadComplete();
+    if (hasRead) {
+      pipeline().fireChannelReadComplete();
+    }
   }
 
   @Override

@@ -116,7 +116,9 @@ public final class Socket {
 
   private void takeTurn() {
     isWaitingForRoute = false;
-    if (hasSegmentToSend()) {
+    // As in TCP, small writes that have waited for the route share a segment.
+    for (int bytes = 0; hasSegmentToSend() && bytes + unsent.element().length <= SEGMENT_BYTES; ) {
+      bytes += unsent.element().length;
       transmitOne();
     }
     send();

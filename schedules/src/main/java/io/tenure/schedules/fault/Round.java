@@ -1,0 +1,26 @@
+package io.tenure.schedules.fault;
+
+import java.util.Locale;
+
+/** The ways in which a round arranges its faults. {@link Nemesis} plays them. */
+public enum Round {
+  /** Faults come and go at random, and overlap freely. */
+  CROWDED,
+
+  /**
+   * Again and again, every voter of one group gets a fault of its own, and all these last until a
+   * reversal. That strings together more faults of one group than chance ever would.
+   */
+  SIEGES,
+
+  /**
+   * One group's table grows large. One of its voters is then put out of action, and has the rest of
+   * the round to recover, under handicaps but with no further fault.
+   */
+  RECOVERY;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
