@@ -60,6 +60,42 @@ scheduled a turn, so hundreds of turns could pass before the first had committed
 tenancies ended, and once a leader changed. The check [just before a turn's code runs](bytes-per-process.md) closed that gap. We do not know
 what caused that one change of leader, and it did not recur.
 
+## Appends that were late, and not lost
+
+Three of 1,000 [schedules](schedules.md) still failed under `full-links`. We expected the cause in `Proposals`, whose backlog had been the trouble before. But in the one seed that replayed, the group that stalled
+had only a trickle of writes. It shared its links with the overloaded group. JRaft's log showed 74 calls timing out in those 27 seconds, and just before that, appends of an ended term that were still arriving.
+
+**An append timed out while it was still in the queue.** Its bytes then no longer counted against the window, and JRaft sent it again, behind the first copy. So each time-out made the queue longer, and every group on
+that connection then timed out too. That is congestion collapse. The windows prevented it only while the queue stayed under three seconds, and each group has a least window of its own.
+
+| Option | Trouble |
+|---|---|
+| A longer time-out, or one that doubles | a slower link or more groups reach it again, and a real loss is repaired later |
+| No time-out, since the transport reports every loss | a replica that is starting drops messages without a word |
+| One window for all groups to a peer | shortens the queue, but puts a shared lock on every append, and a late answer still passes for a loss |
+| **Start the time-out once the append is known to have left the link** | a small message every half second while an append is overdue. A real loss is noticed up to a second later |
+
+`DeliveryChecks` sends that message on the appends' own connection, and the peer answers it at once. It replaces the allowance of time by size, which assumed a slowest link.
+
+**A connection with a backlog could be taken for dead.** Replies travel on another connection, so the sender of appends hears nothing on theirs, and asks for a sign of life. That question waits behind the backlog, and
+after three seconds the connection was closed. An end that only listens now gives a sign of life unasked, and part of a frame counts as being heard. We found this by reading, and `IdleLinkTest` shows it.
+
+**The simulated network starved small messages.** A connection got one write per turn, however small, so heartbeats queued where TCP would have packed them into one segment. That is a fault of the harness, and we corrected it.
+It is our best explanation for the leader that was deposed, but that seed did not replay, so we have not shown it.
+
+These are the calls that JRaft logged as timed out in seeds 1 to 4, with no fault but `full-links`. None of the sixteen runs broke a check.
+
+| | Before | After |
+|---|--:|--:|
+| One write per turn | 510 | 521 |
+| Small writes share a segment | 278 | **0** |
+
+The tests had missed the collapse because `FullLinkTest` lost appends and never delayed them, and the check from outside has links of 5 MB/s.
+
+**Why `Proposals` has no `DelayWindow`.** We considered it, and did not build it. That window suits a sender whose excess can wait. A proposal that does not fit is dropped, and its host must notice and send a whole
+stream again. A window that starts small would drop the burst after each failover on a healthy link. One that starts at 32 MiB halves only after it has carried as much, which is two minutes on these links.
+The present rule drops only once the oldest entry is late, as CoDel does, and so needs no estimate.
+
 ## The option that we did not build
 
 One connection with an end-to-end window and priorities in our own queue would also keep a heartbeat out of a router's buffer. It needs

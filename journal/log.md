@@ -137,3 +137,11 @@ A second reading of the log, the tables and JRaft's sources found no way to lose
 | JRaft renumbers the last entry as it truncates, and a read of that instant could take it for an earlier one | reading | its index is copied |
 
 Torture then passed seed 41 with eight disk faults, and seed 42 with three power cuts and every follower's syncs made to overlap.
+
+## A checkpoint that was due and never made
+
+`DamageTest` once waited in vain for a follower's first checkpoint. We asked for a checkpoint only at the end of applying a batch of entries, from another thread. JRaft notes how far it has applied only after that, and
+answers "done" without making one if nothing seems to have been applied since the last. So a follower that applied its whole log in one batch could lose that race, and with no further entry nothing asked again.
+
+A pause of 20 ms at that point made such a follower miss its checkpoint in three runs of three. The replica's tick now asks too, and with the same pause all three pass. We cannot show that the original failure took this path, but
+it fits. A busy group was never affected, since its next entry asked again.

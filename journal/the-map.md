@@ -154,3 +154,6 @@ in the map. Without those it has 1,534.
   because seed 2227 then failed: `Backlog` took an object's pace for 10 calls a second when it could serve hundreds, and refused a
   write just after the faults had ended. That has since been [mended](failover-time.md#at-full-size), and the line could now go in.
 - 1,000 nodes were only simulated here. Relays have run in real processes, but have failed only in the simulation.
+
+When relays became stores, two cases of `RelayTest` were weakened: a relay that dies now has replicas of its own, which rightly move, so the map could no longer be required to stay the same.
+Two further cases now take away only a store's work as a relay. In one it is dead to the edges and hosts, and in the other it answers them and passes nothing on. Both demand an unchanged map again.
