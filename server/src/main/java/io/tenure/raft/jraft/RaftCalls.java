@@ -305,6 +305,9 @@ public final class RaftCalls {
 
   /** See {@link ReplicatorWatchdog}. */
   public void replaceStalledReplicators(long nowNanos) {
+    if (!raft.leads()) {
+      watchdog.excuseAll();
+    }
     for (String peerId : watchdog.takeOverdue(raft.lastIndex(), nowNanos)) {
       if (raft.replaceReplicator(peerId)) {
         LOG.warn("Group {}: replication to {} stalled, and starts afresh", context.group(), peerId);

@@ -43,6 +43,11 @@ final class ReplicatorWatchdog {
     final Requests heartbeats = new Requests();
     final Requests transfers = new Requests();
     long acknowledgedIndex;
+
+    void excuse() {
+      heartbeats.quietRounds = 0;
+      transfers.quietRounds = 0;
+    }
   }
 
   private final Map<String, Peer> peers = new HashMap<>();
@@ -74,6 +79,11 @@ final class ReplicatorWatchdog {
     peer.acknowledgedIndex = acknowledgedIndex;
   }
 
+  /** A replica that does not lead owes nothing, and its silence must not count once it does. */
+  synchronized void excuseAll() {
+    peers.values().forEach(Peer::excuse);
+  }
+
   /**
    * Returns the peers that are overdue, and starts their count afresh. Those to which this replica
    * no longer has to send anything come up here too, once.
@@ -94,8 +104,7 @@ final class ReplicatorWatchdog {
         });
     for (String id : overdue) {
       Peer peer = peers.get(id);
-      peer.heartbeats.changed(0);
-      peer.transfers.changed(0);
+      peer.excuse();
       if (peer.heartbeats.unanswered + peer.transfers.unanswered == 0) {
         peers.remove(id);
       }
