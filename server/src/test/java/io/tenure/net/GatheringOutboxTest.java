@@ -3,14 +3,15 @@ package io.tenure.net;
 import static io.tenure.net.GatheringOutbox.MOST_GATHERED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Message;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class GatheringOutboxTest {
@@ -30,12 +31,22 @@ class GatheringOutboxTest {
   }
 
   @Test
-  void batch_goesAtOnceAndAheadOfWhatIsGathered() {
-    List<Message> sent = new ArrayList<>();
-    var outbox = new GatheringOutbox(new ManualLoop(), (_, message) -> sent.add(message));
+  void batch_goesAheadOfWhatIsGatheredAndOfEveryWaitingTask() {
+    List<Object> happened = new ArrayList<>();
+    var over = new CompletableFuture<Void>();
+    try (var loop = new HostLoop("host")) {
+      var outbox = new GatheringOutbox(loop, (_, message) -> happened.add(message));
+      loop.execute(
+          () -> {
+            loop.execute(() -> happened.add("a task"));
+            outbox.send(Address.edgeLane("one", 0), Reply.getDefaultInstance());
+            outbox.send(Address.replica("one", 1), Batch.getDefaultInstance());
+            loop.execute(() -> over.complete(null));
+          });
+      over.join();
+    }
 
-    outbox.send(Address.edgeLane("one", 0), Reply.getDefaultInstance());
-    outbox.send(Address.replica("one", 1), Batch.getDefaultInstance());
-    assertThat(sent).containsExactly(Batch.getDefaultInstance());
+    assertThat(happened)
+        .containsExactly(Batch.getDefaultInstance(), "a task", Reply.getDefaultInstance());
   }
 }

@@ -8,6 +8,7 @@ import io.tenure.host.HostContext;
 import io.tenure.loop.Pacer;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Hashes;
 import io.tenure.wire.Operation;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ public final class CommitStream {
   private static final int BATCH_OPERATIONS = 1000;
   static final int WINDOW_BYTES = 8 << 20;
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long IDLE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
 
@@ -48,6 +50,7 @@ public final class CommitStream {
   private int openBytes;
   private boolean openIsAwaited;
   private long lastSealedNanos;
+  private long lastAwaitedNanos;
   private long lastProgressNanos;
   private long lastResentNanos;
   private boolean lossSuspected;
@@ -64,6 +67,7 @@ public final class CommitStream {
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
     this.renewalNanos = context.layout().timeouts().renewalNanos();
     this.lastSealedNanos = context.nanoTime() - renewalNanos;
+    this.lastAwaitedNanos = context.nanoTime();
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
   }
 
@@ -150,12 +154,14 @@ public final class CommitStream {
   }
 
   /**
-   * An idle tenancy renews as the clock passes a multiple of the interval, even if that is early,
-   * so that the renewals of all of a host's loops share a log entry.
+   * A tenancy that has been idle for a while renews at fixed moments, so that the renewals of all
+   * of a host's loops share a log entry. Hosts have different moments, to spare a shard bursts.
    */
   private boolean isRenewalDue(long nowNanos) {
     long sinceNanos = nowNanos - lastSealedNanos;
-    return sinceNanos >= renewalNanos / 2 && Math.floorMod(nowNanos, renewalNanos) < sinceNanos;
+    boolean isIdle = nowNanos - lastAwaitedNanos > IDLE_NANOS;
+    long phaseNanos = Math.floorMod(nowNanos + Hashes.of(context.self().getId()), renewalNanos);
+    return isIdle ? phaseNanos < sinceNanos : sinceNanos >= renewalNanos;
   }
 
   /** The new leader may be further away, and that is no queue. */
@@ -172,6 +178,7 @@ public final class CommitStream {
 
   private void sealIfAwaited() {
     if (openIsAwaited) {
+      lastAwaitedNanos = context.nanoTime();
       pacer.restFor(Duration.ofNanos(batchClock.untilNextBeatNanos(context.nanoTime())));
       seal();
     }
