@@ -1,6 +1,7 @@
 package io.tenure.raft.jraft;
 
 import com.alipay.sofa.jraft.core.Scheduler;
+import com.alipay.sofa.jraft.core.TimerManager;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.Timeout;
@@ -11,14 +12,12 @@ import io.tenure.raft.election.CheckQuorum;
 import io.tenure.wire.Timeouts;
 import java.util.Set;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
 
 /** Our changes to JRaft's timers. JRaft finds this through {@code META-INF/services}. */
 @SPI(name = "tenure", priority = 1)
 public final class TimerFactory extends DefaultRaftTimerFactory {
-  private final Scheduler scheduler = new HeartbeatScheduler();
+  private final Scheduler scheduler = new CappedScheduler();
 
   /** {@link ElectionTimer} says when to stand. */
   @Override
@@ -49,33 +48,25 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
     }
   }
 
-  /** Nearly all that JRaft schedules is heartbeats. Those of all groups are made to coincide. */
-  private static final class HeartbeatScheduler extends ScheduledThreadPoolExecutor
-      implements Scheduler {
-    private static final long LONGEST_NANOS = Timeouts.DEFAULT.electionNanos();
-    private static final long PERIOD_NANOS = LONGEST_NANOS / Tuning.HEARTBEATS_PER_ELECTION_TIMEOUT;
+  /**
+   * JRaft works out a heartbeat's delay from two readings of the wall clock. If the clock jumped
+   * back in between, the heartbeat would be late by as much. No honest delay exceeds the cap.
+   *
+   * <p>Nearly all that JRaft schedules is heartbeats, and those of all groups are made to coincide.
+   */
+  private static final class CappedScheduler extends TimerManager {
+    private static final long CAP_NANOS = Timeouts.DEFAULT.electionNanos();
+    private static final long HEARTBEAT_NANOS = CAP_NANOS / Tuning.HEARTBEATS_PER_ELECTION_TIMEOUT;
 
-    HeartbeatScheduler() {
-      super(2, Thread.ofPlatform().name("raft-scheduler-", 0).daemon().factory());
+    CappedScheduler() {
+      super(2, "raft-scheduler-");
     }
 
-    /**
-     * JRaft works out a heartbeat's delay from two readings of the wall clock. If the clock jumped
-     * back in between, the heartbeat would be late by as much. No honest delay exceeds the cap.
-     */
     @Override
     public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-      long wantedNanos = Math.clamp(unit.toNanos(delay), 0, LONGEST_NANOS);
-      long delayNanos = TimerCoalescing.delayNanos(System.nanoTime(), wantedNanos, PERIOD_NANOS);
-      return super.schedule(() -> runAndLog(task), delayNanos, TimeUnit.NANOSECONDS);
-    }
-
-    private static void runAndLog(Runnable task) {
-      try {
-        task.run();
-      } catch (RuntimeException e) {
-        LoggerFactory.getLogger(TimerFactory.class).error("A timer of JRaft's failed", e);
-      }
+      long wantedNanos = Math.clamp(unit.toNanos(delay), 0, CAP_NANOS);
+      long delayNanos = TimerCoalescing.delayNanos(System.nanoTime(), wantedNanos, HEARTBEAT_NANOS);
+      return super.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
     }
 
     /** All groups share it, for as long as the process lives. */
