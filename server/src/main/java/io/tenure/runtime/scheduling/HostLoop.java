@@ -31,7 +31,6 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
    */
   private static final long SLICE_NANOS = 250_000;
 
-  private final String name;
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1_024);
   private final Timers timers = new Timers();
   private final Watchdog watchdog;
@@ -62,8 +61,11 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
 
   /** Starts the loop. */
   public HostLoop(String threadName, Duration turnLimit) {
-    name = threadName;
-    watchdog = new Watchdog(name + "-watchdog", turnLimit, new Watched());
+    this(threadName, turnLimit, new WatchdogThread(threadName + "-watchdog"));
+  }
+
+  HostLoop(String name, Duration turnLimit, WatchdogThread watchdogThread) {
+    watchdog = new Watchdog(watchdogThread, turnLimit, new Watched());
     lanes = new SideLanes(this, new SideThreads(name + "-side", watchdog, this::endedAside)::run);
     watchdog.start();
     home = new LoopThread(name);
@@ -225,7 +227,7 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
       if (!inline.compareAndSet(turn, null)) {
         return false;
       }
-      turn.thread().setName(name + "-side");
+      turn.thread().setName(turn.thread().getName() + "-side");
       carrier.moveToNewThread(() -> lanes.adopt(turn, stalled));
       return true;
     }

@@ -22,7 +22,13 @@ public final class HostLoops implements AutoCloseable {
 
   /** Starts the loops. */
   public HostLoops(String threadName, int count) {
-    loops = IntStream.range(0, count).mapToObj(i -> new HostLoop(threadName + "-" + i)).toList();
+    var watchdogThread = new WatchdogThread(threadName + "-watchdog");
+    loops =
+        IntStream.range(0, count)
+            .mapToObj(
+                i ->
+                    new HostLoop(threadName + "-" + i, HostLoop.DEFAULT_TURN_LIMIT, watchdogThread))
+            .toList();
     spreader = new LoadSpreader(count);
     if (count > 1) {
       loops.getFirst().every(SAMPLE_INTERVAL, this::spread);

@@ -6,11 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.LockSupport;
 
 /**
- * A thread that looks at the running turns now and then. It frees the loop from one that stays on
- * it, and keeps a {@link TurnBudget} for each that runs aside. While no turns run, it sleeps.
+ * Looks at a loop's running turns now and then, on a {@link WatchdogThread}. It frees the loop from
+ * one that stays on it, and keeps a {@link TurnBudget} for each that runs aside.
  */
 final class Watchdog {
   /** The loop, as the watchdog's thread sees it. */
@@ -34,7 +33,7 @@ final class Watchdog {
     void abandon(TurnExecution turn);
   }
 
-  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+  static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
   /**
    * A longer gap between ticks means that the process was frozen, which is not the turn's fault.
@@ -45,37 +44,32 @@ final class Watchdog {
   private static final int PATIENT_TICKS = 4;
 
   private static final long COMPUTING_NANOS = TICK_NANOS / 4;
-  private static final int TICKS_PER_WAKING = 10;
 
-  private final Thread thread;
+  private final WatchdogThread thread;
   private final Duration turnLimit;
   private final Watched watched;
 
   private final Queue<TurnExecution> arrived = new ConcurrentLinkedQueue<>();
   private final List<TurnBudget> budgets = new ArrayList<>();
-  private volatile boolean needed;
   private volatile boolean closed;
 
   private TurnExecution suspect;
   private long suspectCpuNanos;
   private int suspectTicks;
 
-  Watchdog(String name, Duration turnLimit, Watched watched) {
-    this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::keepWatch);
+  Watchdog(WatchdogThread thread, Duration turnLimit, Watched watched) {
+    this.thread = thread;
     this.turnLimit = turnLimit;
     this.watched = watched;
   }
 
   void start() {
-    thread.start();
+    thread.add(this);
   }
 
   /** To be called once a turn is there to be seen. Nearly always it is one read of a field. */
   void wake() {
-    if (!needed) {
-      needed = true;
-      LockSupport.unpark(thread);
-    }
+    thread.wake();
   }
 
   /** The turn is starting on a side thread. */
@@ -84,40 +78,25 @@ final class Watchdog {
     wake();
   }
 
-  /** The thread ends once the running turns have been stopped or abandoned. */
+  /** It has finished once the running turns have been stopped or abandoned. */
   void close() {
     closed = true;
-    LockSupport.unpark(thread);
+    thread.wake();
   }
 
-  private void keepWatch() {
-    while (!closed || !isIdle()) {
-      // A turn that starts from here on sets this again; one that started before is seen below.
-      needed = false;
-      while (!needed && !closed && isIdle()) {
-        LockSupport.park(this);
-      }
-      needed = true;
-      for (int i = 0; i < TICKS_PER_WAKING; i++) {
-        long elapsedNanos = awaitTick();
-        lookAtLoop();
-        lookAside(Math.min(elapsedNanos, LONGEST_TICK_NANOS));
-      }
+  void look(long elapsedNanos) {
+    lookAtLoop();
+    if (!budgets.isEmpty() || !arrived.isEmpty()) {
+      lookAside(Math.min(elapsedNanos, LONGEST_TICK_NANOS));
     }
   }
 
-  private boolean isIdle() {
+  boolean isIdle() {
     return watched.turnOnLoop() == null && arrived.isEmpty() && budgets.isEmpty();
   }
 
-  private static long awaitTick() {
-    long start = System.nanoTime();
-    long elapsedNanos = 0;
-    while (elapsedNanos < TICK_NANOS) {
-      LockSupport.parkNanos(TICK_NANOS - elapsedNanos);
-      elapsedNanos = System.nanoTime() - start;
-    }
-    return elapsedNanos;
+  boolean hasFinished() {
+    return closed && isIdle();
   }
 
   @SuppressWarnings("ReferenceEquality")
