@@ -109,6 +109,7 @@ public final class Sockets {
         server
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .childOption(ChannelOption.ALLOCATOR, ScratchAllocator.INSTANCE)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             // With Netty's 16 a pass, a busy loop would leave new clients to time out. With

@@ -224,6 +224,7 @@ public final class Transport {
         .group(loop)
         .channelFactory(Sockets::newChannel)
         .attr(TrafficClass.DIALLED_FOR, trafficClass)
+        .option(ChannelOption.ALLOCATOR, ScratchAllocator.INSTANCE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
         .handler(pipeline(met))
