@@ -1,6 +1,6 @@
 package io.tenure.wire;
 
-import java.util.HexFormat;
+import java.util.Arrays;
 
 /** Idempotency keys. A UUIDv7 carries the time at which it was made; any other key is opaque. */
 public final class Keys {
@@ -10,11 +10,17 @@ public final class Keys {
   public static final int TINY_RESULT_BYTES = 1 << 10;
 
   private static final String SHAPE = "xxxxxxxx-xxxx-7xxx-Vxxx-xxxxxxxxxxxx";
+  private static final int FIRST_DASH = 8;
   private static final int END_OF_TIME = 13;
 
-  /** By position and character. Every write's key is read several times, on every replica. */
-  private static final boolean[][] FITS =
-      SHAPE.chars().mapToObj(Keys::charactersFor).toArray(boolean[][]::new);
+  private static final byte UNFIT = -1;
+  private static final int ASCII = 128;
+
+  /**
+   * By position and character: a digit's value, 0 for a dash, or {@link #UNFIT}. Every write's key
+   * is read several times on every replica, and a branch on random digits is mostly mispredicted.
+   */
+  private static final byte[] VALUES = values();
 
   private Keys() {}
 
@@ -26,25 +32,51 @@ public final class Keys {
     long millis = 0;
     for (int i = 0; i < key.length(); i++) {
       char actual = key.charAt(i);
-      if (actual > 127 || !FITS[i][actual]) {
+      byte value = actual < ASCII ? VALUES[i * ASCII + actual] : UNFIT;
+      if (value == UNFIT) {
         return NO_TIME;
       }
-      if (i < END_OF_TIME && actual != '-') {
-        millis = millis << 4 | HexFormat.fromHexDigit(actual);
+      if (i < END_OF_TIME && i != FIRST_DASH) {
+        millis = millis << 4 | value;
       }
     }
     return millis;
   }
 
-  private static boolean[] charactersFor(int symbol) {
-    String allowed =
-        switch (symbol) {
-          case 'x' -> "0123456789abcdefABCDEF";
-          case 'V' -> "89abAB";
-          default -> Character.toString(symbol);
-        };
-    boolean[] fits = new boolean[128];
-    allowed.chars().forEach(character -> fits[character] = true);
-    return fits;
+  /**
+   * The ten bytes that follow the time in a UUIDv7.
+   *
+   * @param key must have a {@linkplain #timeOf time}
+   */
+  public static byte[] bytesAfterTime(String key) {
+    byte[] bytes = new byte[10];
+    int at = END_OF_TIME;
+    for (int i = 0; i < bytes.length; i++, at += 2) {
+      at += SHAPE.charAt(at) == '-' ? 1 : 0;
+      bytes[i] = (byte) (digitAt(key, at) << 4 | digitAt(key, at + 1));
+    }
+    return bytes;
+  }
+
+  private static int digitAt(String key, int position) {
+    return VALUES[position * ASCII + key.charAt(position)];
+  }
+
+  private static byte[] values() {
+    byte[] values = new byte[SHAPE.length() * ASCII];
+    Arrays.fill(values, UNFIT);
+    for (int i = 0; i < SHAPE.length(); i++) {
+      String allowed =
+          switch (SHAPE.charAt(i)) {
+            case 'x' -> "0123456789abcdefABCDEF";
+            case 'V' -> "89abAB";
+            default -> SHAPE.substring(i, i + 1);
+          };
+      for (int each = 0; each < allowed.length(); each++) {
+        char character = allowed.charAt(each);
+        values[i * ASCII + character] = (byte) Math.max(0, Character.digit(character, 16));
+      }
+    }
+    return values;
   }
 }

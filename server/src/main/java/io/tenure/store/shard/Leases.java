@@ -3,6 +3,8 @@ package io.tenure.store.shard;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Lease;
+import io.tenure.wire.Operation;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,19 @@ final class Leases {
   /** As the entry that is being applied has left it so far. */
   Lease of(String object) {
     return open(object).lease;
+  }
+
+  /** Looks at the leases that a batch will need, which is quicker for all together. */
+  void openAll(List<Operation> operations) {
+    byte[][] rows = new byte[operations.size()][];
+    Arrays.setAll(rows, i -> Rows.lease(operations.get(i).getObject()));
+    cache.prefetch(rows);
+    for (int i = 0; i < rows.length; i++) {
+      String object = operations.get(i).getObject();
+      if (operations.get(i).hasCommit() && !open.containsKey(object)) {
+        open(object, rows[i]);
+      }
+    }
   }
 
   /** As of the last commit. */
@@ -76,14 +91,16 @@ final class Leases {
   }
 
   private Open open(String object) {
-    return open.computeIfAbsent(
-        object,
-        _ -> {
-          var held = new Open();
-          held.row = Rows.lease(object);
-          held.lease = read(held.row);
-          return held;
-        });
+    Open held = open.get(object);
+    return held != null ? held : open(object, Rows.lease(object));
+  }
+
+  private Open open(String object, byte[] row) {
+    var held = new Open();
+    held.row = row;
+    held.lease = read(row);
+    open.put(object, held);
+    return held;
   }
 
   private Lease read(byte[] row) {

@@ -71,6 +71,7 @@ final class Ledger {
     if (batch.getNumber() > tenancy.getLastBatch() + 1) {
       return Verdict.GAP;
     }
+    leases.openAll(batch.getOperationsList());
     if (!passesFence(batch)) {
       return Verdict.FENCED;
     }
@@ -90,7 +91,7 @@ final class Ledger {
 
   private boolean passesFence(Batch batch) {
     // The sequence that each object has reached within the batch; -1 once its lease has changed.
-    Map<String, Long> reached = new HashMap<>();
+    Map<String, Long> reached = HashMap.newHashMap(batch.getOperationsCount());
     for (Operation operation : batch.getOperationsList()) {
       String object = operation.getObject();
       if (!operation.hasCommit()) {

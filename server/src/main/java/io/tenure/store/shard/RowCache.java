@@ -1,7 +1,10 @@
 package io.tenure.store.shard;
 
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+import static java.nio.ByteOrder.nativeOrder;
+
 import io.tenure.wire.Hashes;
-import java.nio.ByteBuffer;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 
@@ -28,6 +31,9 @@ final class RowCache {
   private static final int KEY = 16;
   private static final int SPARE_BYTES = 8;
 
+  private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, nativeOrder());
+  private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, nativeOrder());
+
   private final LongSupplier mostBytes;
   private int[] hashes = new int[FIRST_SLOTS];
   private byte[][] rows = new byte[FIRST_SLOTS][];
@@ -35,6 +41,9 @@ final class RowCache {
   private long usedBytes;
   private long uses;
   private int lastSampled;
+
+  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
+  private int prefetched;
 
   /** The bound may change at any time, and is met at the next write. */
   RowCache(LongSupplier mostBytes) {
@@ -47,9 +56,36 @@ final class RowCache {
     if (slot < 0) {
       return null;
     }
-    ByteBuffer row = ByteBuffer.wrap(rows[slot]).putLong(USED_AT, ++uses);
+    byte[] row = rows[slot];
+    LONGS.set(row, USED_AT, ++uses);
     int start = KEY + key.length;
-    return Arrays.copyOfRange(rows[slot], start, start + row.getInt(VALUE_BYTES));
+    return Arrays.copyOfRange(row, start, start + (int) INTS.get(row, VALUE_BYTES));
+  }
+
+  /**
+   * Brings these rows into the processor's cache. Each step does little and is taken for all keys
+   * before the next, so that their waits for memory overlap instead of following one another.
+   */
+  void prefetch(byte[][] keys) {
+    int[] wanted = new int[keys.length];
+    Arrays.setAll(wanted, i -> hashOf(keys[i]));
+    int seen = 0;
+    for (int hash : wanted) {
+      int first = firstSlotOf(hash);
+      seen += hashes[first] + hashes[first + WAYS - 1] + (rows[first] == null ? 0 : 1);
+    }
+    byte[][] found = new byte[keys.length][];
+    for (int i = 0; i < wanted.length; i++) {
+      for (int first = firstSlotOf(wanted[i]), slot = first; slot < first + WAYS; slot++) {
+        if (hashes[slot] == wanted[i]) {
+          found[i] = rows[slot];
+        }
+      }
+    }
+    for (byte[] row : found) {
+      seen += row == null ? 0 : row[row.length / 2] + row[row.length - 1];
+    }
+    prefetched = seen;
   }
 
   void put(byte[] key, byte[] value) {
@@ -67,12 +103,12 @@ final class RowCache {
       rows[slot] = new byte[bytes + SPARE_BYTES];
       usedBytes += bytesOf(rows[slot]);
     }
-    ByteBuffer.wrap(rows[slot])
-        .putInt(key.length)
-        .putInt(value.length)
-        .putLong(++uses)
-        .put(key)
-        .put(value);
+    byte[] row = rows[slot];
+    INTS.set(row, KEY_BYTES, key.length);
+    INTS.set(row, VALUE_BYTES, value.length);
+    LONGS.set(row, USED_AT, ++uses);
+    System.arraycopy(key, 0, row, KEY, key.length);
+    System.arraycopy(value, 0, row, KEY + key.length, value.length);
     trim();
   }
 
@@ -108,7 +144,7 @@ final class RowCache {
   private int find(byte[] key, int hash) {
     for (int first = firstSlotOf(hash), slot = first; slot < first + WAYS; slot++) {
       if (hashes[slot] == hash && rows[slot] != null) {
-        int end = KEY + ByteBuffer.wrap(rows[slot]).getInt(KEY_BYTES);
+        int end = KEY + (int) INTS.get(rows[slot], KEY_BYTES);
         if (Arrays.equals(rows[slot], KEY, end, key, 0, key.length)) {
           return slot;
         }
@@ -150,7 +186,7 @@ final class RowCache {
   }
 
   private long usedAt(int slot) {
-    return ByteBuffer.wrap(rows[slot]).getLong(USED_AT);
+    return (long) LONGS.get(rows[slot], USED_AT);
   }
 
   private static int bytesOf(byte[] row) {

@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Hashes;
+import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
 import java.util.Locale;
 
 /** The keys of a shard's table. The first byte says what kind of row it is. */
 final class Rows {
-  private static final int UUID_VERSION_AT = 14;
-
   private Rows() {}
 
   static byte[] tenancies() {
@@ -89,7 +87,7 @@ final class Rows {
       return spelledOut(key);
     }
     // These start with the version, 7, and so never with a quotation mark.
-    return HexFormat.of().parseHex(key.substring(UUID_VERSION_AT).replace("-", ""));
+    return Keys.bytesAfterTime(key);
   }
 
   private static byte[] spelledOut(String key) {

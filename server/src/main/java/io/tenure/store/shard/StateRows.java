@@ -9,7 +9,6 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,12 +19,10 @@ import java.util.function.Predicate;
  * become rows of their own, as the other keys always are.
  */
 record StateRows(Table table) {
-  private static final int SMALL_BYTES = 128;
   private static final Comparator<ByteString> ORDER =
       ByteString.unsignedLexicographicalComparator();
 
   void write(String object, List<Entry> writes, Lease.Builder lease) {
-    List<Entry> small = null;
     for (Entry write : writes) {
       if (!isEager(write.getKey())) {
         lease.setHasLazyRows(true);
@@ -33,18 +30,20 @@ record StateRows(Table table) {
       } else if (lease.getHasEagerRows()) {
         put(object, write);
       } else {
-        small = small != null ? small : new ArrayList<>(entriesIn(lease.getSmallState()));
-        replace(small, write);
-        if (small.stream().mapToInt(Entry::getSerializedSize).sum() > SMALL_BYTES) {
-          small.forEach(entry -> put(object, entry));
-          small.clear();
-          lease.setHasEagerRows(true);
-        }
+        writeInLease(object, write, lease);
       }
     }
+  }
+
+  private void writeInLease(String object, Entry write, Lease.Builder lease) {
+    ByteString small = SmallState.after(lease.getSmallState(), write);
     if (small != null) {
-      lease.setSmallState(Page.newBuilder().addAllEntries(small).build().toByteString());
+      lease.setSmallState(small);
+      return;
     }
+    entriesIn(lease.getSmallState()).forEach(entry -> put(object, entry));
+    put(object, write);
+    lease.clearSmallState().setHasEagerRows(true);
   }
 
   void clear(String object, ByteString from, ByteString to, Lease.Builder lease) {
@@ -135,14 +134,6 @@ record StateRows(Table table) {
   private void put(String object, Entry write) {
     byte[] value = write.hasValue() ? write.getValue().toByteArray() : null;
     table.putIn(Rows.state(object), write.getKey().toByteArray(), value);
-  }
-
-  private static void replace(List<Entry> sorted, Entry write) {
-    sorted.removeIf(entry -> entry.getKey().equals(write.getKey()));
-    if (write.hasValue()) {
-      sorted.add(write);
-      sorted.sort(Comparator.comparing(Entry::getKey, ORDER));
-    }
   }
 
   private static List<Entry> entriesIn(ByteString smallState) {
