@@ -36,6 +36,15 @@ groups:
         annotations:
           summary: "The 99th percentile of waits is above one second."
           description: "Look at the hosts' pressure, the stores' disks and the links between regions."
+      - alert: TenureMethodFailing
+        expr: >-
+          sum by (type, method) (rate(tenure_method_calls_total{code="object_failed"}[5m]))
+          / sum by (type, method) (rate(tenure_method_calls_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 5% of the calls of {{ $labels.type }}.{{ $labels.method }} throw an exception."
+          description: "Read the hosts' logs, which have the stack trace."
       - alert: TenureReplicaWaiting
         expr: tenure_store_replicas_waiting > 0
         for: 10m
@@ -69,7 +78,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An object on {{ $labels.instance }} ran out of time or memory."
-          description: "If that goes on, the object is quarantined. Read the host's log."
+          description: "If that goes on, the object is quarantined. The host's log names it, and the console can end its quarantine."
       - alert: TenureMapDiverged
         expr: increase(tenure_map_divergences_total[30m]) > 0
         labels: {severity: warning}

@@ -123,6 +123,43 @@ paths:
                       reason: {type: string}
                       quarantineSeconds: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/state:
+    get:
+      summary: Show what an object has stored, without activating it. A read-only admin token may not
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: from, in: query, description: The "next" of the page before., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: Committed entries only. There are none for a name that was never written.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        kind: {enum: [cell, map, log, alarms, other]}
+                        field: {type: string}
+                        key: {type: [string, "null"], description: A map's key or a log's index.}
+                        value: {type: string, description: "Text for people, cut short after 2,000 characters."}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/quarantine:
+    delete:
+      summary: End an object's quarantine, and forget its strikes
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: Idempotency-Key, in: header, schema: {type: string}}
+      responses:
+        "200": {description: Its methods run again.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/shards:
     get:
       summary: List the shards and the directory's partitions
@@ -159,6 +196,21 @@ paths:
                     type: boolean
                     description: False if no coordinator answered. Health, load and leaders are then unknown.
                   problems: {type: array, items: {type: string}, description: "For people, the worst first."}
+                  traffic:
+                    type: object
+                    description: The whole cluster's calls of the last second or two.
+                    properties:
+                      waitMillis: &waits
+                        type: [object, "null"]
+                        properties: {p50: {type: number}, p99: {type: number}}
+                      refusedPerSecond: {type: number, description: Calls that were answered 429.}
+                      failedPerSecond: {type: number, description: "Calls that were answered 500, 503 or 504."}
+                      hottestObjects: &rates
+                        type: array
+                        items:
+                          type: object
+                          properties: {name: {type: string}, callsPerSecond: {type: number}}
+                      busiestMethods: *rates
                   nodes:
                     type: array
                     items:
@@ -176,6 +228,7 @@ paths:
                         application: {type: [string, "null"], description: A digest of the jars that a host serves.}
                         cores: {type: number, description: Its CPU use.}
                         callsPerSecond: {type: integer, description: From an edge's clients.}
+                        waitMillis: *waits
                         objects: {type: integer, description: In a host's memory.}
                         shards: {type: integer, description: Those that list it as a host.}
                         replicas: {type: integer}

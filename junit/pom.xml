@@ -38,6 +38,14 @@
           <artifactId>*</artifactId>
         </exclusion>
         <exclusion>
+          <groupId>io.opentelemetry</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.slf4j</groupId>
+          <artifactId>jul-to-slf4j</artifactId>
+        </exclusion>
+        <exclusion>
           <groupId>info.picocli</groupId>
           <artifactId>*</artifactId>
         </exclusion>

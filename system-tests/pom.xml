@@ -36,6 +36,12 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.opentelemetry.proto</groupId>
+      <artifactId>opentelemetry-proto</artifactId>
+      <version>1.11.0-alpha</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Has the server built first, and puts none of its classes within reach. -->
     <dependency>
       <groupId>io.tenure</groupId>

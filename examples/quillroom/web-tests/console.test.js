@@ -30,15 +30,21 @@ async function open(t, token) {
   return page;
 }
 
+async function lookUp(page, type, name) {
+  await page.getByLabel("Type").fill(type);
+  await page.getByLabel("Name or prefix").fill(name);
+  await press(page, "Look up");
+}
+
+const call = (page, type, name, method, data) =>
+  page.request.post(`${EDGE}/v1/objects/${type}/${encodeURIComponent(name)}/${method}`, {
+    headers: { Authorization: `Bearer ${TOKEN}` },
+    data,
+  });
+
 /** Returns the response's headers, which name the counter's owner and epoch. */
 async function increment(page, name) {
-  const response = await page.request.post(
-    `${EDGE}/v1/objects/counter/${encodeURIComponent(name)}/add`,
-    {
-      headers: { Authorization: `Bearer ${TOKEN}` },
-      data: { by: 1 },
-    },
-  );
+  const response = await call(page, "counter", name, "add", { by: 1 });
   assert.equal(response.status(), 200);
   return response.headers();
 }
@@ -57,16 +63,45 @@ test("only an admin token opens the console, and the page does not keep it", asy
   await sees(page, "#sign-in", "needs an admin token");
 });
 
-test("calls show up in the rate", async (t) => {
+test("calls show up in the rate, the waits, the methods and the hottest objects", async (t) => {
   const page = await open(t, ADMIN_TOKEN);
-  const name = randomUUID();
-  const rise = sees(page, "#rate", /^[1-9]/);
+  const name = `hot/${randomUUID()}`;
+  const seen = Promise.all([
+    sees(page, "#rate", /^[1-9]/),
+    sees(page, "#wait", /[0-9] ms/),
+    sees(page, "#methods", "counter.add"),
+    press(page, `counter/${name}`),
+  ]);
   let isWaiting = true;
-  rise.catch(() => {}).then(() => (isWaiting = false));
-  while (isWaiting) {
+  seen.catch(() => {}).then(() => (isWaiting = false));
+  let calls = 0;
+  for (; isWaiting; calls++) {
     await increment(page, name);
   }
-  await rise;
+  await seen;
+  await sees(page, "#object h3", `counter/${name}`);
+
+  await lookUp(page, "counter", name);
+  await sees(page, "#state tbody tr", new RegExp(`cell${calls}$`));
+});
+
+test("a quarantined object shows its state, and the operator ends its quarantine", async (t) => {
+  const page = await open(t, ADMIN_TOKEN);
+  const name = randomUUID();
+  const glutton = async (method, data) =>
+    (await call(page, "glutton", name, method, data)).status();
+  assert.equal(await glutton("store", { food: "<img src=x>", times: 1 }), 200);
+  for (const method of ["gulp", "gulp", "gulp", "eat"]) {
+    assert.equal(await glutton(method, {}), 500);
+  }
+
+  await lookUp(page, "glutton", name);
+  await sees(page, "#object", /for \d+ s more.*ran out of memory/);
+  await sees(page, "#state tbody tr", 'larder mapfood"<img src=x>"');
+  await press(page, "End quarantine");
+
+  await sees(page, "#object", /Quarantinedno$/);
+  assert.equal(await glutton("eat", {}), 200);
 });
 
 test("objects are listed in pages and looked up, and their names stay text", async (t) => {
@@ -115,9 +150,7 @@ test("trouble is shown first, and stale data is marked", async (t) => {
   await sees(page, "#groups", "1 replica silent");
   await page.getByLabel("Filter nodes and groups").fill("-node-");
   await sees(page, "#nodes tbody tr:first-child", /c-node-1.*silent for 7 s/);
-  await page.getByLabel("Type").fill("counter");
-  await page.getByLabel("Name or prefix").fill("x");
-  await press(page, "Look up");
+  await lookUp(page, "counter", "x");
   await sees(page, "#object", /for 42 s more.*<u>too slow<\/u>/);
 
   await page.route("**/v1/admin/status", (route) => route.abort());

@@ -24,18 +24,19 @@ class ArchitectureTest {
           Map.entry("dev", "security wire"),
           Map.entry("net", "wire loop flow security"),
           Map.entry("raft.api", "wire loop store.kv"),
-          Map.entry("cluster", "wire loop"),
+          Map.entry("telemetry", "wire"),
+          Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
           Map.entry("runtime", "api loop"),
           Map.entry("raft", "wire loop flow store.kv raft.api"),
           Map.entry("store.directory", "wire loop store.kv raft.api"),
           Map.entry("store.shard", "wire loop store.kv raft.api"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
-          Map.entry("host", "wire loop cluster flow runtime api"),
-          Map.entry("edge", "wire loop cluster flow"),
-          Map.entry("admin", "wire loop cluster security"),
+          Map.entry("host", "wire loop cluster flow runtime api telemetry"),
+          Map.entry("edge", "wire loop cluster flow telemetry"),
+          Map.entry("admin", "wire loop cluster security runtime telemetry"),
           Map.entry("yjs", "api"),
-          Map.entry("edge.http", "yjs edge flow net loop admin security wire"));
+          Map.entry("edge.http", "yjs edge flow net loop admin security wire telemetry"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",
@@ -72,6 +73,7 @@ class ArchitectureTest {
     confine("com.alipay..", "io.tenure.raft..");
     confine("org.bouncycastle..", "io.tenure.security..");
     confine("com.nimbusds..", "io.tenure.security.tokens");
+    confine("io.opentelemetry.sdk..", "io.tenure.telemetry");
     confine("org.rocksdb..", "io.tenure.store.kv", "io.tenure.raft..");
     confine("io.netty..", "io.tenure.net", "io.tenure.edge.http", "io.tenure.node");
   }

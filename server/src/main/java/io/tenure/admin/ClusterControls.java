@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 
 /** What any node tells of the whole cluster, and lets be done to it. Any thread may call it. */
@@ -23,6 +24,9 @@ public interface ClusterControls {
   }
 
   CompletableFuture<Status> status();
+
+  /** Fails if no replica answers in time. */
+  CompletableFuture<StateReader.StatePage> state(String object, ByteString from, int limit);
 
   /** Everything, on a node that is not an edge. */
   Reachability reachability();

@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Takes an operator's questions to the coordinator. When that is down the operator needs an answer
@@ -39,6 +41,7 @@ public final class Envoy implements ClusterControls, Receiver {
   private final Context context;
   private final GroupClient groupClient;
   private final ReachabilityProbe probe;
+  private final StateReader stateReader;
 
   /** For each status that is polling the nodes, their answers so far. The oldest is first. */
   private final Queue<Map<String, Report>> polls = new ArrayDeque<>();
@@ -46,6 +49,7 @@ public final class Envoy implements ClusterControls, Receiver {
   public Envoy(Context context) {
     this.context = context;
     this.groupClient = new GroupClient(context);
+    this.stateReader = new StateReader(context, groupClient);
     this.probe = new ReachabilityProbe(context);
     if (context.self().getRolesList().contains(Role.EDGE)) {
       probe.start();
@@ -65,6 +69,22 @@ public final class Envoy implements ClusterControls, Receiver {
     return asked
         .thenApply(answer -> answer.map(Answer::getOverview).orElseGet(() -> overviewOf(reports)))
         .thenApply(overview -> new Survey(overview).status());
+  }
+
+  @Override
+  public CompletableFuture<StateReader.StatePage> state(String object, ByteString from, int limit) {
+    var done = new CompletableFuture<StateReader.StatePage>();
+    context.loop().after(PATIENCE_NANOS, () -> done.completeExceptionally(new TimeoutException()));
+    context
+        .loop()
+        .execute(
+            () -> {
+              if (context.layout().canServe()) {
+                stateReader.read(object, from, limit, done);
+                tickUntil(done);
+              }
+            });
+    return done;
   }
 
   private void pollNodes(CompletableFuture<?> asked, Map<String, Report> reports) {

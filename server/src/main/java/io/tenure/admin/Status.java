@@ -18,7 +18,8 @@ public record Status(
     boolean complete,
     List<String> problems,
     List<Node> nodes,
-    List<Group> groups) {
+    List<Group> groups,
+    Traffic traffic) {
 
   /**
    * One process.
@@ -26,6 +27,7 @@ public record Status(
    * @param state serving, draining, drained or removed
    * @param obstacle why it is not ready, or null
    * @param application a digest of the jars that it serves as a host, or null
+   * @param waitMillis those of an edge's calls, or null if none has just ended
    * @param shards those that it serves as a host
    * @param detours how many of its connections go through a third node
    * @param hindrances why its duties cannot be taken off it, if they should be
@@ -42,6 +44,7 @@ public record Status(
       String application,
       double cores,
       int callsPerSecond,
+      Traffic.Waits waitMillis,
       int objects,
       int shards,
       int replicas,

@@ -51,7 +51,8 @@ final class Survey {
         problems.isComplete(),
         problems.all(),
         nodes,
-        groups);
+        groups,
+        Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()));
   }
 
   private Status.Node describeNode(NodeInfo node) {
@@ -77,6 +78,7 @@ final class Survey {
         nullIfEmpty(vitals.getApplication()),
         vitals.getCpuPercent() / 100.0,
         vitals.getCallsPerSecond(),
+        Traffic.waitsOf(List.of(vitals.getTraffic())),
         vitals.getObjects(),
         duties.hosts(id).size(),
         duties.replicaCount(id),

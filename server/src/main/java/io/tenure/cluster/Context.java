@@ -2,6 +2,7 @@ package io.tenure.cluster;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.loop.Loop;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
@@ -16,7 +17,19 @@ public record Context(
     Outbox outbox,
     RandomGenerator random,
     Supplier<Layout> layouts,
-    MeterRegistry meters) {
+    MeterRegistry meters,
+    Tracing tracing) {
+
+  public Context(
+      NodeInfo self,
+      Address address,
+      Loop loop,
+      Outbox outbox,
+      RandomGenerator random,
+      Supplier<Layout> layouts,
+      MeterRegistry meters) {
+    this(self, address, loop, outbox, random, layouts, meters, Tracing.OFF);
+  }
 
   public Layout layout() {
     return layouts.get();

@@ -1,6 +1,8 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
+import io.opentelemetry.api.trace.Span;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Methods;
 
@@ -14,6 +16,8 @@ import io.tenure.wire.Methods;
  * @param quorum a read is to be confirmed by storage instead of by the lease
  * @param caller the default instance if the edge asks for no tokens. Reads share one call only if
  *     they are equal in this too, because an object may answer each caller differently
+ * @param span the edge's span if the call is traced. No two are equal, so a traced read is not
+ *     shared
  */
 public record Invocation(
     String object,
@@ -23,7 +27,8 @@ public record Invocation(
     String key,
     String home,
     boolean quorum,
-    CallerInfo caller) {
+    CallerInfo caller,
+    Span span) {
 
   public Invocation(
       String object,
@@ -33,7 +38,16 @@ public record Invocation(
       String key,
       String home,
       boolean quorum) {
-    this(object, method, arguments, fromQuery, key, home, quorum, CallerInfo.getDefaultInstance());
+    this(
+        object,
+        method,
+        arguments,
+        fromQuery,
+        key,
+        home,
+        quorum,
+        CallerInfo.getDefaultInstance(),
+        Tracing.UNTRACED);
   }
 
   /** Runs no code: it creates the object if need be, and learns the number of its last event. */
@@ -44,6 +58,11 @@ public record Invocation(
   /** An operator's deletion of the object. The key may be empty. */
   public static Invocation delete(String object, String key) {
     return new Invocation(object, Methods.DELETE, ByteString.EMPTY, false, key, "", false);
+  }
+
+  /** An operator's end to the object's quarantine. The key may be empty. */
+  public static Invocation endQuarantine(String object, String key) {
+    return new Invocation(object, Methods.END_QUARANTINE, ByteString.EMPTY, false, key, "", false);
   }
 
   public boolean mayWrite() {

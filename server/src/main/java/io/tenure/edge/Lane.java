@@ -7,6 +7,7 @@ import io.tenure.cluster.Homes;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.edge.routing.CallSpans;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.routing.Hosts;
@@ -15,6 +16,7 @@ import io.tenure.edge.routing.Rosters;
 import io.tenure.edge.routing.RoutedCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Echo;
@@ -61,7 +63,8 @@ public final class Lane implements Receiver {
   }
 
   /** Answers exactly once, within the time that a failover may take. */
-  public void call(Client client, Invocation invocation, Consumer<Result> then) {
+  public void call(Client client, Invocation invocation, Consumer<Result> answer) {
+    Consumer<Result> then = CallSpans.endingAfter(invocation, answer);
     Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
     if (admitted == null) {
       refuse(client, then);
@@ -125,6 +128,10 @@ public final class Lane implements Receiver {
 
   public ObjectLister lister() {
     return new ObjectLister(context, groupClient);
+  }
+
+  public Tracing tracing() {
+    return context.tracing();
   }
 
   public Inspector inspector() {

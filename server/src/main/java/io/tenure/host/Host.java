@@ -12,12 +12,16 @@ import io.tenure.host.object.Activation;
 import io.tenure.host.object.Trials;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.host.usage.CallTrace;
+import io.tenure.host.usage.HotObjects;
+import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallRate;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
@@ -33,12 +37,14 @@ import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * The host role. Renewals are sent from the same loop that serves calls, so a host whose loop is
@@ -62,6 +68,9 @@ public final class Host implements Receiver {
   private final Trials trials;
   private final GuessCheck guesses;
   private final WakeUps wakeUps;
+  private final MethodMeters.Index methodMeters;
+  private final HotObjects hotObjects;
+  private final LongSupplier clock;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
   private long mapVersion;
 
@@ -83,6 +92,9 @@ public final class Host implements Receiver {
     this.types = types;
     this.shared = new HostContext(context, turns, idleRelease, memory);
     this.admission = new HostAdmission(shared);
+    this.methodMeters = new MethodMeters.Index(context.meters());
+    this.hotObjects = new HotObjects(context.nanoTime());
+    this.clock = context::nanoTime;
     this.trials = new Trials(turns, context.outbox());
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
     this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
@@ -119,6 +131,11 @@ public final class Host implements Receiver {
   /** By shard, the calls a second that have come lately. Any thread may ask. */
   public Map<Integer, Integer> traffic() {
     return traffic;
+  }
+
+  /** The objects that have had the most calls lately. Any thread may ask. */
+  public List<CallRate> hottestObjects() {
+    return hotObjects.hottest();
   }
 
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
@@ -180,6 +197,7 @@ public final class Host implements Receiver {
       var request =
           new Request(
               edge, call, typeName, type, admission::finish, admission.deadlineOf(edge, call));
+      observe(request);
       if (call.getShard() == 0) {
         trials.run(request);
       } else if (call.getGuessed()) {
@@ -190,13 +208,23 @@ public final class Host implements Receiver {
     }
   }
 
+  private void observe(Request request) {
+    Call call = request.call;
+    if (!request.isJoin()) {
+      request.measure(methodMeters.of(request.typeName, call.getMethod()), clock);
+      hotObjects.count(call.getObject());
+    }
+    if (call.hasTrace()) {
+      request.trace = new CallTrace(context.tracing(), call);
+    }
+  }
+
   private static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
     String method = call.getMethod();
     if (type == null) {
       return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
     }
-    if (method.equals(Methods.DELETE)
-        || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
+    if (Methods.isOperators(method) || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
       // The edge has decided who may do these. A token that only reads may still open a socket.
       return null;
     }
@@ -271,6 +299,7 @@ public final class Host implements Receiver {
     }
     shared.asker().tick();
     guesses.tick();
+    hotObjects.tick(context.nanoTime());
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(

@@ -6,6 +6,8 @@ import io.tenure.flow.Deadline;
 import io.tenure.flow.Limiter;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.usage.CallTrace;
+import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -16,6 +18,7 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** A call that the host has taken on, and owes exactly one reply. */
 public final class Request {
@@ -48,12 +51,18 @@ public final class Request {
   /** Null unless this is a turn for an alarm. */
   public AlarmAttempt alarm;
 
+  /** Null unless the call is traced. */
+  public CallTrace trace;
+
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
 
   private final Replier replier;
   private final Deadline deadline;
   private boolean isAnswered;
+  private MethodMeters meters;
+  private LongSupplier nanoTime;
+  private long arrivedNanos;
 
   public Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
     this(edge, call, typeName, type, replier, Deadline.NEVER);
@@ -74,6 +83,19 @@ public final class Request {
     this.readOnly = call.getMethod().isEmpty() || type.readOnlyMethods().contains(call.getMethod());
     this.keyMillis = isKeyed() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
     this.replier = replier;
+  }
+
+  /** Has the call's turns and its reply counted for its method. */
+  void measure(MethodMeters methodMeters, LongSupplier clock) {
+    meters = methodMeters;
+    nanoTime = clock;
+    arrivedNanos = clock.getAsLong();
+  }
+
+  public void turnTook(long nanos) {
+    if (meters != null) {
+      meters.turnTook(nanos);
+    }
   }
 
   /** Whether the outcome is recorded under the key. A client's own key counts even for a read. */
@@ -119,6 +141,12 @@ public final class Request {
 
   public void reply(Reply.Builder reply) {
     isAnswered = true;
+    if (meters != null) {
+      meters.replied(reply.getStatus(), nanoTime.getAsLong() - arrivedNanos);
+    }
+    if (trace != null) {
+      trace.replied(reply);
+    }
     replier.finish(edge, call, reply.setHome(home));
     releaseLookupPermit();
   }

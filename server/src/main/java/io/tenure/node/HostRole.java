@@ -1,7 +1,10 @@
 package io.tenure.node;
 
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.config.MeterFilter;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.state.HostBudgets;
@@ -13,7 +16,9 @@ import io.tenure.runtime.ApplicationDescription;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
+import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.Address;
+import io.tenure.wire.CallRate;
 import io.tenure.yjs.Yjs;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +91,10 @@ final class HostRole {
     return () -> running.stream().allMatch(it -> it.host().hasLeft());
   }
 
+  List<CallRate> hottestObjects() {
+    return running.stream().flatMap(it -> it.host().hottestObjects().stream()).toList();
+  }
+
   Map<Integer, Integer> traffic() {
     Map<Integer, Integer> total = new TreeMap<>();
     for (Running it : running) {
@@ -123,9 +132,20 @@ final class HostRole {
     Application.forgetOldClasses();
   }
 
+  /** The loops share the metrics by method, of which there would otherwise be too many. */
   private static MeterRegistry tagged(MeterRegistry meters, int number) {
     var tagged = new CompositeMeterRegistry().add(meters);
-    tagged.config().commonTags("loop", Integer.toString(number));
+    tagged
+        .config()
+        .meterFilter(
+            new MeterFilter() {
+              @Override
+              public Meter.Id map(Meter.Id id) {
+                return id.getName().startsWith(MetricCatalog.BY_METHOD)
+                    ? id
+                    : id.withTag(Tag.of("loop", Integer.toString(number)));
+              }
+            });
     return tagged;
   }
 }

@@ -17,6 +17,10 @@ import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;
+import io.tenure.telemetry.JsonLogs;
+import io.tenure.telemetry.MetricCatalog;
+import io.tenure.telemetry.TraceExport;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.net.InetSocketAddress;
@@ -44,6 +48,7 @@ final class Node implements NodeControls {
   private final NodeSecurity security;
   private final DataFolder folder;
   private final SocketLoops sockets;
+  private final Optional<TraceExport> traceExport;
   private final Wiring wiring;
   private final Membership membership;
   private volatile Optional<EdgeRole> edge = Optional.empty();
@@ -58,6 +63,8 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
+    JsonLogs.identify(self.getId(), self.getRegion());
+    meters.config().meterFilter(new MetricCatalog());
     security = new NodeSecurity(options, self, meters);
     reloader = new AppReloader(options.host.app);
     application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
@@ -70,14 +77,24 @@ final class Node implements NodeControls {
       transport.forbidDetours();
     }
     sockets.allowPauses(links, transport::patienceNanos);
-    wiring = new Wiring(self, transport, meters);
+    TelemetryOptions telemetry = options.telemetry;
+    traceExport = telemetry.traceExport(self);
+    Tracing tracing =
+        traceExport
+            .map(export -> export.tracing(telemetry.traceRatio, telemetry.tracesPerSecond))
+            .orElse(Tracing.OFF);
+    wiring = new Wiring(self, transport, meters, tracing);
     membership =
         new Membership(
             wiring,
             folder,
             new Seeds(options.seeds, transport, links),
             new VitalsMeter(
-                meters, this::troubles, () -> application.map(Application::digest).orElse("")));
+                meters,
+                new TrafficMeter(
+                    meters, () -> host.map(HostRole::hottestObjects).orElse(List.of())),
+                this::troubles,
+                () -> application.map(Application::digest).orElse("")));
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -108,6 +125,7 @@ final class Node implements NodeControls {
   void handOver() {
     isStopping = true;
     new HandOver().take(edge, options.edge.stopNotice, host, replicas);
+    traceExport.ifPresent(TraceExport::flush);
   }
 
   /** Without an edge, the port is only for health and metrics. */
@@ -177,6 +195,11 @@ final class Node implements NodeControls {
   @Override
   public HttpSecurity httpSecurity() {
     return security.http;
+  }
+
+  @Override
+  public boolean mayReadStoredState() {
+    return options.has(Role.HOST) || options.security.tlsFolder == null;
   }
 
   @Override

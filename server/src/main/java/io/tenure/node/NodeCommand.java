@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.sandbox.OwnThreads;
+import io.tenure.telemetry.JsonLogs;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,9 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    if (options.telemetry.logFormat == TelemetryOptions.LogFormat.JSON) {
+      JsonLogs.install();
+    }
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::uncaught);
     try {
       options.check();

@@ -90,6 +90,7 @@ final class NodeOptions {
   @Mixin SecurityOptions security;
   @Mixin LimitOptions limits;
   @Mixin BrowserOptions browsers;
+  @Mixin TelemetryOptions telemetry;
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
   @Mixin StoreOptions store;
@@ -151,6 +152,7 @@ final class NodeOptions {
         !has(Role.HOST) || !host.app.jars.isEmpty(), "a host needs object types: give --app JAR");
     require(cores > 0, "--cores must be positive");
     originPolicy();
+    telemetry.check();
     edge.check();
     host.check();
     store.check();

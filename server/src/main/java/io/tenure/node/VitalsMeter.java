@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.wire.Vitals;
@@ -23,6 +24,7 @@ final class VitalsMeter {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final MeterRegistry meters;
+  private final TrafficMeter traffic;
   private final Supplier<List<String>> obstacles;
   private final Supplier<String> application;
   private Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
@@ -32,10 +34,17 @@ final class VitalsMeter {
   private long withoutDetourNanos = System.nanoTime();
 
   VitalsMeter(
-      MeterRegistry meters, Supplier<List<String>> obstacles, Supplier<String> application) {
+      MeterRegistry meters,
+      TrafficMeter traffic,
+      Supplier<List<String>> obstacles,
+      Supplier<String> application) {
     this.application = application;
     this.meters = meters;
+    this.traffic = traffic;
     this.obstacles = obstacles;
+    FunctionCounter.builder("process.cpu.seconds", system, it -> it.getProcessCpuTime() / 1e9)
+        .register(meters);
+    Gauge.builder("system.cpus", system::getAvailableProcessors).register(meters);
   }
 
   Vitals read() {
@@ -65,6 +74,7 @@ final class VitalsMeter {
         .setCpuPercent((int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
         .setApplication(application.get())
+        .setTraffic(traffic.sample(passedNanos))
         .setObjects((int) objects)
         .setDetours(lastingDetours())
         .setObstacle(obstacle.substring(0, Math.min(obstacle.length(), LONGEST_OBSTACLE)))

@@ -9,6 +9,7 @@ import io.tenure.loop.Loop;
 import io.tenure.net.GatheringOutbox;
 import io.tenure.net.Mailbox;
 import io.tenure.net.Transport;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Receiver;
@@ -22,11 +23,13 @@ final class Wiring {
   final NodeInfo self;
   final Transport transport;
   final MeterRegistry meters;
+  private final Tracing tracing;
 
   private final ByteBudget mailboxes = Mailbox.newBudget();
   private volatile Layout layout = Layout.NONE;
 
-  Wiring(NodeInfo self, Transport transport, MeterRegistry meters) {
+  Wiring(NodeInfo self, Transport transport, MeterRegistry meters, Tracing tracing) {
+    this.tracing = tracing;
     this.self = self;
     this.transport = transport;
     this.meters = meters;
@@ -60,7 +63,8 @@ final class Wiring {
   <R> R build(Address address, Loop loop, MeterRegistry ownMeters, Function<Context, R> logic) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var outbox = new GatheringOutbox(loop, transport.outbox(address));
-    var context = new Context(self, address, loop, outbox, random, this::layout, ownMeters);
+    var context =
+        new Context(self, address, loop, outbox, random, this::layout, ownMeters, tracing);
     return CompletableFuture.supplyAsync(() -> logic.apply(context), loop).join();
   }
 }

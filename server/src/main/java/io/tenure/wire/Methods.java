@@ -7,8 +7,16 @@ public final class Methods {
   /** Deletes the object, and runs none of its code. */
   public static final String DELETE = "delete()";
 
+  /** Ends the object's quarantine and forgets its strikes, and runs none of its code. */
+  public static final String END_QUARANTINE = "endQuarantine()";
+
   /** Asks the object to admit a socket. */
   public static final String CONNECT = "onConnect(Connection)";
 
   private Methods() {}
+
+  /** Whether it is one that an operator makes, and that every type therefore has. */
+  public static boolean isOperators(String method) {
+    return method.equals(DELETE) || method.equals(END_QUARANTINE);
+  }
 }

@@ -95,6 +95,16 @@ public final class AccessControl {
     }
   }
 
+  /**
+   * For a path that only reads, and yet is not for a read-only token, such as a metrics scraper's.
+   * The request must have passed {@link #admitOther}.
+   */
+  void requireFullAdmin(HttpRequest request) throws Refusal {
+    if (adminTokens != null && adminTokens.get().accessOf(bearerIn(request)) != Access.WRITE) {
+      throw new Refusal(Code.FORBIDDEN, "a read-only admin token may not see objects' data");
+    }
+  }
+
   /** The key under which a call's result is kept. It is empty if the client gave none. */
   static String keyFor(CallerInfo caller, String clientKey) {
     return clientKey.isEmpty() || caller.getSubject().isEmpty()

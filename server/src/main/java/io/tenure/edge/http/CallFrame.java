@@ -39,6 +39,7 @@ final class CallFrame {
   ByteString arguments = ByteString.EMPTY;
   String key;
   String newToken;
+  String traceparent;
 
   /** Null unless this is no call, but a presence frame. */
   ByteString presence;
@@ -92,6 +93,8 @@ final class CallFrame {
       case "method" -> method = string(name, parser);
       case "key" -> key = string(name, parser);
       case "token" -> newToken = token == JsonToken.VALUE_STRING ? parser.getString() : null;
+      case "traceparent" ->
+          traceparent = token == JsonToken.VALUE_STRING ? parser.getString() : null;
       case "id" -> id = id(parser);
       case "data" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();

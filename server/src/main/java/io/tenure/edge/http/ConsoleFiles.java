@@ -33,6 +33,7 @@ final class ConsoleFiles {
           "/console/admin.js", load("admin.js", "text/javascript"),
           "/console/cluster.js", load("cluster.js", "text/javascript"),
           "/console/objects.js", load("objects.js", "text/javascript"),
+          "/console/traffic.js", load("traffic.js", "text/javascript"),
           "/console/dom.js", load("dom.js", "text/javascript"));
 
   private ConsoleFiles() {}

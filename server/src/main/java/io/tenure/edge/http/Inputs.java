@@ -91,6 +91,15 @@ final class Inputs {
     return after == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(after));
   }
 
+  /** The size of a page of a listing. */
+  static int limit(Map<String, String> query) throws Refusal {
+    String limit = query.getOrDefault("limit", "100");
+    if (!limit.matches("[1-9][0-9]{0,2}|1000")) {
+      throw Refusal.badRequest("'limit' is a number from 1 to 1000");
+    }
+    return Integer.parseInt(limit);
+  }
+
   /** Null if none was given. */
   static String accessToken(String query) throws Refusal {
     return parameters(query).get("access_token");

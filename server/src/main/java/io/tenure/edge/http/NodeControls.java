@@ -26,6 +26,11 @@ public interface NodeControls {
     return HttpSecurity.OPEN;
   }
 
+  /** Stores refuse to show state to a certificate that lacks the host role. */
+  default boolean mayReadStoredState() {
+    return true;
+  }
+
   /** In Prometheus's text format. */
   String metrics();
 

@@ -13,12 +13,14 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
+import io.opentelemetry.api.trace.Span;
 import io.tenure.admin.ClusterControls;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallerInfo;
 import io.tenure.yjs.Yjs;
 import java.util.ArrayList;
@@ -36,6 +38,8 @@ final class Routes {
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
   private static final AsciiString READ = AsciiString.cached("tenure-read");
+  private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+  private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
   /** A read of the type that every host has built in for this purpose. */
   private static final Invocation DESCRIBE_APPLICATION =
@@ -130,6 +134,18 @@ final class Routes {
       allow(request, GET, HEAD);
       answer(client, list(Inputs.type(segments[0]), Inputs.parameters(query)));
       return;
+    } else if (segments.length == 3 && segments[2].equals("state")) {
+      allow(request, GET, HEAD);
+      access.requireFullAdmin(request);
+      StateRoute.serve(Inputs.object(segments[0], segments[1]), Inputs.parameters(query), node)
+          .thenAcceptAsync(client::respond, loop);
+      return;
+    } else if (segments.length == 3 && segments[2].equals("quarantine")) {
+      allow(request, DELETE);
+      String key = Inputs.key(request.headers().get(KEY));
+      var end = Invocation.endQuarantine(Inputs.object(segments[0], segments[1]), key);
+      edge().call(client.share, end, client::answer);
+      return;
     } else if (segments.length != 2) {
       throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
     }
@@ -144,17 +160,13 @@ final class Routes {
   }
 
   private CompletableFuture<?> list(String type, Map<String, String> query) throws Refusal {
-    String limit = query.getOrDefault("limit", "100");
-    if (!limit.matches("[1-9][0-9]{0,2}|1000")) {
-      throw Refusal.badRequest("'limit' is a number from 1 to 1000");
-    }
     return edge()
         .lister()
         .list(
             type,
             query.getOrDefault("prefix", ""),
             query.getOrDefault("after", ""),
-            Integer.parseInt(limit));
+            Inputs.limit(query));
   }
 
   private EncodedResponse readiness(List<String> obstacles) {
@@ -198,8 +210,15 @@ final class Routes {
             isPost ? AccessControl.keyFor(caller, key) : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)),
-            caller);
+            caller,
+            spanFor(headers, edge.tracing()));
     edge.call(client.share, invocation, client::answer);
+  }
+
+  private static Span spanFor(HttpHeaders headers, Tracing tracing) {
+    return tracing.isOn()
+        ? tracing.startAtEdge(headers.get(TRACEPARENT), headers.get(TRACESTATE))
+        : Tracing.UNTRACED;
   }
 
   private static ByteString bodyOf(FullHttpRequest request) {

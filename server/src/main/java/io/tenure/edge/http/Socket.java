@@ -344,6 +344,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
         frame.arguments,
         AccessControl.keyFor(session.caller(), frame.key),
         session.caller(),
+        frame.traceparent,
         result -> {
           answer(id, result);
 

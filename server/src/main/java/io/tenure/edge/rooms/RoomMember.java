@@ -1,6 +1,7 @@
 package io.tenure.edge.rooms;
 
 import com.google.protobuf.ByteString;
+import io.opentelemetry.api.trace.Span;
 import io.tenure.edge.Client;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
@@ -54,8 +55,22 @@ public final class RoomMember {
 
   public void call(
       String method, ByteString arguments, String key, CallerInfo caller, Consumer<Result> then) {
+    call(method, arguments, key, caller, /* traceparent= */ null, then);
+  }
+
+  /** The W3C {@code traceparent} is null if the client gave none. */
+  public void call(
+      String method,
+      ByteString arguments,
+      String key,
+      CallerInfo caller,
+      String traceparent,
+      Consumer<Result> then) {
+    Span span = room.calls.tracing().startAtEdge(traceparent, null);
     room.calls.call(
-        this, new Invocation(room.object, method, arguments, false, key, "", false, caller), then);
+        this,
+        new Invocation(room.object, method, arguments, false, key, "", false, caller, span),
+        then);
   }
 
   /** The subscriber, which is about to {@link Subscriber#rest rest}, refused a call by itself. */

@@ -3,11 +3,13 @@ package io.tenure.edge.rooms;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
+import io.tenure.edge.routing.CallSpans;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.PendingCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Order;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
@@ -44,6 +46,10 @@ final class SocketCalls {
             (_, readers, ended) -> readers.getFirst().sendFor(readers, ended));
   }
 
+  Tracing tracing() {
+    return router.context.tracing();
+  }
+
   boolean isEmpty() {
     return unanswered.isEmpty();
   }
@@ -65,7 +71,8 @@ final class SocketCalls {
     unanswered.forEach(PendingCall::giveUpAttempt);
   }
 
-  void call(RoomMember seat, Invocation invocation, Consumer<Result> then) {
+  void call(RoomMember seat, Invocation invocation, Consumer<Result> answer) {
+    Consumer<Result> then = CallSpans.endingAfter(invocation, answer);
     Consumer<Result> admitted = router.calls.letIn(seat.client, room.object, then);
     if (admitted == null) {
       then.accept(Result.SHED);

@@ -12,6 +12,7 @@ import io.tenure.edge.admission.AdmissionController;
 import io.tenure.edge.admission.ReadDelayLimit;
 import io.tenure.flow.ByteBudget;
 import io.tenure.flow.Limiter;
+import io.tenure.telemetry.MetricCatalog;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** All of a lane's unanswered calls. It bounds how many there are, and how long each may take. */
 public final class OpenCalls {
@@ -52,10 +52,7 @@ public final class OpenCalls {
     this.taken = context.meters().counter("tenure.edge.calls");
     this.waits =
         Timer.builder("tenure.edge.wait")
-            .serviceLevelObjectives(
-                IntStream.range(0, 14)
-                    .mapToObj(i -> Duration.ofMillis(1L << i))
-                    .toArray(Duration[]::new))
+            .serviceLevelObjectives(MetricCatalog.WAIT_BUCKETS.toArray(Duration[]::new))
             .register(context.meters());
     for (Code code : Code.values()) {
       answers.put(code, context.meters().counter("tenure.edge.answers", "code", code.word));

@@ -50,6 +50,7 @@ public abstract class PendingCall {
     if (!invocation.caller().getSubject().isEmpty()) {
       call.setCaller(invocation.caller());
     }
+    CallSpans.attempt(invocation, call, shard);
     return call.setObject(invocation.object())
         .setShard(shard)
         .setMethod(invocation.method())

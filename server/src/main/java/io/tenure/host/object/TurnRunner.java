@@ -38,7 +38,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private static final Outcome NO_ALARM_HOOK = new Outcome.Failed("this jar has no onAlarm for it");
 
-  private static final Outcome DELETED = new Outcome.Returned(ByteString.copyFromUtf8("null"));
+  private static final Outcome NO_RESULT = new Outcome.Returned(ByteString.copyFromUtf8("null"));
 
   final CallQueue waiting = new CallQueue();
   public final Activation activation;
@@ -105,6 +105,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         join(request);
       } else if (request.call.getMethod().equals(Methods.DELETE)) {
         delete();
+      } else if (request.call.getMethod().equals(Methods.END_QUARANTINE)) {
+        endQuarantine(request);
       } else if (request.alarm == null || chooseAlarm(request)) {
         live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
@@ -221,7 +223,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void delete() {
     Turn turn = live.newTurn();
     turn.deleteObject();
-    commit(turn, DELETED);
+    commit(turn, NO_RESULT);
+  }
+
+  /** It is recorded under its key, so that a delayed copy cannot end a later quarantine. */
+  private void endQuarantine(Request request) {
+    live.quarantine = Quarantine.NONE;
+    Reply.Builder reply = Replies.of(NO_RESULT);
+    Commit.Builder commit = live.nextCommit().setStrikes(live.quarantine.strikes());
+    finish(commit.setKey(recordOf(request, reply)), reply, List.of());
   }
 
   /** Returns whether there is an alarm to run the object's code for. */
@@ -249,7 +259,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.alarm != null) {
       request.alarm.removeIn(turn);
     }
-    Supplier<Outcome> code = live.code(request, turn);
+    Supplier<Outcome> untraced = live.code(request, turn);
+    Supplier<Outcome> code = request.trace == null ? untraced : request.trace.aroundTurn(untraced);
     int expectedBytes = expectedBytes();
     tenancy
         .shared
@@ -262,6 +273,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
                     : turn.callOff(),
             outcome -> {
               turnNanos = tenancy.nanoTime() - startedNanos;
+              request.turnTook(turnNanos);
               ran(turn, outcome);
             },
             this::abandoned);
@@ -372,6 +384,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       long batch = tenancy.commit(activation.object, built);
       live.committed(built, batch);
       commitBytes = built.getSerializedSize();
+      if (request.trace != null) {
+        request.trace.committing(built.getSequence(), batch, commitBytes);
+      }
       if (built.hasKey()) {
         tenancy.recentKeys.add(
             live.keys, built.getKey(), request.keyMillis, batch, tenancy.nanoTime());

@@ -75,7 +75,11 @@ public final class AlarmTable {
   }
 
   public static AlarmTable readFrom(TurnState state) {
-    ByteString stored = state.get(KEY);
+    return decode(state.get(KEY));
+  }
+
+  /** Null stands for an object with no alarms. */
+  public static AlarmTable decode(ByteString stored) {
     var entries = new ArrayList<Entry>();
     try (var in = new DataInputStream((stored == null ? ByteString.EMPTY : stored).newInput())) {
       while (in.available() > 0) {

@@ -28,6 +28,9 @@ final class FieldKeys {
   /** Sorts after any text, because UTF-8 never has this byte. */
   static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
+  static final int MAP_ENTRY = 0x40;
+  static final int LOG_ENTRY = 0x80;
+
   private static final ByteString ZERO = ByteString.copyFrom(new byte[1]);
 
   private FieldKeys() {}
@@ -41,11 +44,11 @@ final class FieldKeys {
   }
 
   static ByteString mapPrefix(String name) {
-    return prefix(0x40, fieldName(name));
+    return prefix(MAP_ENTRY, fieldName(name));
   }
 
   static ByteString logPrefix(String name) {
-    return prefix(0x80, fieldName(name));
+    return prefix(LOG_ENTRY, fieldName(name));
   }
 
   static ByteString mapEntry(ByteString prefix, String key) {

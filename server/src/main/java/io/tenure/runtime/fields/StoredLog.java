@@ -81,6 +81,11 @@ final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements Durabl
     return entries;
   }
 
+  static String describeHead(ByteString head) {
+    Extent extent = Extent.decode(head);
+    return "%d appended, %d kept".formatted(extent.end(), extent.end() - extent.start());
+  }
+
   private long firstKept(Extent extent) {
     return Math.max(extent.start(), extent.end() - keep);
   }

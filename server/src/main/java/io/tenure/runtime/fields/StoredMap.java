@@ -129,6 +129,10 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
         .put(headKey, ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(count).flip()));
   }
 
+  static String describeHead(ByteString head) {
+    return hasCount(head) ? "size " + countIn(head) : "size not counted";
+  }
+
   private static boolean hasCount(ByteString head) {
     return head != null && head.size() == Long.BYTES;
   }

@@ -21,7 +21,7 @@ public final class ValueCodec {
   static final int MAX_CONTENTS_BYTES = 4 * Limits.VALUE_BYTES;
 
   /** No JSON text starts with this byte. */
-  private static final int MARKER = 0x01;
+  static final int MARKER = 0x01;
 
   private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
 

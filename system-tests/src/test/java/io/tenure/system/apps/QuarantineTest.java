@@ -87,6 +87,51 @@ class QuarantineTest {
   }
 
   @Test
+  void operatorEndsAQuarantine_itStaysEndedOnTheNextHostAndARepeatEndsNoOther() {
+    Name glutton = Name.fresh("glutton");
+    edge.insist(eat(glutton)).value();
+    Call end = Call.of("DELETE", glutton.adminPath() + "/quarantine").withKey(Keys.timed());
+    quarantine(glutton);
+    assertThat(mealsIn(edge.insist(stateOf(glutton)))).containsExactly("1");
+
+    edge.insist(end).value();
+
+    assertThat(harmBy(glutton).isNull()).isTrue();
+    assertThat(edge.insist(eat(glutton)).value().intValue()).isEqualTo(2);
+    cluster.kill(List.of(cluster.ownerOf(glutton)));
+    assertThat(edge.insist(eat(glutton)).value().intValue()).isEqualTo(3);
+    quarantine(glutton);
+    edge.insist(end).value();
+    assertQuarantined(edge.insist(eat(glutton)));
+  }
+
+  @Test
+  void turnHasRunButCannotCommit_theOperatorDoesNotSeeItsWrite() {
+    Name glutton = Name.fresh("glutton");
+    Node owner = cluster.node(edge.insist(eat(glutton)).owner());
+    List<Node> others = cluster.nodes().stream().filter(node -> !node.equals(owner)).toList();
+    Client near = owner.client();
+    near.insist(eat(glutton)).value();
+    Call third = eat(glutton);
+
+    others.forEach(Node::freeze);
+    try {
+      var answer = near.sendAsync(third);
+      while (!answer.isDone()) {
+        Reply state = near.send(stateOf(glutton));
+        assertThat(state.isRetryable() ? List.of("2") : mealsIn(state)).containsExactly("2");
+        Patience.letPass(Duration.ofMillis(50));
+      }
+    } finally {
+      others.forEach(Node::thaw);
+    }
+
+    near.insist(third).value();
+    Patience.await("the third meal")
+        .until(() -> mealsIn(near.insist(stateOf(glutton))), List.of("3")::equals);
+  }
+
+  @Test
   void turnFillsTheHeapAndCannotBeStopped_itCostsOneHostAtMost() {
     Name glutton = Name.fresh("glutton");
     edge.insist(eat(glutton)).value();
@@ -160,6 +205,21 @@ class QuarantineTest {
     Patience.await("the pool's failure")
         .until(() -> Files.readString(host.log()).contains("Object code failed on ForkJoinPool"));
     assertThat(cluster.nodes()).allMatch(Node::isAlive);
+  }
+
+  private void quarantine(Name glutton) {
+    for (int strike = 0; strike < 3; strike++) {
+      assertRefused(edge.insist(call(glutton, "gulp")), 500, "object_failed");
+    }
+    assertQuarantined(edge.insist(eat(glutton)));
+  }
+
+  private static Call stateOf(Name glutton) {
+    return Call.of("GET", glutton.adminPath() + "/state");
+  }
+
+  private static List<String> mealsIn(Reply state) {
+    return state.value().get("entries").findValuesAsString("value");
   }
 
   private static Call eat(Name glutton) {

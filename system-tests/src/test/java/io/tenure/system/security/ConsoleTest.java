@@ -33,7 +33,7 @@ class ConsoleTest extends OnSecureCluster {
       // The script limits each of its own waits, and may take longer than any one of them.
       node.handle().onExit().join();
       assertThat(node.awaitExit()).as(node.output()).isZero();
-      assertThat(node.output()).contains("pass 4");
+      assertThat(node.output()).contains("pass 5");
     }
   }
 }

@@ -13,6 +13,11 @@ public final class Diary extends DurableObject {
     return whoAmI() + " " + entries.update(count -> count + 1);
   }
 
+  public void complain(String text) {
+    System.out.println(text);
+    throw new IllegalStateException("it has had enough");
+  }
+
   @ReadOnly
   public String whoAmI() {
     return caller().map(Caller::subject).orElse("nobody");

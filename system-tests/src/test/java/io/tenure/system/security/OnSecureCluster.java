@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.system.Clusters;
 import io.tenure.system.Newcomer;
 import io.tenure.system.TestJars;
+import io.tenure.system.apps.Glutton;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 @Order(Integer.MAX_VALUE - 1)
 @ResourceLock("the secure cluster")
 abstract class OnSecureCluster {
+  static final TraceCollector COLLECTOR = new TraceCollector();
   static final Cluster CLUSTER = start();
   static final Path CREDENTIALS = CLUSTER.folder().resolve("security");
   static final Node MODEL = CLUSTER.node("a-node-1");
@@ -32,10 +34,16 @@ abstract class OnSecureCluster {
   private static Cluster start() {
     Path folder = Clusters.emptyFolder("secure");
     try {
-      Path app = TestJars.write(folder.resolve("diary.jar"), Map.of(), Diary.class);
+      Path app = TestJars.write(folder.resolve("diary.jar"), Map.of(), Diary.class, Glutton.class);
       Cluster cluster =
           Clusters.startIn(
-              folder, "--secure", "--app=" + app, "--app=examples/quillroom/target/quillroom.jar");
+              folder,
+              "--secure",
+              "--node-option=--log-format=json",
+              "--node-option=--otlp-endpoint=" + COLLECTOR.url(),
+              "--node-option=--otlp-header=" + TraceCollector.HEADER + "=" + TraceCollector.KEY,
+              "--app=" + app,
+              "--app=examples/quillroom/target/quillroom.jar");
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       return cluster;
     } catch (IOException e) {

@@ -1,4 +1,4 @@
-// Reads the admin API of the node that served this page.
+// Uses the admin API of the node that served this page.
 
 /** A node answers within about five seconds even if no coordinator does. */
 const TIMEOUT_MS = 15_000;
@@ -13,8 +13,11 @@ export function useToken(text) {
 export const hasToken = () => token !== "";
 
 /** Returns the JSON at this path. If the node refuses, the error has the HTTP `status`. */
-export async function read(path) {
+export const read = (path) => send("GET", path);
+
+export async function send(method, path) {
   const response = await fetch(`/v1/admin/${path}`, {
+    method,
     headers: hasToken() ? { Authorization: `Bearer ${token}` } : {},
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),

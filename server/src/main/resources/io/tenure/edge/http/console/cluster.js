@@ -2,7 +2,6 @@
 import { badge, byId, element, facts, formatted, show, table } from "./dom.js";
 
 const MOST_ROWS = 50;
-const CHART_MS = 120_000;
 const SEVERITY = { good: 0, warn: 1, bad: 2 };
 const KIND_ORDER = ["shard", "partition", "map"];
 
@@ -70,6 +69,7 @@ export function showCluster(status) {
       element("span", "", badge(node.health), " ", (node.alive && node.obstacle) || ""),
     "Cores used": (node) => load(node, "cores"),
     "Calls/s": (node) => load(node, "callsPerSecond"),
+    "p99 wait, ms": (node) => node.waitMillis?.p99 ?? 0,
     Objects: (node) => load(node, "objects"),
     Shards: (node) => node.shards,
     Replicas: (node) => node.replicas,
@@ -120,21 +120,4 @@ function showRows(id, all, wordsOf, columns) {
       ? element("p", "muted", `Showing ${shown.length} of ${all.length}.`)
       : "",
   );
-}
-
-let samples = [];
-
-/** Adds this status's rate of calls to the chart, whose view box is 100 by 100. */
-export function recordRate(status) {
-  const now = Date.now();
-  const rate = total(status.nodes, "callsPerSecond");
-  samples = [...samples.filter((sample) => now - sample.at <= CHART_MS), { at: now, rate }];
-  const peak = Math.max(...samples.map((sample) => sample.rate));
-  const x = (sample) => 100 - (100 * (now - sample.at)) / CHART_MS;
-  const y = (sample) => 98 - (94 * sample.rate) / Math.max(peak, 1);
-  const line = samples.map((sample) => `${x(sample)},${y(sample)}`).join(" ");
-  byId("rate-line").setAttribute("points", line);
-  byId("rate-area").setAttribute("points", `${x(samples[0])},100 ${line} 100,100`);
-  show("rate", formatted(rate));
-  show("peak", `peak ${formatted(peak)} in the last two minutes`);
 }

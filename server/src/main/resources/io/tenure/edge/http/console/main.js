@@ -1,8 +1,8 @@
 // Polls the cluster's status, and asks for a token when the node wants one.
 import { hasToken, read, useToken } from "./admin.js";
-import { recordRate, showCluster, verdictOn } from "./cluster.js";
+import { showCluster, verdictOn } from "./cluster.js";
 import { badge, byId, show } from "./dom.js";
-import "./objects.js";
+import { showTraffic } from "./traffic.js";
 
 /** Nodes report to the coordinator once a second, so asking more often would show nothing new. */
 const POLL_MS = 1000;
@@ -35,7 +35,7 @@ function showStatus(status) {
   show("verdict", badge(verdictOn(status)));
   const teller = status.live ? "the coordinator" : "the nodes themselves";
   show("source", `Map version ${status.mapVersion}, as told by ${teller}`);
-  recordRate(status);
+  showTraffic(status);
   showCluster(status);
 }
 

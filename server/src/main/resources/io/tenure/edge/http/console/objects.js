@@ -1,6 +1,6 @@
-// Looks one object up, and lists the objects of a type. Neither activates an object.
-import { read } from "./admin.js";
-import { badge, button, byId, element, facts, show } from "./dom.js";
+// Shows one object and its stored state, and lists the objects of a type. Looking activates nothing.
+import { read, send } from "./admin.js";
+import { badge, button, byId, element, facts, show, table } from "./dom.js";
 
 const PAGE_SIZE = 20;
 
@@ -23,18 +23,52 @@ function segment(text) {
   return encodeURIComponent(text);
 }
 
+const pathOf = (type, name) => `objects/${segment(type)}/${segment(name)}`;
+
 function quarantineOf(harm) {
   if (harm === null) return badge({ level: "good", word: "no" });
-  const health =
-    harm.quarantineSeconds > 0
-      ? { level: "bad", word: `for ${harm.quarantineSeconds} s more` }
-      : { level: "warn", word: "not now" };
-  return element("span", "", badge(health), ` Strikes: ${harm.strikes}. ${harm.reason}`);
+  return harm.quarantineSeconds > 0
+    ? badge({ level: "bad", word: `for ${harm.quarantineSeconds} s more` })
+    : badge({ level: "warn", word: "not now" });
 }
 
-function lookUp(type, name) {
+function strikesOf(type, name, harm) {
+  const failure = element("p", "error");
+  const end = () =>
+    send("DELETE", `${pathOf(type, name)}/quarantine`).then(
+      () => lookUp(type, name),
+      (error) => failure.replaceChildren(error.message),
+    );
+  return element(
+    "div",
+    "",
+    element("p", "", `Strikes: ${harm.strikes}. ${harm.reason}`),
+    button("", harm.quarantineSeconds > 0 ? "End quarantine" : "Forget strikes", end),
+    failure,
+  );
+}
+
+function showState(type, name, from) {
+  return fill("state", async () => {
+    const query = new URLSearchParams({ from, limit: PAGE_SIZE });
+    const { entries, next } = await read(`${pathOf(type, name)}/state?${query}`);
+    const columns = {
+      Field: (entry) => element("span", "", entry.field, " ", element("i", "muted", entry.kind)),
+      Key: (entry) => element("code", "", entry.key ?? ""),
+      Value: (entry) => element("code", "", entry.value),
+    };
+    return [
+      entries.length > 0 ? table(columns, entries) : element("p", "muted", "Nothing is stored."),
+      next === null ? "" : button("secondary", "More state", () => showState(type, name, next)),
+    ];
+  });
+}
+
+export function lookUp(type, name) {
+  show("state");
+  showState(type, name, "");
   return fill("object", async () => {
-    const object = await read(`objects/${segment(type)}/${segment(name)}`);
+    const object = await read(pathOf(type, name));
     const title = element("h3", "", `${type}/${name}`);
     if (object.shard === null) {
       return [title, element("p", "muted", "No object has this name.")];
@@ -48,6 +82,7 @@ function lookUp(type, name) {
         Shard: object.shard,
         Quarantined: quarantineOf(object.harm),
       }),
+      object.harm === null ? "" : strikesOf(type, name, object.harm),
     ];
   });
 }
@@ -68,7 +103,8 @@ byId("find").addEventListener("submit", (event) => {
   event.preventDefault();
   const [type, name] = [byId("type").value, byId("name").value];
   if (event.submitter.value === "list" || name === "") {
-    show("object");
+    fill("object", async () => []);
+    fill("state", async () => []);
     list(type, name, "");
   } else {
     lookUp(type, name);

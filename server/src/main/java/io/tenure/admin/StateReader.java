@@ -1,0 +1,110 @@
+package io.tenure.admin;
+
+import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
+import io.tenure.cluster.Homes;
+import io.tenure.runtime.fields.StateEntry;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Load;
+import io.tenure.wire.Page;
+import io.tenure.wire.Question;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+
+/**
+ * Reads an object's state from its shard, for an operator.
+ *
+ * <p>A shard holds only what has been committed, so this never shows a write that could still be
+ * lost, as the owner's memory would. It also activates nothing and runs none of the object's code.
+ */
+public final class StateReader {
+  /**
+   * Some entries of an object's state, in the order of their keys.
+   *
+   * @param next where the following page starts, or null if this is the last
+   */
+  public record StatePage(List<StateEntry> entries, String next) {}
+
+  private final GroupClient groupClient;
+  private final Homes homes;
+
+  StateReader(Context context, GroupClient groupClient) {
+    this.groupClient = groupClient;
+    this.homes = new Homes(context, groupClient, "admin");
+  }
+
+  /** Stops asking if something else completes {@code done} first. */
+  void read(String object, ByteString from, int limit, CompletableFuture<StatePage> done) {
+    IntConsumer readAt =
+        shard -> {
+          if (shard == 0) {
+            done.complete(new StatePage(List.of(), null));
+          } else {
+            new Reading(object, shard, limit, done).loadFrom(from);
+          }
+        };
+    homes.find(
+        object,
+        () -> !done.isDone(),
+        shard -> {
+          if (shard == 0) {
+            homes.confirm(object, () -> !done.isDone(), readAt);
+          } else {
+            readAt.accept(shard);
+          }
+        });
+  }
+
+  private final class Reading {
+    private final String object;
+    private final int shard;
+    private final int limit;
+    private final CompletableFuture<StatePage> done;
+    private final List<StateEntry> entries = new ArrayList<>();
+
+    Reading(String object, int shard, int limit, CompletableFuture<StatePage> done) {
+      this.object = object;
+      this.shard = shard;
+      this.limit = limit;
+      this.done = done;
+    }
+
+    void loadFrom(ByteString from) {
+      Load.Builder load = Load.newBuilder().setFrom(from).setTo(StateKeys.END).setLimit(limit);
+      groupClient.ask(
+          shard,
+          Question.newBuilder().setObject(object).setLoad(load),
+          () -> !done.isDone(),
+          answer -> loaded(from, answer.getPage()));
+    }
+
+    /** A shard may give more than was asked for at the start, and less at the end. */
+    private void loaded(ByteString from, Page page) {
+      for (Entry entry : page.getEntriesList()) {
+        if (ByteString.unsignedLexicographicalComparator().compare(entry.getKey(), from) < 0) {
+          continue;
+        } else if (entries.size() == limit) {
+          finish(entry.getKey());
+          return;
+        }
+        entries.add(StateEntry.of(entry.getKey(), entry.getValue()));
+      }
+      if (page.getTo().equals(StateKeys.END)) {
+        done.complete(new StatePage(entries, null));
+      } else if (entries.size() == limit || page.getIsCutShort()) {
+        finish(page.getTo());
+      } else {
+        loadFrom(page.getTo());
+      }
+    }
+
+    private void finish(ByteString next) {
+      done.complete(new StatePage(entries, HexFormat.of().formatHex(next.toByteArray())));
+    }
+  }
+}

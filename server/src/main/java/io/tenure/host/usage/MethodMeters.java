@@ -1,0 +1,93 @@
+package io.tenure.host.usage;
+
+import static io.tenure.telemetry.MetricCatalog.BY_METHOD;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.tenure.telemetry.MetricCatalog;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The metrics of one method of one type. They are kept at the host, and not at the edge, because
+ * only a host knows which types and methods exist. So a client cannot make up new series.
+ */
+public final class MethodMeters {
+  /** With these the edge sends the call again, and it is counted where it is finally answered. */
+  private static final Set<Status> NOT_ANSWERS =
+      EnumSet.of(
+          Status.NEEDS_HOME,
+          Status.REDIRECT,
+          Status.NOT_HERE,
+          Status.SHARD_UNREACHABLE,
+          Status.INTERRUPTED);
+
+  /** Finds the meters of a method that is known to exist, and registers them at its first call. */
+  public static final class Index {
+    private final MeterRegistry registry;
+    private final Map<String, Map<String, MethodMeters>> byType = new HashMap<>();
+
+    public Index(MeterRegistry registry) {
+      this.registry = registry;
+    }
+
+    public MethodMeters of(String type, String method) {
+      Map<String, MethodMeters> byMethod = byType.computeIfAbsent(type, _ -> new HashMap<>());
+      MethodMeters meters = byMethod.get(method);
+      if (meters == null) {
+        meters = new MethodMeters(registry, Tags.of("type", type, "method", method));
+        byMethod.put(method, meters);
+      }
+      return meters;
+    }
+  }
+
+  private final MeterRegistry registry;
+  private final Tags tags;
+  private final Timer waits;
+  private final Counter turnSeconds;
+  private final Map<Status, Counter> outcomes = new EnumMap<>(Status.class);
+
+  private MethodMeters(MeterRegistry registry, Tags tags) {
+    this.registry = registry;
+    this.tags = tags;
+    this.waits =
+        Timer.builder(BY_METHOD + "wait")
+            .tags(tags)
+            .serviceLevelObjectives(MetricCatalog.WAIT_BUCKETS.toArray(Duration[]::new))
+            .register(registry);
+    this.turnSeconds = registry.counter(BY_METHOD + "turn.seconds", tags);
+    // Prometheus does not see the first increase of a counter that was not there before it.
+    counterOf(Status.OBJECT_FAILED);
+  }
+
+  public void turnTook(long nanos) {
+    turnSeconds.increment(nanos / 1e9);
+  }
+
+  public void replied(Status status, long waitNanos) {
+    if (!NOT_ANSWERS.contains(status)) {
+      counterOf(status).increment();
+      waits.record(waitNanos, NANOSECONDS);
+    }
+  }
+
+  private Counter counterOf(Status status) {
+    Counter counter = outcomes.get(status);
+    if (counter == null) {
+      String code = status.name().toLowerCase(Locale.ROOT);
+      counter = registry.counter(BY_METHOD + "calls", tags.and("code", code));
+      outcomes.put(status, counter);
+    }
+    return counter;
+  }
+}

@@ -1,0 +1,63 @@
+package io.tenure.node;
+
+import static io.tenure.node.NodeOptions.require;
+
+import io.tenure.telemetry.TraceExport;
+import io.tenure.wire.NodeInfo;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** What an operator can set about a node's logs and traces. */
+final class TelemetryOptions {
+  enum LogFormat {
+    TEXT,
+    JSON
+  }
+
+  @Option(
+      names = "--log-format",
+      paramLabel = "text|json",
+      defaultValue = "text",
+      description = "With json, each line of the log is a JSON object. Default: text.")
+  LogFormat logFormat;
+
+  @Option(
+      names = "--otlp-endpoint",
+      paramLabel = "URL",
+      description = "Edge and host: send traces to this collector, as in http://localhost:4318.")
+  private String endpoint;
+
+  @Option(
+      names = "--otlp-header",
+      paramLabel = "NAME=VALUE",
+      description = "A header for the collector, such as its credential.")
+  private Map<String, String> headers = Map.of();
+
+  @Option(
+      names = "--trace-ratio",
+      paramLabel = "SHARE",
+      defaultValue = "0.001",
+      description =
+          "Edge: the share of calls without a traceparent to trace. Default: ${DEFAULT-VALUE}.")
+  double traceRatio;
+
+  @Option(
+      names = "--traces-per-second",
+      paramLabel = "N",
+      defaultValue = "100",
+      description = "Edge: the most calls to trace each second. Default: ${DEFAULT-VALUE}.")
+  int tracesPerSecond;
+
+  Optional<TraceExport> traceExport(NodeInfo self) {
+    return Optional.ofNullable(endpoint).map(url -> new TraceExport(self, url, headers));
+  }
+
+  void check() {
+    require(
+        endpoint == null || endpoint.matches("https?://\\S+"),
+        "--otlp-endpoint takes a URL that starts with http:// or https://");
+    require(traceRatio >= 0 && traceRatio <= 1, "--trace-ratio is from 0 to 1");
+    require(tracesPerSecond > 0, "--traces-per-second must be positive");
+  }
+}
