@@ -2,6 +2,7 @@
 rule_files: [prometheus-alerts.yml]
 tests:
   - name: one method fails on two hosts, and another only rejects calls
+    interval: 1m
     input_series:
       - series: tenure_method_calls_total{instance="a",type="chat",method="post",code="ok"}
         values: 0+600x20
@@ -20,6 +21,7 @@ tests:
               summary: "More than 5% of the calls of chat.post throw an exception."
               description: "Read the hosts' logs, which have the stack trace."
   - name: calls time out from the tenth minute on
+    interval: 1m
     input_series:
       - series: tenure_edge_answers_total{code="ok"}
         values: 0+600x30

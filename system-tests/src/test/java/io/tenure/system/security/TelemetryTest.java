@@ -3,6 +3,7 @@ package io.tenure.system.security;
 import static io.tenure.system.security.TraceCollector.hex;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.BeforeEach;
 import io.opentelemetry.proto.trace.v1.Status;
 import io.tenure.system.security.TraceCollector.Received;
 import io.tenure.testkit.Call;
@@ -28,8 +29,14 @@ class TelemetryTest extends OnSecureCluster {
   private static final String CLIENTS_SPAN = "b7ad6b7169203331";
 
   private final Client edge = CLUSTER.edge("b");
-  private final String trace = UUID.randomUUID().toString().replace("-", "");
-  private final String traceparent = "00-" + trace + "-" + CLIENTS_SPAN + "-01";
+  private String trace;
+  private String traceparent;
+
+  @BeforeEach
+  void drawTraceId() {
+    trace = UUID.randomUUID().toString().replace("-", "");
+    traceparent = "00-" + trace + "-" + CLIENTS_SPAN + "-01";
+  }
 
   @Test
   void writeComesWithATraceparent_itsSpansLeadFromTheEdgeToTheCommit() {
