@@ -51,6 +51,9 @@ public final class Request {
   /** Null unless this is a turn for an alarm. */
   public AlarmAttempt alarm;
 
+  /** If not null, this refusal is recorded under the key, and no code runs. */
+  public Reply.Builder mistake;
+
   /** Null unless the call is traced. */
   public CallTrace trace;
 

@@ -2,6 +2,7 @@ package io.tenure.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tenure.telemetry.TraceFuzzer;
 import io.tenure.edge.http.CallFrameFuzzer;
 import io.tenure.edge.http.Http2Fuzzer;
 import io.tenure.edge.http.HttpFuzzer;
@@ -25,6 +26,7 @@ enum Target {
   HTTP(HttpFuzzer.class, HttpFuzzer::fuzzerTestOneInput),
   HTTP2(Http2Fuzzer.class, Http2Fuzzer::fuzzerTestOneInput),
   TOKEN(TokenFuzzer.class, TokenFuzzer::fuzzerTestOneInput),
+  TRACE(TraceFuzzer.class, TraceFuzzer::fuzzerTestOneInput),
   SOCKET(SocketFuzzer.class, SocketFuzzer::fuzzerTestOneInput),
   FRAME(CallFrameFuzzer.class, CallFrameFuzzer::fuzzerTestOneInput),
   ARGUMENTS(ArgumentsFuzzer.class, ArgumentsFuzzer::fuzzerTestOneInput),
