@@ -29,6 +29,7 @@ final class FieldKeys {
   /** Sorts after any text, because UTF-8 never has this byte. */
   static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
+  static final int MAP_FINGERPRINT = 0x10;
   static final int MAP_ENTRY = 0x40;
   static final int LOG_ENTRY = 0x80;
 
@@ -45,7 +46,7 @@ final class FieldKeys {
   }
 
   static ByteString mapFingerprint(String name) {
-    return bytes(0x10).concat(fieldName(name));
+    return bytes(MAP_FINGERPRINT).concat(fieldName(name));
   }
 
   static ByteString mapPrefix(String name) {

@@ -31,6 +31,9 @@ public record StateEntry(String kind, String field, String key, String value) {
     int tag = key.byteAt(0) & 0xff;
     if (key.equals(AlarmTable.KEY)) {
       return new StateEntry("alarms", "", null, alarmsIn(value));
+    } else if (tag == FieldKeys.MAP_FINGERPRINT) {
+      String text = "fingerprint of its type: " + HexFormat.of().formatHex(value.toByteArray());
+      return new StateEntry("map", FieldKeys.fieldNameOf(key), null, text);
     } else if (tag == FieldKeys.MAP_ENTRY || tag == FieldKeys.LOG_ENTRY) {
       ByteString prefix = key.substring(0, 2 + (key.byteAt(1) & 0xff));
       String field = FieldKeys.fieldNameOf(prefix.substring(1));

@@ -168,7 +168,7 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
   }
 
   static String describeHead(ByteString head) {
-    return hasCount(head) ? "size " + countIn(head) : "size not counted";
+    return hasCount(head) ? "size " + longIn(head) : "size not counted";
   }
 
   private static boolean hasCount(ByteString head) {

@@ -3,7 +3,6 @@ package io.tenure.system.security;
 import static io.tenure.system.security.TraceCollector.hex;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import io.opentelemetry.proto.trace.v1.Status;
 import io.tenure.system.security.TraceCollector.Received;
 import io.tenure.testkit.Call;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
