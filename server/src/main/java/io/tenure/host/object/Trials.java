@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.Methods;
 import com.google.protobuf.ByteString;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
@@ -21,7 +22,7 @@ public record Trials(Turns turns, Outbox outbox) {
   public void run(Request request) {
     String method = request.call.getMethod();
     Runnable abandoned = () -> request.reply(Replies.of(UNSTOPPABLE));
-    if (method.isEmpty()) {
+    if (method.isEmpty() || Methods.isOperators(method)) {
       request.reply(Status.NEEDS_HOME);
     } else if (request.readOnly && !request.isKeyed()) {
       ObjectType.Instance instance = request.type.newInstance(request.call.getObject());
