@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.Methods;
 import com.google.protobuf.ByteString;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
@@ -8,6 +7,7 @@ import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Status;
 
