@@ -28,6 +28,7 @@ final class Clients {
   private final Map<String, Long> lengthsSeen = new HashMap<>();
   private long lastMark;
   private boolean stopped;
+  private boolean usesGeneratedNames = true;
 
   Clients(World world, SimCluster cluster, Weather weather) {
     this.world = world;
@@ -39,6 +40,7 @@ final class Clients {
 
   /** Many objects, so that one is still an orphan when another has won their share. */
   void useNamesOfTwoShares() {
+    usesGeneratedNames = false;
     objects.clear();
     IntStream.iterate(0, i -> i + 1)
         .mapToObj(i -> "tape/shared-" + i)
@@ -74,7 +76,8 @@ final class Clients {
     if (stopped) {
       return;
     }
-    String object = "tape/" + objects.size() + (world.chance(0.3) ? cluster.generateName() : "");
+    boolean isGenerated = usesGeneratedNames && world.chance(0.3);
+    String object = "tape/" + objects.size() + (isGenerated ? cluster.generateName() : "");
     objects.add(object);
     for (int count = 0; count < 4; count++) {
       SimNode edge = cluster.edges.get(count % cluster.edges.size());
