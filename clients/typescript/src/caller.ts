@@ -6,6 +6,7 @@ import { newKey, randomKey } from "./keys.js";
 import type { CallOptions, ReadOptions, Settings } from "./options.js";
 
 type Ending = { value: unknown } | { problem: Problem; mayHaveApplied: boolean };
+import { Reloads } from "./reloads.js";
 
 const ABORTED: Problem = {
   code: "aborted",
@@ -16,6 +17,7 @@ const ABORTED: Problem = {
 
 /** Turns one call into as many attempts as it takes, and says truthfully how it ended. */
 export class Caller {
+  readonly reloads = new Reloads();
   #makeKey = newKey;
 
   constructor(

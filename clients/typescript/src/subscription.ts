@@ -19,8 +19,9 @@ export interface SubscribeOptions<Event> {
   after?: number;
   onEvent?(data: Event, seq: number): void;
   /**
-   * Events were missed that the object no longer keeps, and the next will be `seq + 1`. Reload the
-   * state here. Without this handler, a reset ends the subscription with an error.
+   * Events were missed that the object no longer keeps, or the cluster was restored from a backup.
+   * The next will be `seq + 1`. Reload the state here. Without this handler, a reset ends the
+   * subscription with an error.
    */
   onReset?(seq: number): void;
   /** The object has sent this to this socket in particular. It is not kept, and may be lost. */
@@ -57,9 +58,11 @@ export class ResumingSubscription<Event> implements Subscription {
   readonly #stop = new AbortController();
   #failure?: { error: unknown };
   #lastSeq?: number;
+  /** The history that the last number is from, if that is known. */
+  #lastGeneration?: number;
   #presenceFrame?: string;
   /** The present socket, once its edge has said hello. */
-  #live?: { socket: WebSocket; id: string };
+  #live?: { socket: WebSocket; id: string; generation: number };
 
   constructor(caller: Caller, path: string, options: SubscribeOptions<Event>) {
     this.#caller = caller;
@@ -72,6 +75,7 @@ export class ResumingSubscription<Event> implements Subscription {
       throw new RangeError("after must be the number of an event, or 0");
     }
     this.#lastSeq = options.after;
+    this.#lastGeneration = caller.reloads.generationOf(path);
     this.closed = this.#run();
   }
 
@@ -152,6 +156,9 @@ export class ResumingSubscription<Event> implements Subscription {
     if (this.#lastSeq !== undefined) {
       url.searchParams.set("after", String(this.#lastSeq));
     }
+    if (this.#lastGeneration !== undefined) {
+      url.searchParams.set("generation", String(this.#lastGeneration));
+    }
     if (this.#options.onPresence) {
       url.searchParams.set("presence", "true");
     }
@@ -161,19 +168,23 @@ export class ResumingSubscription<Event> implements Subscription {
   #receive(frame: any, socket: WebSocket, edge: string): void {
     switch (frame.t) {
       case "hello":
-        this.#lastSeq ??= Number(frame.seq);
-        this.#live = { socket, id: frame.id };
+        this.#live = { socket, id: frame.id, generation: Number(frame.generation ?? 0) };
+        // A number that was sent with the request may still be answered with a reset.
+        if (this.#lastSeq === undefined) {
+          this.#reach(frame.seq);
+        }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
         break;
       case "event":
-        this.#lastSeq = Number(frame.seq);
-        this.#options.onEvent?.(frame.data, this.#lastSeq);
+        this.#reach(frame.seq);
+        this.#options.onEvent?.(frame.data, Number(frame.seq));
         break;
       case "reset":
-        this.#lastSeq = Number(frame.seq);
+        this.#reach(frame.seq);
+        this.#caller.reloads.note(this.#path, this.#live!.generation);
         if (this.#options.onReset) {
-          this.#options.onReset(this.#lastSeq);
+          this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
           throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);
         }
@@ -187,6 +198,11 @@ export class ResumingSubscription<Event> implements Subscription {
         this.#options.onPresence?.({ id: this.#live!.id, count: frame.count, peers: frame.peers });
         break;
     }
+  }
+
+  #reach(seq: unknown): void {
+    this.#lastSeq = Number(seq);
+    this.#lastGeneration = this.#live?.generation;
   }
 
   #sendPresence(): void {

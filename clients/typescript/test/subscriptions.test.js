@@ -31,7 +31,34 @@ test("a subscription resumes after the hello, event or reset that it last saw", 
 
   assert.deepEqual(seen, ["text 5", "reset 90", "text 91"]);
   const queries = edge.urls.map((url) => url.split("?")[1]);
-  assert.deepEqual(queries, [undefined, "after=4", "after=5", "after=90"]);
+  assert.deepEqual(queries, [
+    undefined,
+    "after=4&generation=0",
+    "after=5&generation=0",
+    "after=90&generation=0",
+  ]);
+});
+
+test("a restored cluster's generation is named only once its reset has arrived", async (t) => {
+  const restoredHello = { ...hello(15), generation: 7 };
+  const edge = await socketEdge(
+    t,
+    (send, socket) => {
+      send(restoredHello);
+      socket.close(1013);
+    },
+    (send) => [restoredHello, { t: "reset", seq: 20 }].forEach(send),
+    (send) => [{ ...hello(21), generation: 7 }, event(22)].forEach(send),
+  );
+  const chat = chatAt(edge.url);
+
+  const stale = chat.subscribe({ after: 15, onReset: () => stale.close() });
+  await stale.closed;
+  const reloaded = chat.subscribe({ after: 21, onEvent: () => reloaded.close() });
+  await reloaded.closed;
+
+  const queries = edge.urls.filter((url) => url.includes("?")).map((url) => url.split("?")[1]);
+  assert.deepEqual(queries, ["after=15", "after=15", "after=21&generation=7"]);
 });
 
 test("a silent edge is left, and the presence is sent again to the next", async (t) => {

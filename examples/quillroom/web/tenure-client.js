@@ -142,6 +142,22 @@ function randomKey() {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
+// src/reloads.ts
+var MOST_OBJECTS = 1024;
+var Reloads = class {
+  #generations = /* @__PURE__ */ new Map();
+  note(path, generation) {
+    this.#generations.delete(path);
+    this.#generations.set(path, generation);
+    if (this.#generations.size > MOST_OBJECTS) {
+      this.#generations.delete(this.#generations.keys().next().value);
+    }
+  }
+  generationOf(path) {
+    return this.#generations.get(path);
+  }
+};
+
 // src/caller.ts
 var ABORTED = {
   code: "aborted",
@@ -156,6 +172,7 @@ var Caller = class {
   }
   edges;
   settings;
+  reloads = new Reloads();
   #makeKey = newKey;
   async write(path, args, options) {
     const makeKey = this.#makeKey;
@@ -332,6 +349,8 @@ var ResumingSubscription = class {
   #stop = new AbortController();
   #failure;
   #lastSeq;
+  /** The history that the last number is from, if that is known. */
+  #lastGeneration;
   #presenceFrame;
   /** The present socket, once its edge has said hello. */
   #live;
@@ -343,6 +362,7 @@ var ResumingSubscription = class {
       throw new RangeError("after must be the number of an event, or 0");
     }
     this.#lastSeq = options.after;
+    this.#lastGeneration = caller.reloads.generationOf(path);
     this.closed = this.#run();
   }
   setPresence(data) {
@@ -417,6 +437,9 @@ var ResumingSubscription = class {
     if (this.#lastSeq !== void 0) {
       url.searchParams.set("after", String(this.#lastSeq));
     }
+    if (this.#lastGeneration !== void 0) {
+      url.searchParams.set("generation", String(this.#lastGeneration));
+    }
     if (this.#options.onPresence) {
       url.searchParams.set("presence", "true");
     }
@@ -425,19 +448,22 @@ var ResumingSubscription = class {
   #receive(frame, socket, edge) {
     switch (frame.t) {
       case "hello":
-        this.#lastSeq ??= Number(frame.seq);
-        this.#live = { socket, id: frame.id };
+        this.#live = { socket, id: frame.id, generation: Number(frame.generation ?? 0) };
+        if (this.#lastSeq === void 0) {
+          this.#reach(frame.seq);
+        }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
         break;
       case "event":
-        this.#lastSeq = Number(frame.seq);
-        this.#options.onEvent?.(frame.data, this.#lastSeq);
+        this.#reach(frame.seq);
+        this.#options.onEvent?.(frame.data, Number(frame.seq));
         break;
       case "reset":
-        this.#lastSeq = Number(frame.seq);
+        this.#reach(frame.seq);
+        this.#caller.reloads.note(this.#path, this.#live.generation);
         if (this.#options.onReset) {
-          this.#options.onReset(this.#lastSeq);
+          this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
           throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);
         }
@@ -451,6 +477,10 @@ var ResumingSubscription = class {
         this.#options.onPresence?.({ id: this.#live.id, count: frame.count, peers: frame.peers });
         break;
     }
+  }
+  #reach(seq) {
+    this.#lastSeq = Number(seq);
+    this.#lastGeneration = this.#live?.generation;
   }
   #sendPresence() {
     const socket = this.#live?.socket;

@@ -28,12 +28,14 @@ class ArchitectureTest {
           Map.entry("flow", "wire cluster"),
           Map.entry("runtime", "api loop"),
           Map.entry("raft", "wire loop flow store.kv raft.api"),
-          Map.entry("store.directory", "wire loop store.kv raft.api"),
-          Map.entry("store.shard", "wire loop store.kv raft.api"),
+          Map.entry("store.export", "wire loop store.kv raft.api"),
+          Map.entry("store.directory", "wire loop store.kv raft.api store.export"),
+          Map.entry("store.shard", "wire loop store.kv raft.api store.export"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
           Map.entry("host", "wire loop cluster flow runtime api"),
           Map.entry("edge", "wire loop cluster flow"),
           Map.entry("admin", "wire loop cluster security"),
+          Map.entry("backup", "wire cluster admin security store.shard"),
           Map.entry("yjs", "api"),
           Map.entry("edge.http", "yjs edge flow net loop admin security wire"));
 
@@ -43,6 +45,7 @@ class ArchitectureTest {
     "io.tenure.flow",
     "io.tenure.yjs",
     "io.tenure.store.directory",
+    "io.tenure.store.export",
     "io.tenure.store.shard",
     "io.tenure.coordinator..",
     "io.tenure.host..",
@@ -71,6 +74,7 @@ class ArchitectureTest {
   void eachLibrary_staysBehindItsPackage() {
     confine("com.alipay..", "io.tenure.raft..");
     confine("org.bouncycastle..", "io.tenure.security..");
+    confine("software.amazon..", "io.tenure.backup.storage");
     confine("com.nimbusds..", "io.tenure.security.tokens");
     confine("org.rocksdb..", "io.tenure.store.kv", "io.tenure.raft..");
     confine("io.netty..", "io.tenure.net", "io.tenure.edge.http", "io.tenure.node");

@@ -10,7 +10,7 @@ import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** What an operator's command needs to reach a node that has security on. */
-final class AdminCredentials {
+public final class AdminCredentials {
   @Option(
       names = "--ca",
       paramLabel = "FILE",
@@ -26,7 +26,7 @@ final class AdminCredentials {
       description = "Send the first token in this file. Default: the value of TENURE_ADMIN_TOKEN.")
   private Path tokenFile;
 
-  HttpClient newClient() throws IOException, GeneralSecurityException {
+  public HttpClient newClient() throws IOException, GeneralSecurityException {
     HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (authorityFile != null) {
       client.sslContext(TrustedAuthorities.clientContext(authorityFile));
@@ -34,7 +34,7 @@ final class AdminCredentials {
     return client.build();
   }
 
-  Optional<String> token() throws IOException {
+  public Optional<String> token() throws IOException {
     return tokenFile == null
         ? Optional.ofNullable(System.getenv("TENURE_ADMIN_TOKEN"))
         : Optional.of(Files.readString(tokenFile).strip().split("\\s", 2)[0]);

@@ -34,16 +34,18 @@ final class Problems {
   private final List<Node> nodes;
   private final List<Group> groups;
   private final boolean hasCoordinator;
+  private final boolean awaitsRestore;
   private final Map<String, Node> byId;
   private final Set<Integer> down = new HashSet<>();
   private final List<String> failures = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
-  Problems(List<Node> nodes, List<Group> groups, boolean hasCoordinator) {
+  Problems(List<Node> nodes, List<Group> groups, boolean hasCoordinator, boolean awaitsRestore) {
     this.nodes = nodes.stream().filter(node -> !node.is("removed")).toList();
     this.groups = groups;
     this.hasCoordinator = hasCoordinator;
     this.byId = nodes.stream().collect(toMap(Node::id, node -> node));
+    this.awaitsRestore = awaitsRestore;
     findOutages();
     findTroubledReplicas();
     findWeakGroups();
@@ -83,6 +85,10 @@ final class Problems {
         group -> group.leader() == null && secondsWithoutLeader(group) >= LEADERLESS_SECONDS,
         this::secondsWithoutLeader,
         "without a leader. Unless a replica is named below, check the network between their nodes");
+    if (awaitsRestore) {
+      failures.addFirst("This cluster serves nothing until ./tenure restore has filled it.");
+      return;
+    }
     tellDown(
         group -> group.kind().equals("shard") && group.hosts().stream().allMatch(this::isSilent),
         group -> secondsSilent(group.hosts().stream()),

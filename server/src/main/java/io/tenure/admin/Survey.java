@@ -2,6 +2,7 @@ package io.tenure.admin;
 
 import io.tenure.cluster.Duties;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
@@ -43,7 +44,7 @@ final class Survey {
   Status status() {
     List<Status.Node> nodes = map.getNodesList().stream().map(this::describeNode).toList();
     List<Status.Group> groups = map.getGroupsList().stream().map(this::describeGroup).toList();
-    var problems = new Problems(nodes, groups, isLive);
+    var problems = new Problems(nodes, groups, isLive, Generations.awaitsRestore(map));
     return new Status(
         map.getVersion(),
         isLive,

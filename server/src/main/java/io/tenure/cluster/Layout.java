@@ -133,8 +133,17 @@ public final class Layout {
       shards = openShards.get(nearest);
     }
     long hash = Hashes.of(object);
-    return Collections.max(shards, comparingLong(shard -> Hashes.mix(hash + shard.getId())))
-        .getId();
+    return Collections.max(shards, comparingLong(shard -> rank(hash, shard.getId()))).getId();
+  }
+
+  /** The one of a region's shards that {@link #shardForNew} would choose. */
+  public static int shardAmong(List<Integer> shards, String object) {
+    long hash = Hashes.of(object);
+    return Collections.max(shards, comparingLong(shard -> rank(hash, shard)));
+  }
+
+  private static long rank(long hashOfName, int shard) {
+    return Hashes.mix(hashOfName + shard);
   }
 
   /** Whether the first groups have been placed, by the distances as they were known then. */

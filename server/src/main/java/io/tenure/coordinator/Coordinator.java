@@ -79,7 +79,7 @@ public final class Coordinator implements Machine {
   }
 
   private static boolean isOperators(Question question) {
-    return question.hasOverview() || question.hasWish();
+    return question.hasOverview() || question.hasWish() || question.hasRestore();
   }
 
   private MapOffered hear(Reports reports) {

@@ -17,6 +17,7 @@ import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
@@ -82,7 +83,10 @@ public final class Planner {
     learners.place(map, census);
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     new Refuges(workforce).name(map);
-    new Staffing(workforce).assignHosts(map);
+    // A shard without hosts runs no object, so nothing sees a restore that is half done.
+    if (!Generations.awaitsRestore(map)) {
+      new Staffing(workforce).assignHosts(map);
+    }
 
     ClusterMap next = map.build();
     return next.equals(present) ? present : next;

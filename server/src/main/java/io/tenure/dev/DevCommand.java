@@ -71,6 +71,11 @@ public final class DevCommand implements Callable<Integer> {
   boolean isSecure;
 
   @Option(
+      names = "--await-restore",
+      description = "A new cluster serves nothing until ./tenure restore has filled it.")
+  boolean awaitsRestore;
+
+  @Option(
       names = "--node-option",
       paramLabel = "FLAG",
       description = "A flag for every node, like --node-option=--idle-release=5s.")
@@ -125,6 +130,9 @@ public final class DevCommand implements Callable<Integer> {
         layout.nodes(port).stream().map(node -> isSecure ? node.secured() : node).toList();
     var flags = new ArrayList<>(nodeOptions);
     flags.addAll(trailingNodeOptions);
+    if (awaitsRestore) {
+      flags.add("--await-restore");
+    }
     // A secure cluster would refuse the page, which has no token and trusts no private authority.
     if (!app.isUsersOwn() && !isSecure) {
       demo = DemoServer.bind(port + 2 * nodes.size(), root.resolve("examples/quillroom/web"));

@@ -2,6 +2,7 @@ package io.tenure.dev;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.wire.Generations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -47,8 +48,10 @@ record NodeProcess(DevNode node, List<String> command, Process process, Path log
         return Optional.empty();
       }
       try (InputStream reasons = connection.getErrorStream()) {
-        return Optional.of(
-            reasons == null ? "not ready" : new String(reasons.readAllBytes(), UTF_8).strip());
+        String why =
+            reasons == null ? "not ready" : new String(reasons.readAllBytes(), UTF_8).strip();
+        // Such a node has started, and the next step is the user's.
+        return why.startsWith(Generations.AWAITS_RESTORE) ? Optional.empty() : Optional.of(why);
       }
     } catch (IOException e) {
       return Optional.of("not answering yet");

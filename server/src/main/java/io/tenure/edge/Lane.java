@@ -18,6 +18,7 @@ import io.tenure.edge.routing.SharedReads;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Roster;
@@ -116,6 +117,17 @@ public final class Lane implements Receiver {
         .computeIfAbsent(
             object, _ -> new Room(object, router, groupClient, () -> rooms.remove(object)))
         .join(subscriber, home, after);
+  }
+
+  /** Which history this cluster's event numbers belong to. It is 0 unless it was restored. */
+  public long generation() {
+    return context.layout().map().getGeneration();
+  }
+
+  /** Whether a socket that resumes, and names this generation or none, has to reload. */
+  public boolean isAnotherHistory(OptionalLong generation) {
+    return Generations.isAnotherHistory(
+        context.layout().map(), generation, context.loop().wallMillis());
   }
 
   /** How long a request may be left unread, for the sake of reading several at once. */

@@ -3,6 +3,7 @@ package io.tenure.edge;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Question;
@@ -40,6 +41,9 @@ public final class ObjectLister {
   }
 
   public CompletableFuture<Page> list(String type, String prefix, String after, int limit) {
+    if (Generations.awaitsRestore(context.layout().map())) {
+      return CompletableFuture.failedFuture(new IllegalStateException(Generations.AWAITS_RESTORE));
+    }
     var listing = new Listing(type + "/", prefix, after, limit);
     context
         .loop()

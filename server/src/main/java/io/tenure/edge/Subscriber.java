@@ -40,6 +40,11 @@ public interface Subscriber {
   /** The object wants it gone. It is to tell its client why, and leave. */
   default void expelled(Result why) {}
 
+  /** Whether the last event that it has may be from before a restore. */
+  default boolean resumesAnotherHistory() {
+    return false;
+  }
+
   /** Whether it takes part in presence. The answer never changes. */
   default boolean wantsViews() {
     return false;

@@ -3,6 +3,7 @@ package io.tenure.node;
 import static io.tenure.node.NodeOptions.require;
 
 import io.tenure.coordinator.Policy;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -41,6 +42,18 @@ final class CoordinatorOptions {
           "Coordinator: a host that is silent for so long loses its objects, and the other timers follow"
               + " from it. Distant regions lengthen it. From 500ms to 3s. Default: 1500ms.")
   Duration failureTimeout = Timeouts.DEFAULT_SETTING;
+
+  @Option(
+      names = "--await-restore",
+      description =
+          "Coordinator: a new cluster serves nothing until ./tenure restore has filled it. Give"
+              + " this to all three. It has no effect on a cluster that exists.")
+  boolean awaitsRestore;
+
+  /** Of a cluster that is founded now. */
+  long generation() {
+    return awaitsRestore ? Generations.foundedAt(System.currentTimeMillis()) : 0;
+  }
 
   Policy policy() {
     return new Policy(initialStores, partitions(), shardsPerStore, repairAfter, failureTimeout);

@@ -4,6 +4,8 @@ import io.tenure.admin.DrainCommand;
 import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
+import io.tenure.backup.BackupCommand;
+import io.tenure.backup.RestoreCommand;
 import io.tenure.dev.DevCommand;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.security.certificates.CertCommand;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Command;
       DrainCommand.class,
       RemoveCommand.class,
       VouchCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       CertCommand.class,
       TokenCommand.class
     })

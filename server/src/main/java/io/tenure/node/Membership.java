@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.Envoy;
 import io.tenure.cluster.Layout;
@@ -59,6 +60,10 @@ final class Membership implements Member.Owner {
     return wiring.start(Address.admin(wiring.self.getId()), loop, Envoy::new);
   }
 
+  BackupRelay startBackupRelay() {
+    return wiring.start(Address.backupRelay(wiring.self.getId()), loop, BackupRelay::new);
+  }
+
   Optional<String> obstacle() {
     return Readiness.obstacle(wiring.layout(), wiring.self, seeds.silent());
   }
@@ -76,7 +81,7 @@ final class Membership implements Member.Owner {
   @Override
   public void found(List<NodeInfo> founders) {
     log.info("Founding a new cluster");
-    replicas.orElseThrow().follow(Planner.firstMap(UUID.randomUUID().toString(), founders));
+    replicas.orElseThrow().found(Planner.firstMap(UUID.randomUUID().toString(), founders));
   }
 
   @Override

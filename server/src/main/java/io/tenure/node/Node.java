@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
+import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.Reachability;
 import io.tenure.edge.admission.Budgets;
@@ -50,6 +51,7 @@ final class Node implements NodeControls {
   private volatile Optional<HostRole> host = Optional.empty();
   private volatile Optional<ReplicaRoles> replicas = Optional.empty();
   private volatile Optional<ClusterControls> cluster = Optional.empty();
+  private volatile Optional<BackupRelay> backupRelay = Optional.empty();
   private volatile boolean isStopping;
 
   Node(NodeOptions options) {
@@ -95,6 +97,10 @@ final class Node implements NodeControls {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
     CompletableFuture<String> refusal = membership.join(replicas, host);
+    // Peers would refuse the relay's questions from any other node with a certificate.
+    if (replicas.isPresent() || options.security.tlsFolder == null) {
+      backupRelay = Optional.of(membership.startBackupRelay());
+    }
     cluster = Optional.of(membership.startEnvoy());
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
@@ -187,6 +193,11 @@ final class Node implements NodeControls {
   @Override
   public Optional<ClusterControls> cluster() {
     return cluster;
+  }
+
+  @Override
+  public Optional<BackupRelay> backupRelay() {
+    return backupRelay;
   }
 
   @Override

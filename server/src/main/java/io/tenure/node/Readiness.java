@@ -1,6 +1,7 @@
 package io.tenure.node;
 
 import io.tenure.cluster.Layout;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -29,6 +30,9 @@ final class Readiness {
           "there are no shards yet: they need stores in three regions, and as many as"
               + " --initial-stores; so far the stores are in "
               + regions);
+    }
+    if (Generations.awaitsRestore(layout.map())) {
+      return Optional.of(Generations.AWAITS_RESTORE);
     }
     if (!self.getRolesList().contains(Role.EDGE)) {
       return Optional.empty();

@@ -68,6 +68,10 @@ final class ReplicaRoles {
     Gauge.builder(name, () -> replicas.status().stream().mapToLong(each).sum()).register(meters);
   }
 
+  void found(ClusterMap firstMap) {
+    follow(firstMap.toBuilder().setGeneration(options.coordinator.generation()).build());
+  }
+
   void follow(ClusterMap map) {
     long shards =
         map.getGroupsList().stream()

@@ -6,6 +6,7 @@ public record Address(String node, int mailbox) {
   private static final int HOST = 2;
   private static final int RAFT = 3;
   private static final int ADMIN = 8;
+  private static final int BACKUP_RELAY = 12;
   private static final int FIRST_EDGE_LANE = 16;
   private static final int FIRST_GROUP = 1024;
 
@@ -26,6 +27,11 @@ public record Address(String node, int mailbox) {
   /** The part of every node that takes an operator's questions to the coordinator. */
   public static Address admin(String node) {
     return new Address(node, ADMIN);
+  }
+
+  /** The part of a node that takes the backup and restore commands' questions to the groups. */
+  public static Address backupRelay(String node) {
+    return new Address(node, BACKUP_RELAY);
   }
 
   public static Address edgeLane(String node, int lane) {

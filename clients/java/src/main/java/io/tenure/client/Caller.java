@@ -15,6 +15,7 @@ final class Caller {
 
   final Transport transport;
   final EdgeSelector edges;
+  final Reloads reloads = new Reloads();
 
   private volatile boolean isClockWrong;
 

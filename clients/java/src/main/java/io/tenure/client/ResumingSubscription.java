@@ -6,13 +6,14 @@ import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
 /** Opens one socket after another, each starting after the last event that was delivered. */
 final class ResumingSubscription<E> implements Subscription {
-  private record Frame(String t, Long seq, Json data, Json error) {}
+  private record Frame(String t, Long seq, Long generation, Json data, Json error) {}
 
   private final Caller caller;
   private final String path;
@@ -27,6 +28,11 @@ final class ResumingSubscription<E> implements Subscription {
 
   private OptionalLong lastSeq;
 
+  /** The history that {@link #lastSeq} is from, if that is known. */
+  private OptionalLong lastGeneration;
+
+  private long socketsGeneration;
+
   ResumingSubscription(
       Caller caller,
       String path,
@@ -38,6 +44,7 @@ final class ResumingSubscription<E> implements Subscription {
     this.path = path;
     this.heartbeat = heartbeat;
     this.lastSeq = after;
+    this.lastGeneration = caller.reloads.generationOf(path);
     this.eventType = eventType;
     this.subscriber = subscriber;
   }
@@ -93,6 +100,7 @@ final class ResumingSubscription<E> implements Subscription {
   private Duration follow(URI edge, FrameReader reader) throws InterruptedException {
     var parameters = new LinkedHashMap<String, Object>(subscriber.parameters());
     lastSeq.ifPresent(seq -> parameters.put("after", seq));
+    lastGeneration.ifPresent(generation -> parameters.put("generation", generation));
     String query = Encoding.asQuery(parameters);
     CompletableFuture<WebSocket> opening = caller.transport.openSocket(edge, path + query, reader);
     try {
@@ -123,18 +131,28 @@ final class ResumingSubscription<E> implements Subscription {
     }
   }
 
+  private void reached(long seq) {
+    lastSeq = OptionalLong.of(seq);
+    lastGeneration = OptionalLong.of(socketsGeneration);
+  }
+
   private void deliver(Frame frame, URI edge) {
     switch (frame.t) {
       case "hello" -> {
-        lastSeq = OptionalLong.of(lastSeq.orElse(frame.seq));
+        socketsGeneration = Objects.requireNonNullElse(frame.generation, 0L);
+        // A number that was sent with the request may still be answered with a reset.
+        if (lastSeq.isEmpty()) {
+          reached(frame.seq);
+        }
         subscriber.onConnected(edge, lastSeq.getAsLong());
       }
       case "event" -> {
-        lastSeq = OptionalLong.of(frame.seq);
+        reached(frame.seq);
         subscriber.onEvent(Encoding.decode(String.valueOf(frame.data), eventType), frame.seq);
       }
       case "reset" -> {
-        lastSeq = OptionalLong.of(frame.seq);
+        reached(frame.seq);
+        caller.reloads.note(path, socketsGeneration);
         subscriber.onReset(frame.seq);
       }
       case "message" -> subscriber.onMessage(frame.data);

@@ -13,8 +13,9 @@ public interface Subscriber<E> {
   void onEvent(E data, long seq);
 
   /**
-   * Events were missed that the object no longer keeps, and the next will be {@code seq + 1}.
-   * Reload the state here. By default this ends the subscription, so that no gap goes unnoticed.
+   * Events were missed that the object no longer keeps, or the cluster was restored from a backup.
+   * The next will be {@code seq + 1}. Reload the state here. By default this ends the subscription,
+   * so that no gap goes unnoticed.
    */
   default void onReset(long seq) {
     throw new IllegalStateException("events up to " + seq + " were missed; override onReset");

@@ -8,10 +8,12 @@ import io.tenure.cluster.Layout;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Generations;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.NodeInfo.State;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Question;
+import io.tenure.wire.Restore;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.Optional;
 public final class OperatorRequests {
   private final Table table;
   private final Map<String, Wish> wishes = new HashMap<>();
+  private Restore wantedRestore = Restore.getDefaultInstance();
 
   public OperatorRequests(Table table) {
     this.table = table;
@@ -33,6 +36,10 @@ public final class OperatorRequests {
 
   /** Empty if the question should be asked again shortly. */
   public Optional<Answer.Builder> answer(Question question, Layout layout, Census census) {
+    if (question.hasRestore()) {
+      wantedRestore = question.getRestore();
+      return Optional.of(Answer.newBuilder().setRestore(layout.map().getRestore()));
+    }
     return question.hasOverview()
         ? Optional.of(Answer.newBuilder().setOverview(overview(layout.map(), census)))
         : consider(question.getWish(), layout, census).map(Answer.newBuilder()::setWish);
@@ -66,7 +73,7 @@ public final class OperatorRequests {
 
   /** The map with the wishes that still stand, and without removed nodes that no group names. */
   public ClusterMap amend(Layout layout, Census census) {
-    ClusterMap map = layout.map();
+    ClusterMap map = withWantedRestore(layout.map());
     if (wishes.isEmpty() && removedIn(map).isEmpty()) {
       return map;
     }
@@ -82,6 +89,19 @@ public final class OperatorRequests {
     }
     wishes.clear();
     return amended.build();
+  }
+
+  /** A restore begins once, with one backup, and is then completed once. */
+  private ClusterMap withWantedRestore(ClusterMap map) {
+    Restore present = map.getRestore();
+    boolean isNextStep =
+        present.getBackup().isEmpty()
+            ? !wantedRestore.getBackup().isEmpty() && !wantedRestore.getIsComplete()
+            : wantedRestore.getIsComplete()
+                && wantedRestore.getBackup().equals(present.getBackup());
+    return isNextStep && Generations.awaitsRestore(map)
+        ? map.toBuilder().setRestore(wantedRestore).build()
+        : map;
   }
 
   /** To be called by every replica, as it applies a map. */

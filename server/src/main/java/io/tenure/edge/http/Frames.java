@@ -14,13 +14,14 @@ final class Frames {
 
   private Frames() {}
 
-  static ByteBuffer hello(long number) {
-    return SocketWriter.frame("{\"t\":\"hello\",\"seq\":" + number, NOTHING);
-  }
-
-  static ByteBuffer hello(long number, String id) {
+  /** A generation of 0 and an empty id are left out. */
+  static ByteBuffer hello(long number, long generation, String id) {
     return SocketWriter.frame(
-        "{\"t\":\"hello\",\"seq\":" + number + ",\"id\":\"" + id + "\"", NOTHING);
+        "{\"t\":\"hello\",\"seq\":"
+            + number
+            + (generation == 0 ? "" : ",\"generation\":" + generation)
+            + (id.isEmpty() ? "" : ",\"id\":\"" + id + "\""),
+        NOTHING);
   }
 
   static ByteBuffer event(Event event) {

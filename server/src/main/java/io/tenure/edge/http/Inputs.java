@@ -84,11 +84,19 @@ final class Inputs {
   }
 
   static OptionalLong after(String query) throws Refusal {
-    String after = parameters(query).get("after");
-    if (after != null && !after.matches("[0-9]{1,18}")) {
-      throw Refusal.badRequest("'after' must be the number of an event");
+    return number(query, "after", "the number of an event");
+  }
+
+  static OptionalLong generation(String query) throws Refusal {
+    return number(query, "generation", "the one in a hello frame, or 0 if that had none");
+  }
+
+  private static OptionalLong number(String query, String name, String meaning) throws Refusal {
+    String text = parameters(query).get(name);
+    if (text != null && !text.matches("[0-9]{1,18}")) {
+      throw Refusal.badRequest("'" + name + "' must be " + meaning);
     }
-    return after == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(after));
+    return text == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(text));
   }
 
   /** Null if none was given. */
@@ -114,7 +122,7 @@ final class Inputs {
   /** The parameters of a socket's URL that are meant for its object, as a JSON object. */
   static ByteString socketParameters(String query) throws Refusal {
     Map<String, String> parameters = parameters(query);
-    parameters.keySet().removeAll(Set.of("after", "presence", "access_token"));
+    parameters.keySet().removeAll(Set.of("after", "generation", "presence", "access_token"));
     return UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(parameters));
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,11 @@ public interface NodeControls {
 
   /** Takes the operator's word for this node's disk, and returns the groups that were waiting. */
   List<Integer> vouch();
+
+  /** Empty until the node has started, and for good if its certificate does not allow it. */
+  default Optional<BackupRelay> backupRelay() {
+    return Optional.empty();
+  }
 
   /** Empty until the node has started. */
   Optional<ClusterControls> cluster();

@@ -92,6 +92,10 @@ final class Routes {
       ClusterRoutes.serve(request, path, cluster).thenAcceptAsync(client::respond, loop);
       return;
     }
+    if (BackupRoutes.has(path)) {
+      BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);
+      return;
+    }
     if (path.equals("/v1/admin/vouch")) {
       allow(request, POST);
       client.respond(Responses.json(Map.of("groups", node.vouch())));
@@ -181,6 +185,7 @@ final class Routes {
               ? new YjsSocket(request, client, flusher)
               : new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.setParameters(Inputs.socketParameters(query));
+      socket.setHistory(edge, Inputs.generation(query));
       socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
       socket.seated(edge.join(object, home, after, socket));
       return;

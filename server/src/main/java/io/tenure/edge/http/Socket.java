@@ -35,12 +35,14 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.tenure.edge.Code;
 import io.tenure.edge.Event;
+import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -84,6 +86,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private SocketSession session;
   private RoomMember seat;
   private ByteString parameters;
+  private Lane lane;
+  private OptionalLong generation;
 
   /** Null unless the object has refused or closed this socket. */
   private Result expulsion;
@@ -162,7 +166,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   void greet(long lastEvent) {
-    write(wantsViews ? Frames.hello(lastEvent, seat.id()) : Frames.hello(lastEvent));
+    write(Frames.hello(lastEvent, lane.generation(), wantsViews ? seat.id() : ""));
   }
 
   /** The client has read enough to be {@link #isReady ready} again. */
@@ -200,6 +204,17 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     } else if (!writer.write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
+  }
+
+  /** The generation is the one that the client says its last event is from. */
+  void setHistory(Lane lane, OptionalLong generation) {
+    this.lane = lane;
+    this.generation = generation;
+  }
+
+  @Override
+  public boolean resumesAnotherHistory() {
+    return lane.isAnotherHistory(generation);
   }
 
   void setParameters(ByteString json) {

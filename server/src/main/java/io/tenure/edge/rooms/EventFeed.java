@@ -68,10 +68,13 @@ final class EventFeed {
    */
   void add(RoomMember seat) {
     long after = seat.after.orElse(latest);
-    seat.next = Math.min(after, latest) + 1;
+    boolean mustReload =
+        after > latest
+            || (after > 0 && seat.after.isPresent() && seat.subscriber.resumesAnotherHistory());
+    seat.next = (mustReload ? latest : after) + 1;
     seats.add(seat);
     seat.subscriber.joined(after);
-    if (after > latest) {
+    if (mustReload) {
       seat.subscriber.reset(latest);
     } else if (after < latest) {
       behind.add(seat);

@@ -9,6 +9,7 @@ import io.tenure.host.object.Activations;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Contested;
+import io.tenure.wire.Generations;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
@@ -165,7 +166,11 @@ public final class ShardClient {
       shared.asker().leaders().doubt(shard);
     }
     long lengthMillis = Duration.ofNanos(timeouts().tenancyNanos()).toMillis();
-    OpenTenancy terms = OpenTenancy.newBuilder().setLengthMillis((int) lengthMillis).build();
+    OpenTenancy terms =
+        OpenTenancy.newBuilder()
+            .setLengthMillis((int) lengthMillis)
+            .setEpochFloor(Generations.epochFloor(shared.context().layout().map().getGeneration()))
+            .build();
     Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
     shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy(), terms));
   }

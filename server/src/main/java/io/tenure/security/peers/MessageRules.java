@@ -112,6 +112,12 @@ public final class MessageRules {
     allow(Question.KindCase.OVERVIEW, ANY_NODE);
     allow(Question.KindCase.WISH, ANY_NODE);
 
+    // Backup and restore. They read and write every row, so no edge or host may pass them on.
+    allow(Question.KindCase.SNAPSHOT, REPLICA);
+    allow(Question.KindCase.READ_SNAPSHOT, REPLICA);
+    allow(Question.KindCase.IMPORT_PAGE, REPLICA);
+    allow(Question.KindCase.RESTORE, REPLICA);
+
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));
     allow(Question.KindCase.CONFIRM_HOME, EDGE.or(HOST));

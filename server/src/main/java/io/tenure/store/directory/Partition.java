@@ -9,16 +9,20 @@ import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Log;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
+import io.tenure.store.export.HeldSnapshots;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.DirectoryEntry;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Imported;
 import io.tenure.wire.Question;
 import io.tenure.wire.WhoLeads;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -38,6 +42,7 @@ public final class Partition implements Machine {
   private final Leadership leadership;
   private final Pacer pacer;
   private final Lookups lookups;
+  private final HeldSnapshots snapshots;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final DirectoryEntry.Builder nextEntry = DirectoryEntry.newBuilder();
   private long nextNumber = 1;
@@ -48,12 +53,16 @@ public final class Partition implements Machine {
     this.leadership = new Leadership(parts);
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
     this.lookups = new Lookups(parts, leadership, this::homeOf);
+    this.snapshots = new HeldSnapshots(parts, leadership, HomeExporter::read);
   }
 
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
       case Question question when question.hasFindHome() -> lookups.add(from, question);
+      case Question question when question.hasReadSnapshot() -> snapshots.read(from, question);
+      case Question question when question.hasSnapshot() || question.hasImportPage() ->
+          proposeForBackup(from, question);
       case Question question -> consider(from, question);
       case WhoLeads _ -> leadership.keepInformed(from);
       default -> {}
@@ -81,6 +90,38 @@ public final class Partition implements Machine {
     }
   }
 
+  private void proposeForBackup(Address asker, Question question) {
+    if (!leadership.leads()) {
+      leadership.decline(asker, question);
+      return;
+    }
+    if (question.hasSnapshot()) {
+      nextEntry.addSnapshots(HeldSnapshots.orderOf(asker, question));
+    } else {
+      for (ExportPage.Home home : question.getImportPage().getHomesList()) {
+        nextEntry.addHomesBuilder().setObject(home.getObject()).setShard(home.getShard());
+      }
+      waiters.add(new Waiter(asker, question, nextNumber));
+    }
+    pacer.request();
+  }
+
+  private void answerImport(Waiter waiter) {
+    Question question = waiter.question();
+    List<Integer> homes =
+        question.getImportPage().getHomesList().stream()
+            .map(home -> homeOf(home.getObject()))
+            .toList();
+    if (homes.contains(0)) {
+      // Its own entry was dropped.
+      leadership.decline(waiter.asker(), question);
+    } else {
+      Imported.Builder imported = Imported.newBuilder().addAllHomes(homes);
+      leadership.answer(
+          waiter.asker(), question.getId(), Answer.newBuilder().setImported(imported));
+    }
+  }
+
   private void propose() {
     if (leadership.leads()) {
       log.propose(
@@ -100,6 +141,7 @@ public final class Partition implements Machine {
       }
     }
     table.commit(index);
+    snapshots.follow(entry.getSnapshotsList());
     if (leadership.leads() && entry.getTerm() == leadership.term()) {
       answerUpTo(entry.getNumber());
     }
@@ -110,7 +152,9 @@ public final class Partition implements Machine {
       Waiter waiter = waiters.remove();
       Question question = waiter.question();
       int shard = homeOf(question.getObject());
-      if (shard == 0 && question.hasCreateHome()) {
+      if (question.hasImportPage()) {
+        answerImport(waiter);
+      } else if (shard == 0 && question.hasCreateHome()) {
         // Its own entry was dropped.
         leadership.decline(waiter.asker(), question);
       } else {

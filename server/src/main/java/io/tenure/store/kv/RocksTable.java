@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDB;
@@ -20,7 +22,7 @@ import org.rocksdb.RocksDBException;
 public final class RocksTable implements Table, AutoCloseable {
   static final byte[] FORMAT_KEY = {0, 'f'};
   private static final byte[] APPLIED_KEY = {0, 'i'};
-  private static final byte[] FIRST_UNRESERVED_KEY = {1};
+  static final byte[] FIRST_UNRESERVED_KEY = {1};
   private static final byte[] ALONE = {};
   private static final long FORMAT = 3;
 
@@ -28,6 +30,7 @@ public final class RocksTable implements Table, AutoCloseable {
   private final WriteBehind rows;
   private final Asides asides;
   private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
+  private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
   /** Held throughout a checkpoint, which holds the table's own lock only for a moment. */
   private final Object checkpointing = new Object();
@@ -130,6 +133,16 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
+  public synchronized Snapshot snapshot() {
+    requireOpen();
+    rows.seal();
+    var snapshot = new RocksSnapshot(database.db(), openSnapshots::remove);
+    openSnapshots.add(snapshot);
+    snapshot.awaits(rows.afterWriting(snapshot::take));
+    return snapshot;
+  }
+
+  @Override
   public long appliedIndex() {
     return appliedIndex;
   }
@@ -154,6 +167,7 @@ public final class RocksTable implements Table, AutoCloseable {
       synchronized (this) {
         closed = true;
         rows.written().exceptionally(_ -> null).join();
+        openSnapshots.forEach(Snapshot::close);
         database.close();
       }
     }

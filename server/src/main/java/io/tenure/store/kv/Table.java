@@ -45,10 +45,13 @@ public interface Table {
 
   /**
    * Runs reads that may wait for the disk, where they keep no commit waiting: perhaps on another
-   * thread, and later. They may use only {@link #get} and {@link #scan}, and are dropped if the
-   * table is closed or has too many waiting.
+   * thread, and later. They may use only {@link #get}, {@link #scan} and snapshots, and are dropped
+   * if the table is closed or has too many waiting.
    */
   void readAside(Runnable reads);
+
+  /** The table as of the last commit. It takes disk space for as long as it is open. */
+  Snapshot snapshot();
 
   /** The index of the last commit, or 0. */
   long appliedIndex();

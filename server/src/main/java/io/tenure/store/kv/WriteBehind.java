@@ -64,6 +64,12 @@ final class WriteBehind {
     written = CompletableFuture.runAsync(() -> database.write(full.sorted()), writers);
   }
 
+  /** Runs the action while the database has exactly the rows that were sealed so far. */
+  CompletableFuture<Void> afterWriting(Runnable action) {
+    written = written.thenRun(action);
+    return written;
+  }
+
   static void await(CompletableFuture<Void> write) {
     try {
       write.join();

@@ -46,6 +46,11 @@ final class AlarmIndex {
     }
   }
 
+  /** Gives an imported object the row that its lease names. */
+  void adopt(String object, Lease lease) {
+    move(object, lease.getAlarmMillis(), Lease.newBuilder());
+  }
+
   /** A time of 0 removes the object's row. */
   private void move(String object, long millis, Lease.Builder lease) {
     if (millis == lease.getAlarmMillis()) {

@@ -144,6 +144,32 @@ final class KeyRecords {
     save(next);
   }
 
+  /**
+   * Prepares for objects from a shard with that clock. Whatever that shard has forgotten must be
+   * refused here too, so the horizon moves up to its horizon.
+   */
+  void adoptClock(KeyClock source) {
+    long firstMillis = source.getFirstKeyMillis();
+    if (firstMillis != 0
+        && (clock.getFirstKeyMillis() == 0 || firstMillis < clock.getFirstKeyMillis())) {
+      save(clock.toBuilder().setFirstKeyMillis(firstMillis));
+    }
+    if (hasForgotten(source) && source.getHorizonMillis() > clock.getHorizonMillis()) {
+      move(
+          clock.toBuilder()
+              .setNowMillis(Math.max(clock.getNowMillis(), source.getNowMillis()))
+              .setHorizonMillis(source.getHorizonMillis())
+              .build());
+    }
+  }
+
+  /** Keeps another shard's row for a result, unless its time has passed here. */
+  void adoptResult(long millis, byte[] row, byte[] value) {
+    if (millis >= clock.getHorizonMillis()) {
+      table.put(row, value);
+    }
+  }
+
   static boolean hasForgotten(KeyClock clock) {
     return clock.getFirstKeyMillis() != 0 && clock.getFirstKeyMillis() <= clock.getHorizonMillis();
   }

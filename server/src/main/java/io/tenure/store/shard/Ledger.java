@@ -31,6 +31,7 @@ final class Ledger {
   final AlarmIndex alarms;
   final NameIndex names;
 
+  final ObjectImporter importer;
   private final Table table;
   private final Leases leases;
   private final Heirs heirs;
@@ -44,6 +45,7 @@ final class Ledger {
     this.alarms = new AlarmIndex(table);
     this.names = new NameIndex(table);
     this.leases = new Leases(table, leaseCacheBytes);
+    this.importer = new ObjectImporter(table, leases, keys, alarms, names);
   }
 
   /** The verdict on a batch that no later log entry could change, if there is one yet. */
@@ -126,11 +128,12 @@ final class Ledger {
     } else if (lease.getTenancy() != 0 && lease.getTenancy() != claimant) {
       return;
     }
-    leases.put(object, claimed(lease, claimant).build());
+    leases.put(object, claimed(lease, tenancies.find(claimant)).build());
   }
 
-  private static Lease.Builder claimed(Lease lease, long claimant) {
-    return lease.toBuilder().setTenancy(claimant).setEpoch(lease.getEpoch() + 1);
+  private static Lease.Builder claimed(Lease lease, TenancyRecord claimant) {
+    long lastEpoch = Math.max(lease.getEpoch(), claimant.getTerms().getEpochFloor());
+    return lease.toBuilder().setTenancy(claimant.getId()).setEpoch(lastEpoch + 1);
   }
 
   private void release(String object, long tenancy, long epoch) {
@@ -202,12 +205,12 @@ final class Ledger {
               onInherited.accept(
                   IntStream.range(0, found.size())
                       .filter(i -> isOrphan.test(found.get(i)))
-                      .mapToObj(i -> inherited(inShares.get(i), found.get(i), claimant.getId()))
+                      .mapToObj(i -> inherited(inShares.get(i), found.get(i), claimant))
                       .toList()));
     }
   }
 
-  private static ClaimResult inherited(String object, Lease lease, long heir) {
+  private static ClaimResult inherited(String object, Lease lease, TenancyRecord heir) {
     return ClaimResult.newBuilder()
         .setObject(object)
         .setLease(claimed(lease, heir).clearSmallState())

@@ -36,6 +36,13 @@ record NameIndex(Table table) {
     }
   }
 
+  /** Lists an imported object if its lease says that it exists. */
+  void adopt(String object, Lease lease) {
+    if (lease.getIsListed()) {
+      table.putIn(Rows.names(), object.getBytes(UTF_8), NO_VALUE);
+    }
+  }
+
   /** Any thread may call this. */
   Names list(ListNames request) {
     byte[] prefix = request.getPrefixBytes().toByteArray();

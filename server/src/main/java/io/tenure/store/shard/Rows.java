@@ -10,6 +10,9 @@ import java.util.Locale;
 
 /** The keys of a shard's table. The first byte says what kind of row it is. */
 final class Rows {
+  /** What a result's row keeps of a UUIDv7 after its time. */
+  static final int SHORTENED_KEY_BYTES = 10;
+
   private static final int UUID_VERSION_AT = 14;
 
   private Rows() {}

@@ -7,6 +7,7 @@ import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
 import io.tenure.raft.api.Watchers;
+import io.tenure.store.export.HeldSnapshots;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
@@ -15,11 +16,14 @@ import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Imported;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.SnapshotOrder;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUpResult;
@@ -46,6 +50,7 @@ public final class Shard implements Machine {
   private final ProposalBatcher batcher;
   private final Watchers rosterWatchers;
   private final AlarmScheduler alarms;
+  private final HeldSnapshots snapshots;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms. */
@@ -74,6 +79,7 @@ public final class Shard implements Machine {
     this.batcher = new ProposalBatcher(parts.log(), loop, leadership);
     this.rosterWatchers = new Watchers(loop);
     this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
+    this.snapshots = new HeldSnapshots(parts, leadership, ObjectExporter.ALL_OBJECTS);
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -149,9 +155,15 @@ public final class Shard implements Machine {
     if (question.hasRoster()) {
       rosterWatchers.add(asker);
     }
-    // Events never change, so any replica that has them may hand them out.
-    if (!leadership.leads() && !question.hasReadEvents()) {
+    // Events and snapshots never change, so any replica that has them may hand them out.
+    if (question.hasReadSnapshot()) {
+      snapshots.read(asker, question);
+    } else if (!leadership.leads() && !question.hasReadEvents()) {
       leadership.decline(asker, question);
+    } else if (question.hasSnapshot()) {
+      batcher.add(Command.newBuilder().setSnapshot(HeldSnapshots.orderOf(asker, question)));
+    } else if (question.hasImportPage()) {
+      proposeImport(asker, question);
     } else if (question.hasOpenTenancy()) {
       batcher.add(
           Command.newBuilder()
@@ -174,6 +186,29 @@ public final class Shard implements Machine {
         fits ? answer.toBuilder() : Answer.newBuilder().setDeclined(Leader.getDefaultInstance()));
   }
 
+  private void proposeImport(Address asker, Question question) {
+    ExportPage page = question.getImportPage();
+    Optional<String> objection = ObjectImporter.objectionTo(page);
+    if (objection.isPresent()) {
+      leadership.answer(asker, question.getId(), Answer.newBuilder().setRefusal(objection.get()));
+    } else {
+      batcher.add(
+          Command.newBuilder()
+              .setHost(asker.node())
+              .setQuestion(question.getId())
+              .setImportPage(page));
+    }
+  }
+
+  /** Every write needs a tenancy, so a page that arrives late can overwrite none. */
+  private Answer.Builder restore(ExportPage page) {
+    if (ledger.tenancies.last() > 0) {
+      return Answer.newBuilder().setRefusal("this shard has begun to serve");
+    }
+    ledger.importer.add(page);
+    return Answer.newBuilder().setImported(Imported.getDefaultInstance());
+  }
+
   /** A batch that is still on its way voids this end, and the host then asks again. */
   private void endEarly(Address host, Question question) {
     TenancyRecord tenancy = ledger.tenancies.find(question.getEndTenancy());
@@ -191,6 +226,7 @@ public final class Shard implements Machine {
   public void apply(long index, ByteString bytes) {
     ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
     List<Runnable> answers = new ArrayList<>();
+    List<SnapshotOrder> snapshotOrders = new ArrayList<>(0);
     boolean mayHaveEnded = false;
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
@@ -212,10 +248,17 @@ public final class Shard implements Machine {
           mayHaveEnded = true;
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
+        case IMPORT_PAGE -> {
+          Answer.Builder answer = restore(command.getImportPage());
+          answers.add(
+              () -> leadership.answer(Address.backupRelay(host), command.getQuestion(), answer));
+        }
+        case SNAPSHOT -> snapshotOrders.add(command.getSnapshot());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
     }
     ledger.commit(index);
+    snapshots.follow(snapshotOrders);
     batcher.applied(entry);
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {

@@ -27,9 +27,9 @@ class FlusherTest {
   void whileABigRoomIsFlushed_anotherSocketDoesNotWaitForAllOfIt() {
     loop.freezeTime();
     for (int i = 0; i < ROOM; i++) {
-      writerOf(i).write(Frames.hello(0));
+      writerOf(i).write(Frames.hello(0, 0, ""));
     }
-    loop.eventLoop().execute(() -> writerOf(BYSTANDER).write(Frames.hello(0)));
+    loop.eventLoop().execute(() -> writerOf(BYSTANDER).write(Frames.hello(0, 0, "")));
 
     for (int pass = 0; pass < ROOM; pass++) {
       loop.runPendingTasks();
@@ -44,7 +44,7 @@ class FlusherTest {
   void afterTheLoopWasLongBusyElsewhere_oneTurnFlushesEverySocket() {
     loop.freezeTime();
     for (int i = 0; i < ROOM; i++) {
-      writerOf(i).write(Frames.hello(0));
+      writerOf(i).write(Frames.hello(0, 0, ""));
     }
     loop.advanceTimeBy(1, SECONDS);
     loop.eventLoop().execute(() -> written.add(BYSTANDER));

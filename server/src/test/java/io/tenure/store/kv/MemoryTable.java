@@ -79,6 +79,29 @@ public final class MemoryTable implements Table {
   }
 
   @Override
+  public Snapshot snapshot() {
+    NavigableMap<byte[], byte[]> copy = new TreeMap<>(rows);
+    return new Snapshot() {
+      private boolean isClosed;
+
+      @Override
+      public boolean scan(byte[] from, BiPredicate<byte[], byte[]> visitor) {
+        for (var row : copy.tailMap(from, true).entrySet()) {
+          if (isClosed || !visitor.test(row.getKey(), row.getValue())) {
+            break;
+          }
+        }
+        return !isClosed;
+      }
+
+      @Override
+      public void close() {
+        isClosed = true;
+      }
+    };
+  }
+
+  @Override
   public long appliedIndex() {
     return appliedIndex;
   }

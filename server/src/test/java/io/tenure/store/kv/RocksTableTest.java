@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.fail;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +144,32 @@ class RocksTableTest {
         .isThrownBy(() -> RocksTable.open(rocks, folder.resolve("table")))
         .withMessageContaining("has format 99")
         .matches(refusal -> !refusal.isDamage());
+  }
+
+  @Test
+  void aSnapshot_hasExactlyTheRowsOfItsCommitWhateverFollows() {
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (int index = 2; index < 40; index++) {
+      table.put(bytes("a"), bytes("at " + index));
+      table.put(bytes("filler"), new byte[index * 4000]);
+      table.deleteRangeIn(SERIES, bytes("b"), bytes("z"));
+      table.commit(index);
+      snapshots.add(table.snapshot());
+    }
+    table.checkpoint(folder.resolve("checkpoint"));
+
+    for (int i = 0; i < snapshots.size(); i++) {
+      Map<String, String> rows = new HashMap<>();
+      snapshots
+          .get(i)
+          .scan(
+              new byte[0],
+              (key, value) -> rows.put(new String(key, UTF_8), new String(value, UTF_8)) == null);
+      assertThat(rows.keySet()).containsExactlyInAnyOrder("a", "b", "c", "d", "filler", "seriesa");
+      assertThat(rows.get("a")).isEqualTo("at " + (i + 2));
+    }
+    snapshots.getFirst().close();
+    assertThat(snapshots.getFirst().scan(new byte[0], (_, _) -> true)).isFalse();
   }
 
   private List<String> keys(String from, String to, boolean downwards, int most) {

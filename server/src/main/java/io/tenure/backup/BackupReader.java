@@ -1,0 +1,81 @@
+package io.tenure.backup;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.toSet;
+
+import io.tenure.backup.Manifest.Chunk;
+import io.tenure.backup.Manifest.Source;
+import io.tenure.backup.storage.BackupStorage;
+import io.tenure.wire.ExportPage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/** A backup in its storage. Nothing comes out of it that has not passed its checksum. */
+final class BackupReader {
+  private static final int FILES_AT_ONCE = 8;
+
+  @FunctionalInterface
+  interface Visitor {
+    void visit(Source source, ExportPage page) throws BackupException, InterruptedException;
+  }
+
+  private record File(Source source, Chunk chunk) {}
+
+  final Manifest manifest;
+  private final BackupStorage storage;
+  private final Set<Integer> shards;
+
+  BackupReader(BackupStorage storage) throws BackupException, IOException {
+    this.storage = storage;
+    String absent = "there is no backup here, or it is incomplete: it has no " + Manifest.FILE;
+    this.manifest =
+        Manifest.decode(storage.read(Manifest.FILE).orElseThrow(() -> new BackupException(absent)));
+    this.shards = manifest.shards().stream().map(Source::group).collect(toSet());
+  }
+
+  /** Reads every file, and fails at the first that is missing or damaged. */
+  void verify() throws BackupException, IOException, InterruptedException {
+    forEachPage(manifest.sources(), (_, _) -> {});
+  }
+
+  /** Visits several files at a time, in no particular order. */
+  void forEachPage(List<Source> sources, Visitor visitor)
+      throws BackupException, IOException, InterruptedException {
+    List<File> files =
+        sources.stream()
+            .flatMap(source -> source.chunks().stream().map(chunk -> new File(source, chunk)))
+            // Taking the sources in turn spreads a restore's work over the regions.
+            .sorted(comparingInt(file -> file.chunk().number()))
+            .toList();
+    List<Long> objects =
+        Parallel.map(
+            files,
+            FILES_AT_ONCE,
+            file -> {
+              ExportPage page = read(file);
+              visitor.visit(file.source(), page);
+              return BackupWriter.objectsIn(page);
+            });
+    if (objects.stream().mapToLong(Long::longValue).sum()
+        != sources.stream().mapToLong(Source::objects).sum()) {
+      throw BackupException.damaged(Manifest.FILE, "counts other objects than its files hold");
+    }
+  }
+
+  private ExportPage read(File file) throws BackupException, IOException {
+    String name = Manifest.fileOf(manifest.id(), file.source().group(), file.chunk().number());
+    byte[] bytes =
+        storage.read(name).orElseThrow(() -> BackupException.damaged(name, "is missing"));
+    ExportPage page = Chunks.decode(name, bytes, file.chunk());
+    boolean fitsItsSource =
+        file.source().isShard()
+            ? page.getHomesCount() == 0
+            : page.getPiecesCount() == 0
+                && page.getHomesList().stream().allMatch(home -> shards.contains(home.getShard()));
+    if (!fitsItsSource) {
+      throw BackupException.damaged(name, "does not fit the manifest's list of groups");
+    }
+    return page;
+  }
+}

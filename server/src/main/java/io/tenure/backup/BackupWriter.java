@@ -1,0 +1,134 @@
+package io.tenure.backup;
+
+import static java.time.ZoneOffset.UTC;
+import static java.time.temporal.ChronoUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.tenure.backup.storage.BackupStorage;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Generations;
+import io.tenure.wire.Group;
+import io.tenure.wire.ObjectPiece;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/** One attempt to copy a cluster to a backup's storage. */
+final class BackupWriter {
+  private static final int GROUPS_AT_ONCE = 4;
+  private static final DateTimeFormatter ID_TIME =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(UTC);
+
+  private final ClusterClient cluster;
+  private final BackupStorage storage;
+  private final Throttle throttle;
+  private final Consumer<String> progress;
+  private final Instant takenAt = Instant.now().truncatedTo(SECONDS);
+  private final String id =
+      "%s-%08x".formatted(ID_TIME.format(takenAt), ThreadLocalRandom.current().nextInt());
+  private final Queue<String> written = new ConcurrentLinkedQueue<>();
+  private Layout layout;
+
+  BackupWriter(
+      ClusterClient cluster, BackupStorage storage, Throttle throttle, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.storage = storage;
+    this.throttle = throttle;
+    this.progress = progress;
+  }
+
+  Manifest write() throws BackupException, IOException, InterruptedException {
+    layout = cluster.layout();
+    if (Generations.awaitsRestore(layout.map()) || !layout.isLaidOut()) {
+      throw new BackupException("this cluster has not begun to serve, so there is nothing to copy");
+    }
+    // The directory comes first, since it may show that the list of shards is out of date.
+    List<Group> groups = new ArrayList<>(layout.groups(Group.Kind.PARTITION));
+    layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).forEach(groups::add);
+    List<Manifest.Source> sources;
+    try (var snapshot = new ClusterSnapshot(cluster)) {
+      snapshot.take(groups);
+      progress.accept("Took snapshots of %d groups.".formatted(groups.size()));
+      sources = Parallel.map(groups, GROUPS_AT_ONCE, group -> copy(group, snapshot));
+    } catch (BackupException | IOException e) {
+      deleteWritten(e);
+      throw e;
+    }
+    var manifest =
+        new Manifest(
+            id,
+            takenAt.toString(),
+            layout.map().getCluster(),
+            layout.map().getGeneration(),
+            sources);
+    storage.write(Manifest.FILE, manifest.encode());
+    return manifest;
+  }
+
+  private Manifest.Source copy(Group group, ClusterSnapshot snapshot)
+      throws BackupException, IOException, InterruptedException {
+    List<Manifest.Chunk> chunks = new ArrayList<>();
+    // Protobuf reads messages that follow each other as one, with their lists joined.
+    ByteString gathered = ByteString.EMPTY;
+    ByteString next = ByteString.EMPTY;
+    long objects = 0;
+    do {
+      ExportPage page = snapshot.read(group.getId(), next);
+      throttle.take(page.getSerializedSize());
+      requireKnownShards(page);
+      objects += objectsIn(page);
+      next = page.getNext();
+      gathered = gathered.concat(page.toBuilder().clearNext().build().toByteString());
+      if (gathered.size() >= Chunks.CHUNK_BYTES || next.isEmpty()) {
+        chunks.add(store(group, chunks.size() + 1, gathered));
+        gathered = ByteString.EMPTY;
+      }
+    } while (!next.isEmpty());
+    snapshot.release(group.getId());
+    boolean isShard = group.getKind() == Group.Kind.SHARD;
+    if (isShard) {
+      progress.accept("Copied shard %d: %d objects.".formatted(group.getId(), objects));
+    }
+    long logIndex = snapshot.logIndexOf(group.getId());
+    return new Manifest.Source(group.getId(), isShard, group.getHome(), logIndex, objects, chunks);
+  }
+
+  static long objectsIn(ExportPage page) {
+    return page.getHomesCount()
+        + page.getPiecesList().stream().filter(ObjectPiece::hasLease).count();
+  }
+
+  /** A node's map may be old, but no object is written before the directory names its shard. */
+  private void requireKnownShards(ExportPage page) throws BackupException {
+    for (ExportPage.Home home : page.getHomesList()) {
+      if (!layout.group(home.getShard()).getFounded()) {
+        throw BackupException.overtaken("shard " + home.getShard() + " has only just opened");
+      }
+    }
+  }
+
+  private Manifest.Chunk store(Group group, int number, ByteString pages) throws IOException {
+    String name = Manifest.fileOf(id, group.getId(), number);
+    byte[] file = Chunks.compress(pages.toByteArray());
+    storage.write(name, file);
+    written.add(name);
+    return Chunks.describe(number, file);
+  }
+
+  private void deleteWritten(Exception cause) {
+    try {
+      for (String name : written) {
+        storage.delete(name);
+      }
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.tenure.backup;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Answer;
+import io.tenure.wire.MapOffered;
+import io.tenure.wire.Question;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Puts questions to a cluster's groups, and keeps asking through elections and the loss of nodes.
+ * Every question must be harmless to repeat. Any thread may use it.
+ */
+final class ClusterClient {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  private record View(Layout layout, String relaysRegion) {}
+
+  private final HttpRelay relay;
+  private final Duration patience;
+  private final Map<Integer, String> leaders = new ConcurrentHashMap<>();
+  private final Map<Integer, String> readers = new ConcurrentHashMap<>();
+  private volatile View view;
+
+  ClusterClient(HttpRelay relay, Duration patience) {
+    this.relay = relay;
+    this.patience = patience;
+  }
+
+  Duration patience() {
+    return patience;
+  }
+
+  /** Fetches the map. The first time it tries each address once, and so reports a mistake early. */
+  Layout layout() throws BackupException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    for (int tries = 1; ; tries++) {
+      try {
+        return refresh();
+      } catch (IOException e) {
+        if (view == null ? tries >= relay.addresses() : isPast(deadlineNanos)) {
+          throw new BackupException(e.getMessage());
+        }
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+
+  Answer askLeader(int group, Question.Builder question)
+      throws BackupException, InterruptedException {
+    return ask(group, question.build(), leaders);
+  }
+
+  /**
+   * Asks the replica that is nearest to the relay, or else another. The answer is that the snapshot
+   * is gone only if no replica that can be reached has it.
+   */
+  Answer askAnyReplica(int group, Question.Builder question)
+      throws BackupException, InterruptedException {
+    return ask(group, question.build(), readers);
+  }
+
+  private Answer ask(int group, Question question, Map<Integer, String> lastToAnswer)
+      throws BackupException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    Set<String> lackSnapshot = new HashSet<>();
+    String node = lastToAnswer.getOrDefault(group, memberAfter("", group));
+    while (true) {
+      String trouble = "it has no leader, or is overloaded";
+      try {
+        Answer answer = relay.ask(view.layout.map().getCluster(), group, node, question);
+        if (answer.hasRefusal()) {
+          throw new BackupException("group %d refuses: %s".formatted(group, answer.getRefusal()));
+        } else if (answer.hasSnapshotIsGone()) {
+          lackSnapshot.add(node);
+        } else if (!answer.hasDeclined()) {
+          lastToAnswer.put(group, node);
+          return answer;
+        }
+        refresh();
+      } catch (IOException e) {
+        trouble = e.getMessage();
+      }
+      if (!lackSnapshot.isEmpty()
+          && (lackSnapshot.containsAll(membersOf(group)) || isPast(deadlineNanos))) {
+        return Answer.newBuilder().setSnapshotIsGone(Question.Plain.getDefaultInstance()).build();
+      } else if (isPast(deadlineNanos)) {
+        throw new BackupException(
+            "group %d has not answered for %d s: %s"
+                .formatted(group, patience.toSeconds(), trouble));
+      }
+      node = memberAfter(node, group);
+      if (node.equals(memberAfter("", group))) {
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+
+  private String memberAfter(String node, int group) {
+    List<String> members = membersOf(group);
+    return members.get((members.indexOf(node) + 1) % members.size());
+  }
+
+  private List<String> membersOf(int group) {
+    View now = view;
+    return now.layout.nearestFirst(now.relaysRegion, now.layout.group(group).getMembersList());
+  }
+
+  /** Several relays may have maps of different ages, and the newest counts. */
+  private Layout refresh() throws IOException, BackupException, InterruptedException {
+    MapOffered offer = relay.map();
+    var fetched = new Layout(offer.getMap());
+    if (offer.getMap().getVersion() == 0) {
+      throw new IOException(offer.getNode().getId() + " has not joined a cluster yet");
+    }
+    synchronized (this) {
+      Layout known = view == null ? fetched : view.layout;
+      if (!known.map().getCluster().equals(offer.getMap().getCluster())) {
+        throw new BackupException("the addresses in --url belong to different clusters");
+      }
+      boolean isNewer = offer.getMap().getVersion() > known.map().getVersion();
+      view = new View(isNewer ? fetched : known, offer.getNode().getRegion());
+      return view.layout;
+    }
+  }
+
+  private static boolean isPast(long deadlineNanos) {
+    return System.nanoTime() - deadlineNanos > 0;
+  }
+}

@@ -1,0 +1,103 @@
+package io.tenure.backup;
+
+import com.google.protobuf.ByteString;
+import io.tenure.wire.Answer;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Group;
+import io.tenure.wire.Question;
+import io.tenure.wire.ReadSnapshot;
+import io.tenure.wire.SnapshotOrder;
+import io.tenure.wire.SnapshotOrder.Action;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** A snapshot of each of a cluster's groups, kept alive until it is released. */
+final class ClusterSnapshot implements AutoCloseable {
+  /** Replicas drop a snapshot after a minute, so several of these orders in a row may be lost. */
+  private static final Duration KEEP_INTERVAL = Duration.ofSeconds(10);
+
+  private static final Duration LONGEST_TIDYING = Duration.ofSeconds(3);
+
+  private record Held(long logIndex, CountDownLatch released) {}
+
+  private final ClusterClient cluster;
+  private final Map<Integer, Held> held = new ConcurrentHashMap<>();
+  private final ExecutorService keepers = Executors.newVirtualThreadPerTaskExecutor();
+
+  ClusterSnapshot(ClusterClient cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Asks all groups at once, so that their snapshots are as close in time as they can be. */
+  void take(List<Group> groups) throws BackupException, IOException, InterruptedException {
+    Parallel.map(groups, groups.size(), group -> take(group.getId()));
+  }
+
+  private Held take(int group) throws BackupException, InterruptedException {
+    var taken = new Held(order(group, Action.TAKE, 0).getSnapshot(), new CountDownLatch(1));
+    held.put(group, taken);
+    keepers.execute(() -> keep(group, taken));
+    return taken;
+  }
+
+  long logIndexOf(int group) {
+    return held.get(group).logIndex();
+  }
+
+  ExportPage read(int group, ByteString from) throws BackupException, InterruptedException {
+    ReadSnapshot.Builder read =
+        ReadSnapshot.newBuilder().setSnapshot(logIndexOf(group)).setFrom(from);
+    Answer answer = cluster.askAnyReplica(group, Question.newBuilder().setReadSnapshot(read));
+    if (!answer.hasExported()) {
+      throw BackupException.overtaken("every replica of group " + group + " has lost its snapshot");
+    }
+    return answer.getExported();
+  }
+
+  void release(int group) {
+    held.get(group).released().countDown();
+  }
+
+  private void keep(int group, Held snapshot) {
+    try {
+      boolean isReleased = false;
+      while (!isReleased) {
+        isReleased = snapshot.released().await(KEEP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        try {
+          order(group, isReleased ? Action.DROP : Action.KEEP, snapshot.logIndex());
+        } catch (BackupException _) {
+          // If the snapshot lapses, the next read finds that out.
+        }
+      }
+    } catch (InterruptedException _) {
+      // The backup is over, and the snapshot lapses by itself.
+    }
+  }
+
+  private Answer order(int group, Action action, long logIndex)
+      throws BackupException, InterruptedException {
+    SnapshotOrder.Builder order =
+        SnapshotOrder.newBuilder().setAction(action).setSnapshot(logIndex);
+    return cluster.askLeader(group, Question.newBuilder().setSnapshot(order));
+  }
+
+  @Override
+  public void close() {
+    held.keySet().forEach(this::release);
+    keepers.shutdown();
+    try {
+      keepers.awaitTermination(LONGEST_TIDYING.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      keepers.shutdownNow();
+    }
+  }
+}

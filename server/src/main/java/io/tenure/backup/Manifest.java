@@ -1,0 +1,127 @@
+package io.tenure.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The list of a backup's files, with their checksums. It is written last, so a backup without one
+ * is incomplete. Its first line names the format and holds the checksum of the JSON that follows.
+ *
+ * @param id the folder that holds the files, so that those of two attempts never mix
+ * @param takenAt every write that was acknowledged before this time is in the backup
+ */
+public record Manifest(
+    String id, String takenAt, String cluster, long generation, List<Source> sources) {
+  static final String FILE = "MANIFEST";
+
+  private static final int FORMAT = 1;
+  private static final Pattern FIRST_LINE =
+      Pattern.compile("tenure-backup ([0-9]{1,4}) sha256:([0-9a-f]{64})\n");
+  private static final int LONGEST_FIRST_LINE_BYTES = 100;
+
+  public Manifest {
+    if (!id.matches("[0-9A-Za-z-]{1,64}")
+        || sources.stream().map(Source::group).distinct().count() != sources.size()) {
+      throw new IllegalArgumentException("its id or its groups make no sense");
+    }
+    Objects.requireNonNull(takenAt);
+    Objects.requireNonNull(cluster);
+    sources = List.copyOf(sources);
+  }
+
+  /**
+   * A shard or a directory partition, as it was at one index of its log.
+   *
+   * @param objects how many objects a shard has, deleted ones included, or a partition names
+   */
+  public record Source(
+      int group, boolean isShard, String region, long logIndex, long objects, List<Chunk> chunks) {
+    public Source {
+      Objects.requireNonNull(region);
+      chunks = List.copyOf(chunks);
+    }
+  }
+
+  /** One file: an {@code ExportPage}, compressed with gzip. */
+  public record Chunk(int number, int bytes, String sha256) {
+    public Chunk {
+      Objects.requireNonNull(sha256);
+    }
+  }
+
+  static String fileOf(String id, int group, int chunk) {
+    return "%s/group-%d-%05d.gz".formatted(id, group, chunk);
+  }
+
+  List<Source> shards() {
+    return sources.stream().filter(Source::isShard).toList();
+  }
+
+  List<Source> partitions() {
+    return sources.stream().filter(source -> !source.isShard()).toList();
+  }
+
+  String summary() {
+    List<Chunk> chunks = sources.stream().flatMap(source -> source.chunks().stream()).toList();
+    return "%d objects from %d shards, as of %s, in %d files of %.1f MiB"
+        .formatted(
+            shards().stream().mapToLong(Source::objects).sum(),
+            shards().size(),
+            takenAt,
+            chunks.size(),
+            chunks.stream().mapToLong(Chunk::bytes).sum() / (double) (1 << 20));
+  }
+
+  public byte[] encode() {
+    String json = JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(this);
+    return seal((json + "\n").getBytes(UTF_8));
+  }
+
+  /** Puts the first line in front of the JSON. */
+  public static byte[] seal(byte[] json) {
+    byte[] line =
+        "tenure-backup %d sha256:%s\n".formatted(FORMAT, Chunks.sha256(json)).getBytes(UTF_8);
+    byte[] file = Arrays.copyOf(line, line.length + json.length);
+    System.arraycopy(json, 0, file, line.length, json.length);
+    return file;
+  }
+
+  public static Manifest decode(byte[] file) throws BackupException {
+    Matcher line =
+        FIRST_LINE.matcher(
+            new String(file, 0, Math.min(file.length, LONGEST_FIRST_LINE_BYTES), UTF_8));
+    if (!line.lookingAt()) {
+      throw BackupException.damaged(FILE, "does not begin as a manifest does");
+    }
+    if (Integer.parseInt(line.group(1)) != FORMAT) {
+      throw new BackupException(
+          "the backup has format %s, and this build reads format %d"
+              .formatted(line.group(1), FORMAT));
+    }
+    byte[] json = Arrays.copyOfRange(file, line.end(), file.length);
+    if (!Chunks.sha256(json).equals(line.group(2))) {
+      throw BackupException.damaged(FILE, "does not match its checksum");
+    }
+    try {
+      Manifest manifest =
+          JsonMapper.shared()
+              .readerFor(Manifest.class)
+              .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+              .readValue(json);
+      if (manifest != null) {
+        return manifest;
+      }
+    } catch (JacksonException e) {
+      // It is reported below.
+    }
+    throw BackupException.damaged(FILE, "is unreadable");
+  }
+}

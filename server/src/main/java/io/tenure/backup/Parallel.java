@@ -1,0 +1,45 @@
+package io.tenure.backup;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Runs a task for each of some items. The first failure ends them all. */
+final class Parallel {
+  @FunctionalInterface
+  interface Task<T, R> {
+    R run(T item) throws BackupException, IOException, InterruptedException;
+  }
+
+  private Parallel() {}
+
+  /** The results are in the order of the items. No task is still running when this returns. */
+  static <T, R> List<R> map(List<T> items, int atOnce, Task<T, R> task)
+      throws BackupException, IOException, InterruptedException {
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(Math.max(1, atOnce), Thread.ofVirtual().factory())) {
+      var finished = new ExecutorCompletionService<R>(threads);
+      List<Future<R>> results = new ArrayList<>();
+      items.forEach(item -> results.add(finished.submit(() -> task.run(item))));
+      try {
+        for (int i = 0; i < items.size(); i++) {
+          finished.take().get();
+        }
+      } catch (ExecutionException e) {
+        switch (e.getCause()) {
+          case BackupException failure -> throw failure;
+          case IOException failure -> throw failure;
+          default -> throw new IllegalStateException(e.getCause());
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+      return results.stream().map(Future::resultNow).toList();
+    }
+  }
+}

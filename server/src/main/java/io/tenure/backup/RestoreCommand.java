@@ -1,0 +1,71 @@
+package io.tenure.backup;
+
+import io.tenure.backup.storage.BackupStorage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command line of {@code ./tenure restore}. */
+@Command(
+    name = "restore",
+    sortOptions = false,
+    description = {
+      "Checks a backup, fills a new cluster from it, and opens that cluster to clients.",
+      "Start the cluster with --await-restore. It may have any size. If this command is cut short,"
+          + " run it again."
+    },
+    footer = "Exits with 1 if the backup is damaged, or the restore is not complete.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Mixin private StorageOptions storageOptions;
+  @Mixin private ClusterOptions clusterOptions;
+
+  @Option(names = "--verify-only", description = "Only checks the backup. It needs no cluster.")
+  private boolean onlyVerifies;
+
+  @Option(
+      names = "--region",
+      paramLabel = "OLD=NEW",
+      split = ",",
+      description = "Objects whose home was OLD get NEW. Several regions may go to one.")
+  private Map<String, String> renaming = new LinkedHashMap<>();
+
+  @Option(
+      names = "--reload-sockets-for",
+      paramLabel = "TIME",
+      defaultValue = "1h",
+      description =
+          "For so long, a socket that resumes without naming its generation is told to reload."
+              + " Default: ${DEFAULT-VALUE}.")
+  private Duration reloadSocketsFor;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help.")
+  boolean help;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (BackupStorage storage = storageOptions.open()) {
+      var backup = new BackupReader(storage);
+      if (onlyVerifies) {
+        backup.verify();
+        System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
+      } else {
+        new Restorer(backup, clusterOptions.connect(), System.out::println)
+            .restore(renaming, reloadSocketsFor);
+      }
+      return 0;
+    } catch (BackupException e) {
+      System.err.println("tenure restore: " + e.getMessage());
+    } catch (IOException e) {
+      System.err.printf("tenure restore: cannot read %s: %s%n", storageOptions.place, e);
+    }
+    return 1;
+  }
+}

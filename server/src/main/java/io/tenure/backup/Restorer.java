@@ -1,0 +1,141 @@
+package io.tenure.backup;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Question;
+import io.tenure.wire.Restore;
+import io.tenure.wire.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Fills a cluster that awaits a restore, and then opens it. Every step can be repeated, and the
+ * cluster serves nothing before the last, so a restore that is cut short is simply run again.
+ */
+record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> progress) {
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /** The coordinator makes its last shards up to 90 s after the first stores arrive. */
+  private static final Duration LONGEST_WAIT_FOR_SHARDS = Duration.ofMinutes(2);
+
+  void restore(Map<String, String> renaming, Duration reloadSocketsFor)
+      throws BackupException, IOException, InterruptedException {
+    Manifest manifest = backup.manifest;
+    Layout layout = cluster.layout();
+    requireLaterGeneration(layout.map());
+    Restore begun = layout.map().getRestore();
+    if (begun.getBackup().isEmpty()) {
+      Restore proposed = RestorePlan.propose(manifest, awaitShards(), renaming);
+      // Nothing is begun with a damaged backup, so the cluster can still take another.
+      backup.verify();
+      progress.accept("The backup is sound: " + manifest.summary() + ".");
+      begun = request(proposed, state -> !state.getBackup().isEmpty());
+    }
+    RestorePlan.requireSame(begun, manifest, renaming);
+    if (!begun.getIsComplete()) {
+      fill(begun);
+      long reloadUntilMillis = System.currentTimeMillis() + reloadSocketsFor.toMillis();
+      request(
+          begun.toBuilder().setIsComplete(true).setReloadUntilMillis(reloadUntilMillis).build(),
+          Restore::getIsComplete);
+    }
+    if (!await(Restorer::isStaffed, cluster.patience())) {
+      progress.accept("Some shards have no host yet. See ./tenure status.");
+    }
+    progress.accept(
+        "Restored. The cluster serves, as generation %d.".formatted(layout.map().getGeneration()));
+  }
+
+  private void requireLaterGeneration(ClusterMap map) throws BackupException {
+    if (map.getGeneration() == 0) {
+      throw new BackupException(
+          "a backup goes only into a new cluster whose coordinators were first started with"
+              + " --await-restore, and this is not one");
+    }
+    if (map.getGeneration() <= backup.manifest.generation()) {
+      throw new BackupException(
+          "this cluster was not founded later than the one that was backed up, so its epochs would"
+              + " not be higher. Check the clocks, and start a new cluster");
+    }
+  }
+
+  /** Objects stay where they are put, so a shard that came later would stay empty. */
+  private Layout awaitShards() throws BackupException, InterruptedException {
+    if (!hasAllShards(cluster.layout())) {
+      progress.accept("Waiting for the cluster to lay out its shards.");
+      await(Restorer::hasAllShards, LONGEST_WAIT_FOR_SHARDS);
+    }
+    Layout layout = cluster.layout();
+    if (!layout.isLaidOut()) {
+      throw new BackupException("this cluster has no shards yet. See ./tenure status");
+    }
+    return layout;
+  }
+
+  private static boolean hasAllShards(Layout layout) {
+    long stores =
+        layout.map().getNodesList().stream()
+            .filter(node -> node.getRolesList().contains(Role.STORE))
+            .filter(node -> node.getState() == NodeInfo.State.SERVING)
+            .count();
+    return layout.isLaidOut()
+        && layout.groups(Group.Kind.SHARD).size() >= stores
+        && layout.map().getGroupsList().stream().allMatch(Group::getFounded);
+  }
+
+  private static boolean isStaffed(Layout layout) {
+    List<Group> shards = layout.groups(Group.Kind.SHARD);
+    return shards.stream().allMatch(shard -> shard.getHostsCount() > 0);
+  }
+
+  private void fill(Restore begun) throws BackupException, IOException, InterruptedException {
+    for (Restore.Destination to : begun.getDestinationsList()) {
+      progress.accept(
+          "Region %s goes to region %s, shards %s."
+              .formatted(to.getOldRegion(), to.getRegion(), to.getShardsList()));
+    }
+    // The plan may be another process's, and name shards that our map does not have yet.
+    if (!await(layout -> !layout.map().getRestore().getBackup().isEmpty(), cluster.patience())) {
+      throw new BackupException("the node at --url does not get the cluster's newest map");
+    }
+    Manifest manifest = backup.manifest;
+    var sender = new PageSender(cluster, cluster.layout(), new RestorePlan(manifest, begun));
+    backup.forEachPage(manifest.shards(), sender::sendObjects);
+    progress.accept("The objects are in place.");
+    // A name keeps its first home, so the shard that has an object outranks the old directory.
+    backup.forEachPage(manifest.partitions(), (_, page) -> sender.sendHomes(page));
+  }
+
+  /** Asks the coordinator for a step, until the map has taken it or another in its place. */
+  private Restore request(Restore wanted, Predicate<Restore> isTaken)
+      throws BackupException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + cluster.patience().toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Question.Builder question = Question.newBuilder().setRestore(wanted);
+      Restore state = cluster.askLeader(Layout.MAP_GROUP, question).getRestore();
+      if (isTaken.test(state)) {
+        return state;
+      }
+      Thread.sleep(POLL);
+    }
+    throw new BackupException("the coordinators cannot change the map. See ./tenure status");
+  }
+
+  private boolean await(Predicate<Layout> condition, Duration longest)
+      throws BackupException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + longest.toNanos();
+    while (!condition.test(cluster.layout())) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(POLL);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,25 @@
+package io.tenure.backup;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** Holds several threads to one rate. Time that goes unused is not saved up for a burst. */
+final class Throttle {
+  private final double nanosPerByte;
+  private long freeNanos = System.nanoTime();
+
+  Throttle(double bytesPerSecond) {
+    this.nanosPerByte = SECONDS.toNanos(1) / bytesPerSecond;
+  }
+
+  /** Waits until the bytes before these have had their time. */
+  void take(int bytes) throws InterruptedException {
+    long waitNanos;
+    synchronized (this) {
+      long nowNanos = System.nanoTime();
+      waitNanos = Math.max(0, freeNanos - nowNanos);
+      freeNanos = nowNanos + waitNanos + (long) (bytes * nanosPerByte);
+    }
+    NANOSECONDS.sleep(waitNanos);
+  }
+}

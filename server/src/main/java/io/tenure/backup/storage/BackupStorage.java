@@ -1,0 +1,21 @@
+package io.tenure.backup.storage;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/** The files of one backup, by their relative names. Any thread may use it. */
+public interface BackupStorage extends AutoCloseable {
+  /** No file of a backup is larger. One that is larger is read only this far. */
+  int MOST_FILE_BYTES = 64 << 20;
+
+  /** Returns once the file is durable. No reader ever sees a part of it. */
+  void write(String name, byte[] content) throws IOException;
+
+  /** Empty if there is no such file. */
+  Optional<byte[]> read(String name) throws IOException;
+
+  void delete(String name) throws IOException;
+
+  @Override
+  default void close() {}
+}

@@ -1,0 +1,73 @@
+package io.tenure.store.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.raft.api.Records;
+import io.tenure.store.export.Exporter;
+import io.tenure.store.kv.Snapshot;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectPiece;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Reads all that a shard knows of some objects, in the form that {@link ObjectImporter} takes.
+ *
+ * <p>It passes over the whole snapshot, however few objects are wanted, because the results of
+ * idempotency keys are sorted by time and not by object.
+ */
+record ObjectExporter(Predicate<String> isWanted) implements Exporter {
+  static final ObjectExporter ALL_OBJECTS = new ObjectExporter(_ -> true);
+
+  @Override
+  public Optional<ExportPage> read(Snapshot snapshot, ByteString from) {
+    ExportPage.Builder page = ExportPage.newBuilder();
+    boolean wasOpen =
+        snapshot.scan(
+            Rows.keyClock(),
+            (key, value) -> {
+              if (Arrays.equals(key, Rows.keyClock())) {
+                page.setKeyClock(ByteString.copyFrom(value));
+              }
+              return false;
+            });
+    return wasOpen
+        ? Exporter.fill(page, snapshot, from, (key, value) -> add(key, value, page))
+        : Optional.empty();
+  }
+
+  private void add(byte[] key, byte[] value, ExportPage.Builder page) {
+    switch (RowKey.of(key)) {
+      case RowKey.Unknown _ -> throw new UnknownRowException(key);
+      case RowKey.ShardRow _ -> {}
+      case RowKey.Owned row when !isWanted.test(row.object()) -> {}
+      case RowKey.LeaseRow row ->
+          addLease(row.object(), Records.parse(Lease.parser(), value), page);
+      case RowKey.Owned row ->
+          pieceOf(row.object(), page)
+              .addRows(
+                  ObjectPiece.Row.newBuilder()
+                      .setKey(UnsafeByteOperations.unsafeWrap(key))
+                      .setValue(UnsafeByteOperations.unsafeWrap(value)));
+    }
+  }
+
+  /**
+   * A lease without a commit is left out. It has no rows, and may have been claimed in a shard that
+   * never became the name's home, where it must not pass for the object.
+   */
+  private static void addLease(String object, Lease lease, ExportPage.Builder page) {
+    if (lease.getSequence() > 0) {
+      pieceOf(object, page).setLease(lease.toBuilder().clearTenancy().build().toByteString());
+    }
+  }
+
+  private static ObjectPiece.Builder pieceOf(String object, ExportPage.Builder page) {
+    int last = page.getPiecesCount() - 1;
+    return last >= 0 && page.getPiecesBuilder(last).getObject().equals(object)
+        ? page.getPiecesBuilder(last)
+        : page.addPiecesBuilder().setObject(object);
+  }
+}

@@ -1,0 +1,109 @@
+package io.tenure.store.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * What the key of a row in a shard's table says about that row. This is the reverse of {@link
+ * Rows}, and the only place where copying an object needs to know the table's layout.
+ */
+sealed interface RowKey {
+  /** A row that belongs to one object, and goes wherever that object goes. */
+  sealed interface Owned extends RowKey {
+    String object();
+  }
+
+  record LeaseRow(String object) implements Owned {}
+
+  /** A row in any of an object's series, such as its state or its events. */
+  record SeriesRow(String object, int seriesBytes) implements Owned {}
+
+  record KeyMarkRow(String object) implements Owned {}
+
+  record KeyResultRow(String object, long millis) implements Owned {}
+
+  /** The shard's own records, and its indexes, which follow from the objects' leases. */
+  record ShardRow() implements RowKey {}
+
+  /** Not a key that this build writes. */
+  record Unknown() implements RowKey {}
+
+  static RowKey of(byte[] key) {
+    if (Arrays.equals(key, Rows.tenancies())
+        || Arrays.equals(key, Rows.keyClock())
+        || startsWith(key, Rows.alarms())
+        || startsWith(key, Rows.names())) {
+      return new ShardRow();
+    }
+    RowKey found =
+        switch (key.length == 0 ? 0 : key[0]) {
+          case 'l' -> lease(key);
+          case 'o' -> series(key);
+          case 'k' -> keyMark(key);
+          case 'r' -> keyResult(key);
+          default -> null;
+        };
+    return found != null ? found : new Unknown();
+  }
+
+  private static RowKey lease(byte[] key) {
+    String object = textAt(key, 1);
+    return object != null && Arrays.equals(key, Rows.lease(object)) ? new LeaseRow(object) : null;
+  }
+
+  private static RowKey series(byte[] key) {
+    String object = textAt(key, 1 + Integer.BYTES);
+    if (object == null) {
+      return null;
+    }
+    // The last byte of a series says what kind it is, and every kind is copied alike.
+    byte[] series = Rows.state(object);
+    int kindAt = series.length - 1;
+    return key.length > kindAt && Arrays.equals(key, 0, kindAt, series, 0, kindAt)
+        ? new SeriesRow(object, series.length)
+        : null;
+  }
+
+  private static RowKey keyMark(byte[] key) {
+    String object = textAt(key, 1);
+    return object != null && startsWith(key, Rows.keyMark(object, ""))
+        ? new KeyMarkRow(object)
+        : null;
+  }
+
+  /** After the time comes the idempotency key, spelled out or shortened, and then the object. */
+  private static RowKey keyResult(byte[] key) {
+    int keyAt = 1 + Long.BYTES;
+    if (key.length < keyAt + 1 + Short.BYTES) {
+      return null;
+    }
+    int objectAt =
+        key[keyAt] == '"'
+            ? keyAt + 1 + Short.BYTES + lengthAt(key, keyAt + 1)
+            : keyAt + Rows.SHORTENED_KEY_BYTES;
+    return objectAt < key.length
+        ? new KeyResultRow(
+            new String(key, objectAt, key.length - objectAt, UTF_8),
+            ByteBuffer.wrap(key).getLong(1))
+        : null;
+  }
+
+  /** Text that follows its length. Returns null if the key is too short for it. */
+  private static String textAt(byte[] key, int at) {
+    int start = at + Short.BYTES;
+    return start <= key.length && start + lengthAt(key, at) <= key.length
+        ? new String(key, start, lengthAt(key, at), UTF_8)
+        : null;
+  }
+
+  private static int lengthAt(byte[] key, int at) {
+    return Short.toUnsignedInt(ByteBuffer.wrap(key).getShort(at));
+  }
+
+  private static boolean startsWith(byte[] key, byte[] prefix) {
+    return key.length >= prefix.length
+        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+}

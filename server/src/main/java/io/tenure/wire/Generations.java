@@ -1,0 +1,48 @@
+package io.tenure.wire;
+
+import java.util.OptionalLong;
+
+/**
+ * A generation is one history of a set of objects. An ordinary cluster has generation 0. A cluster
+ * that is founded to take a backup begins a new one, because the cluster that was backed up may
+ * have gone on to grant epochs and to number events that the backup knows nothing of.
+ *
+ * <p>Nobody can ask a lost cluster how far it got, and one backup may be restored twice. So a
+ * generation is not counted, but taken from the clock: it is the second in which the cluster was
+ * founded.
+ */
+public final class Generations {
+  public static final String AWAITS_RESTORE =
+      "this cluster serves nothing until ./tenure restore has filled it";
+
+  /**
+   * No object gets a new owner a million times a second, so no epoch of an earlier generation
+   * reaches the floor of a later one. Epochs stay below 2^53, and so exact in JSON, until 2255.
+   */
+  private static final long EPOCHS_PER_SECOND = 1_000_000;
+
+  private Generations() {}
+
+  public static long foundedAt(long wallMillis) {
+    return wallMillis / 1000;
+  }
+
+  /** Every epoch that is granted in this generation is higher. */
+  public static long epochFloor(long generation) {
+    return generation * EPOCHS_PER_SECOND;
+  }
+
+  public static boolean awaitsRestore(ClusterMapOrBuilder map) {
+    return map.getGeneration() != 0 && !map.getRestore().getIsComplete();
+  }
+
+  /**
+   * Whether a client's last event may be from another history than this cluster's. A client that
+   * names no generation is doubted for some time after a restore, and believed from then on.
+   */
+  public static boolean isAnotherHistory(ClusterMap map, OptionalLong named, long wallMillis) {
+    return named.isPresent()
+        ? named.getAsLong() != map.getGeneration()
+        : wallMillis < map.getRestore().getReloadUntilMillis();
+  }
+}

@@ -1,0 +1,116 @@
+package io.tenure.store.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.loop.ManualLoop;
+import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Claim;
+import io.tenure.wire.Commit;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Lease;
+import io.tenure.wire.OpenTenancy;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Question;
+import io.tenure.wire.ReadSnapshot;
+import io.tenure.wire.SnapshotOrder;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A shard that leads a group of one, with a host that is spoken for. */
+public final class LoneShard {
+  final MemoryTable table = new MemoryTable();
+  final ManualLoop loop = new ManualLoop();
+  private final ArrayDeque<ByteString> proposed = new ArrayDeque<>();
+  private final List<Message> sent = new ArrayList<>();
+  private final Shard shard;
+  private long tenancy;
+  private long batches;
+
+  public LoneShard(Duration keyWindow) {
+    var parts = new Machine.Parts(1, "store", table, proposed::add, loop, (_, it) -> sent.add(it));
+    shard = new Shard(parts, keyWindow, () -> 1 << 20);
+    shard.leaderChanged("store", 1);
+    pass(Duration.ofMillis(200));
+  }
+
+  void pass(Duration time) {
+    for (long left = time.toMillis(); left > 0; left -= 50) {
+      loop.runFor(Math.min(left, 50));
+      while (!proposed.isEmpty()) {
+        shard.apply(table.appliedIndex() + 1, proposed.remove());
+      }
+    }
+  }
+
+  public Answer ask(Question.Builder question) {
+    return exchange(question.build(), Answer.class);
+  }
+
+  public Answer importPage(ExportPage page) {
+    return ask(Question.newBuilder().setImportPage(page));
+  }
+
+  long order(SnapshotOrder.Action action, long snapshot) {
+    var order = SnapshotOrder.newBuilder().setAction(action).setSnapshot(snapshot);
+    return ask(Question.newBuilder().setSnapshot(order)).getSnapshot();
+  }
+
+  Answer read(long snapshot, ByteString from) {
+    var read = ReadSnapshot.newBuilder().setSnapshot(snapshot).setFrom(from);
+    return ask(Question.newBuilder().setReadSnapshot(read));
+  }
+
+  public List<ExportPage> export() {
+    return pagesOf(order(SnapshotOrder.Action.TAKE, 0));
+  }
+
+  List<ExportPage> pagesOf(long snapshot) {
+    List<ExportPage> pages = new ArrayList<>();
+    ByteString next = ByteString.EMPTY;
+    do {
+      Answer answer = read(snapshot, next);
+      if (!answer.hasExported()) {
+        throw new AssertionError("expected a page, but got " + answer);
+      }
+      pages.add(answer.getExported());
+      next = answer.getExported().getNext();
+    } while (!next.isEmpty());
+    return pages;
+  }
+
+  void openTenancy(long epochFloor) {
+    var terms = OpenTenancy.newBuilder().setLengthMillis(3_600_000).setEpochFloor(epochFloor);
+    tenancy = ask(Question.newBuilder().setOpenTenancy(terms)).getTenancy();
+  }
+
+  Lease claim(String object) {
+    Operation.Builder claim = Operation.newBuilder().setClaim(Claim.getDefaultInstance());
+    return send(claim.setObject(object)).getClaims(0).getLease();
+  }
+
+  /** Claims the object, and gives the commit its epoch and its sequence number. */
+  void write(String object, Commit.Builder commit) {
+    Lease lease = claim(object);
+    commit.setEpoch(lease.getEpoch()).setSequence(lease.getSequence() + 1);
+    send(Operation.newBuilder().setObject(object).setCommit(commit));
+  }
+
+  private BatchResult send(Operation.Builder operation) {
+    Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(++batches);
+    return exchange(batch.addOperations(operation).build(), BatchResult.class);
+  }
+
+  private <T> T exchange(Message message, Class<T> reply) {
+    sent.clear();
+    shard.receive(Address.host("host"), message);
+    pass(Duration.ofMillis(5));
+    return sent.stream().filter(reply::isInstance).map(reply::cast).toList().getLast();
+  }
+}
