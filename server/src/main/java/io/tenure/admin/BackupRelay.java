@@ -117,7 +117,7 @@ public final class BackupRelay implements Receiver {
     return question.hasSnapshot()
         || question.hasReadSnapshot()
         || question.hasImportPage()
-        || question.hasRestore();
+        || question.hasRestore() || question.hasConfirmMap();
   }
 
   private static Answer refusal(String why) {

@@ -45,7 +45,7 @@ final class BackupWriter {
   }
 
   Manifest write() throws BackupException, IOException, InterruptedException {
-    layout = cluster.layout();
+    layout = cluster.currentLayout();
     if (Generations.awaitsRestore(layout.map()) || !layout.isLaidOut()) {
       throw new BackupException("this cluster has not begun to serve, so there is nothing to copy");
     }
@@ -105,7 +105,7 @@ final class BackupWriter {
         + page.getPiecesList().stream().filter(ObjectPiece::hasLease).count();
   }
 
-  /** A node's map may be old, but no object is written before the directory names its shard. */
+  /** A shard may open between the reading of the map and the snapshots. */
   private void requireKnownShards(ExportPage page) throws BackupException {
     for (ExportPage.Home home : page.getHomesList()) {
       if (!layout.group(home.getShard()).getFounded()) {

@@ -51,6 +51,23 @@ final class ClusterClient {
     }
   }
 
+  /** A map with every change that was made before this call. A node's own copy may be older. */
+  Layout currentLayout() throws BackupException, InterruptedException {
+    Layout layout = layout();
+    Question.Builder confirm =
+        Question.newBuilder().setConfirmMap(Question.Plain.getDefaultInstance());
+    long version = askLeader(Layout.MAP_GROUP, confirm).getMapVersion();
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (layout.map().getVersion() < version) {
+      if (isPast(deadlineNanos)) {
+        throw new BackupException("the node at --url does not get the cluster's newest map");
+      }
+      Thread.sleep(PAUSE);
+      layout = layout();
+    }
+    return layout;
+  }
+
   Answer askLeader(int group, Question.Builder question)
       throws BackupException, InterruptedException {
     return ask(group, question.build(), leaders);

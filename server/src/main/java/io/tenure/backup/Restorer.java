@@ -100,12 +100,8 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
           "Region %s goes to region %s, shards %s."
               .formatted(to.getOldRegion(), to.getRegion(), to.getShardsList()));
     }
-    // The plan may be another process's, and name shards that our map does not have yet.
-    if (!await(layout -> !layout.map().getRestore().getBackup().isEmpty(), cluster.patience())) {
-      throw new BackupException("the node at --url does not get the cluster's newest map");
-    }
     Manifest manifest = backup.manifest;
-    var sender = new PageSender(cluster, cluster.layout(), new RestorePlan(manifest, begun));
+    var sender = new PageSender(cluster, cluster.currentLayout(), new RestorePlan(manifest, begun));
     backup.forEachPage(manifest.shards(), sender::sendObjects);
     progress.accept("The objects are in place.");
     // A name keeps its first home, so the shard that has an object outranks the old directory.

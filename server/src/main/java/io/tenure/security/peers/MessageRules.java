@@ -117,6 +117,7 @@ public final class MessageRules {
     allow(Question.KindCase.READ_SNAPSHOT, REPLICA);
     allow(Question.KindCase.IMPORT_PAGE, REPLICA);
     allow(Question.KindCase.RESTORE, REPLICA);
+    allow(Question.KindCase.CONFIRM_MAP, REPLICA);
 
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));

@@ -79,6 +79,7 @@ class BackupTest {
   private final Name tooLate = Name.fresh("counter");
   private final Map<Name, Long> lastOldEpochs = new HashMap<>();
   private Map<Name, Integer> countsBeforeBackup;
+  private Name generated;
 
   BackupTest() throws IOException {}
 
@@ -114,6 +115,9 @@ class BackupTest {
       String home = List.of("a", "b", "c").get(i % 3);
       edge.insist(add(counters.get(i), i + 1).withKey("first").withHome(home)).value();
     }
+    Reply name = edge.send(Call.of("POST", "/v1/names").withHome("c"));
+    generated = new Name("register", name.value().get("name").asString());
+    edge.insist(generated.post("set", "{\"value\": 7}").withKey("set")).value();
     postMany(edge, chat, "old", 10);
     postMany(edge, deleted, "doomed", 3);
     edge.insist(Call.of("DELETE", deleted.adminPath()).withKey("delete")).value();
@@ -240,6 +244,7 @@ class BackupTest {
     }
     assertThat(counters.stream().map(it -> restored.admin().placementOf(it).shard()).distinct())
         .hasSize(6);
+    assertJson(edge.insist(generated.get("get")).value(), "7");
     assertThat(restored.admin().placementOf(neverWritten).home()).isEqualTo("b");
     assertThat(edge.insist(board.get("snapshot")).value().get("shapes").valueStream())
         .hasSize(8)
