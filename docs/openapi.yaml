@@ -51,6 +51,7 @@ paths:
         - $ref: "#/components/parameters/Type"
         - $ref: "#/components/parameters/Name"
         - {name: after, in: query, schema: {type: integer, minimum: 0}}
+        - {name: generation, in: query, schema: {type: integer, minimum: 0}, description: "From the hello that preceded that event, or 0 if it had none."}
         - {name: presence, in: query, allowEmptyValue: true, schema: {type: boolean}}
       responses:
         "101": {description: Upgraded.}

@@ -117,7 +117,8 @@ public final class BackupRelay implements Receiver {
     return question.hasSnapshot()
         || question.hasReadSnapshot()
         || question.hasImportPage()
-        || question.hasRestore() || question.hasConfirmMap();
+        || question.hasRestore()
+        || question.hasConfirmMap();
   }
 
   private static Answer refusal(String why) {

@@ -52,7 +52,8 @@ public final class Credentials {
 
   /** The value of the Authorization header that the path needs. */
   public String authorizationFor(String path) {
-    return "Bearer " + (path.startsWith("/v1/objects/") || path.equals("/v1/names") ? token : adminToken);
+    return "Bearer "
+        + (path.startsWith("/v1/objects/") || path.equals("/v1/names") ? token : adminToken);
   }
 
   private static SSLContext trusting(Path authority) throws Exception {

@@ -338,7 +338,7 @@ class BackupTest {
         Patience.await("its own note of that")
             .until(returned::output, output -> output.contains("of another cluster"));
 
-        Call write = add(counters.getFirst(), 1).withKey("beside the veteran");
+        Call write = add(counters.getFirst(), 1).withKey("second");
         assertThat(restored.edge("a").insist(write).value().longValue()).isEqualTo(2);
         assertThat(restored.nodes()).allMatch(Node::isAlive);
       }
