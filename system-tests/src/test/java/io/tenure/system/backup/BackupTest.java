@@ -90,7 +90,7 @@ class BackupTest {
     writers.awaitMoreOfEach(25);
     old.awaitLeadersAtHome();
     countsBeforeBackup = writers.counts();
-    // It is due after the snapshots have been taken, however long the command takes to start.
+    // It is pending in the backup, and overdue by the time of the restore.
     String alarm = "{\"by\": 1, \"at\": \"%s\"}".formatted(Instant.now().plusSeconds(15));
     old.edge("a").insist(timer.post("add", alarm).withKey("alarm")).value();
 
