@@ -74,6 +74,10 @@ public final class Coordinator implements Machine {
               .ifPresentOrElse(
                   answer -> leadership.answer(from, question.getId(), answer),
                   () -> leadership.decline(from, question));
+      case Question question when question.hasConfirmMap() && leadership.leads() -> {
+        var unchanged = MapChange.newBuilder().setAsker(from.node()).setQuestion(question.getId());
+        parts.log().propose(unchanged.build().toByteString());
+      }
       case Question question -> leadership.decline(from, question);
       case WhoLeads _ -> leadership.keepInformed(from);
       default -> {}
@@ -81,7 +85,7 @@ public final class Coordinator implements Machine {
   }
 
   private static boolean isOperators(Question question) {
-    return question.hasOverview() || question.hasWish();
+    return question.hasOverview() || question.hasWish() || question.hasRestore();
   }
 
   private MapOffered hear(Reports reports) {
@@ -156,6 +160,12 @@ public final class Coordinator implements Machine {
       operatorRequests.noteRemovals(layout.map(), census);
     }
     parts.table().commit(index);
+    if (!change.getAsker().isEmpty() && leadership.leads()) {
+      leadership.answer(
+          Address.backupRelay(change.getAsker()),
+          change.getQuestion(),
+          Answer.newBuilder().setMapVersion(version()));
+    }
   }
 
   /** Nodes get the map from this node's member, and never from here. */
