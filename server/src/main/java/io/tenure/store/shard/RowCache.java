@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.nativeOrder;
 
 import io.tenure.wire.Hashes;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 
@@ -107,8 +108,7 @@ final class RowCache {
     INTS.set(row, KEY_BYTES, key.length);
     INTS.set(row, VALUE_BYTES, value.length);
     LONGS.set(row, USED_AT, ++uses);
-    System.arraycopy(key, 0, row, KEY, key.length);
-    System.arraycopy(value, 0, row, KEY + key.length, value.length);
+    ByteBuffer.wrap(row).put(KEY, key).put(KEY + key.length, value);
     trim();
   }
 

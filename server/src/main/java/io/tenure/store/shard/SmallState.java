@@ -5,12 +5,13 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Page;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * Edits the state that lies in a lease: an encoded {@link Page} that has only entries, in the order
  * of their keys. Every replica does this for most writes, and decoding the page to encode it again
- * was a sixth of the work of applying one.
+ * was a large part of the work.
  */
 final class SmallState {
   /** Of all entries together, as they are encoded. */
@@ -44,16 +45,18 @@ final class SmallState {
 
   private static ByteString splice(byte[] old, int endOfLower, Entry write, int startOfHigher) {
     byte[] entry = write.hasValue() ? write.toByteArray() : new byte[0];
-    int start = endOfLower + (write.hasValue() ? headerBytes(entry.length) : 0);
-    byte[] page = Arrays.copyOf(old, start + entry.length + old.length - startOfHigher);
+    int writtenBytes = write.hasValue() ? headerBytes(entry.length) + entry.length : 0;
+    int higherBytes = old.length - startOfHigher;
+    ByteBuffer page = ByteBuffer.allocate(endOfLower + writtenBytes + higherBytes);
+    page.put(old, 0, endOfLower);
     if (write.hasValue()) {
-      page[endOfLower] = ENTRY_TAG;
-      page[start - 1] = 1;
-      page[endOfLower + 1] = (byte) entry.length;
-      System.arraycopy(entry, 0, page, start, entry.length);
+      page.put(ENTRY_TAG).put((byte) entry.length);
+      if (entry.length == MOST_BYTES) {
+        page.put((byte) 1);
+      }
+      page.put(entry);
     }
-    System.arraycopy(old, startOfHigher, page, start + entry.length, old.length - startOfHigher);
-    return UnsafeByteOperations.unsafeWrap(page);
+    return UnsafeByteOperations.unsafeWrap(page.put(old, startOfHigher, higherBytes).array());
   }
 
   /** A tag and a length. As a varint, 128 is the bytes 128 and 1. */
