@@ -9,6 +9,8 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.object.Activation;
+import io.tenure.host.object.Activations;
+import io.tenure.host.object.Prefetcher;
 import io.tenure.host.object.Trials;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
@@ -37,6 +39,7 @@ import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,6 +75,7 @@ public final class Host implements Receiver {
   private final HotObjects hotObjects;
   private final LongSupplier clock;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
+  private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
   private long mapVersion;
 
   /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
@@ -176,6 +180,22 @@ public final class Host implements Receiver {
       case Ping ping when !isStarting -> context.outbox().send(from, ping);
       default -> {}
     }
+  }
+
+  @Override
+  public void expect(List<Message> coming) {
+    List<Call> calls = new ArrayList<>(coming.size());
+    for (Message message : coming) {
+      if (message instanceof Call call) {
+        calls.add(call);
+      }
+    }
+    prefetcher.prefetch(calls);
+  }
+
+  private Activations activationsIn(int shard) {
+    ShardClient shardClient = residences.get(shard);
+    return shardClient == null ? null : shardClient.activations();
   }
 
   private void take(Address edge, Call call) {

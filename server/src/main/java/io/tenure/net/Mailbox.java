@@ -7,6 +7,7 @@ import io.tenure.loop.Drain;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Receiver;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 public final class Mailbox implements Receiver {
   private static final int CAPACITY = 1 << 17;
   private static final int LETTERS_PER_TASK = 256;
+  private static final int LETTERS_PER_BUNCH = 32;
   private static final long RESERVED_BYTES = 1 << 20;
   private static final int NOT_COUNTED = -1;
 
@@ -32,6 +34,7 @@ public final class Mailbox implements Receiver {
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscUnboundedArrayQueue<>(1024);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
+  private final List<Letter> bunch = new ArrayList<>(LETTERS_PER_BUNCH);
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
 
   /** Urgent letters are bounded only by their number. */
@@ -104,17 +107,38 @@ public final class Mailbox implements Receiver {
 
   /** Returns whether more are waiting. */
   private boolean deliverSome(Queue<Letter> queue) {
-    for (int i = 0; i < LETTERS_PER_TASK && !queue.isEmpty(); i++) {
-      Letter letter = queue.remove();
-      if (letter.countedBytes() != NOT_COUNTED) {
-        limiter.release(letter.countedBytes());
+    for (int taken = 0; taken < LETTERS_PER_TASK && !queue.isEmpty(); taken += bunch.size()) {
+      bunch.clear();
+      while (bunch.size() < LETTERS_PER_BUNCH && !queue.isEmpty()) {
+        bunch.add(queue.remove());
       }
-      if (letter.message() == null) {
-        receiver.linkLost(letter.from().node());
-      } else {
-        receiver.receive(letter.from(), letter.message());
-      }
+      announce();
+      bunch.forEach(this::deliver);
     }
+    bunch.clear();
     return !queue.isEmpty();
+  }
+
+  private void announce() {
+    if (bunch.size() > 1) {
+      List<Message> coming = new ArrayList<>(bunch.size());
+      for (Letter letter : bunch) {
+        if (letter.message() != null) {
+          coming.add(letter.message());
+        }
+      }
+      receiver.expect(coming);
+    }
+  }
+
+  private void deliver(Letter letter) {
+    if (letter.countedBytes() != NOT_COUNTED) {
+      limiter.release(letter.countedBytes());
+    }
+    if (letter.message() == null) {
+      receiver.linkLost(letter.from().node());
+    } else {
+      receiver.receive(letter.from(), letter.message());
+    }
   }
 }

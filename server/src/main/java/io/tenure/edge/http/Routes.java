@@ -52,6 +52,7 @@ final class Routes {
   final EventLoop loop;
   final Holdings holdings;
   final OriginPolicy origins;
+  final AnswerQueue answers;
 
   private final NodeControls node;
   private final AccessControl access;
@@ -66,6 +67,7 @@ final class Routes {
     this.lane = lane;
     this.loop = loop;
     this.holdings = new Holdings(budgets.connections(), System::nanoTime);
+    this.answers = new AnswerQueue(loop);
     this.flusher = new Flusher(loop);
   }
 

@@ -80,6 +80,11 @@ public final class ShardClient {
     return count;
   }
 
+  /** Null while there is no tenancy. */
+  public Activations activations() {
+    return tenancy == null ? null : tenancy.activations;
+  }
+
   public int activationCount() {
     return tenancy == null ? 0 : tenancy.activations.size();
   }

@@ -62,6 +62,11 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return runner == null || runner.waiting.hasRoomFor(request);
   }
 
+  /** Reads a little of all that a turn needs, for the {@link Prefetcher}. The sum means nothing. */
+  int touch() {
+    return object.length() + touchNeighbours() + (live == null ? 0 : live.touch());
+  }
+
   public boolean isGranted() {
     return live != null;
   }

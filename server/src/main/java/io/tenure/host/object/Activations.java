@@ -30,12 +30,16 @@ public final class Activations {
   /** Returns null if there is none. */
   public Activation get(String object) {
     int hash = hashOf(object);
-    Activation[] part = parts[partOf(hash)];
-    Activation found = part == null ? null : part[slotOf(hash, part)];
+    Activation found = firstInSlot(hash);
     while (found != null && !(found.hash == hash && found.object.equals(object))) {
       found = found.nextInSlot;
     }
     return found;
+  }
+
+  Activation firstInSlot(int hash) {
+    Activation[] part = parts[partOf(hash)];
+    return part == null ? null : part[slotOf(hash, part)];
   }
 
   public void add(Activation activation) {

@@ -48,6 +48,11 @@ public final class LiveObject {
     return cache.bytes();
   }
 
+  /** For the {@link Prefetcher}. */
+  int touch() {
+    return keys.largestResultBytes() + cache.touch();
+  }
+
   long lastEvent() {
     return lastEvent;
   }

@@ -42,6 +42,10 @@ public final class CachedRange {
     return bytes;
   }
 
+  int touch() {
+    return to.length + (entries.length == 0 ? 0 : entries[entries.length / 2].length);
+  }
+
   /** Returns null if there is no such key. */
   public ByteString get(byte[] key) {
     int index = search(key);

@@ -50,6 +50,11 @@ public final class StateCache {
     return bytes;
   }
 
+  /** Reads the start of the state, to bring it into the processor's cache. */
+  public int touch() {
+    return first == null ? 0 : first.touch();
+  }
+
   public void startTurn() {
     turn++;
   }

@@ -32,6 +32,7 @@ final class ProposalBatcher {
   private record Barrier(long entry, Runnable then) {}
 
   private final Log log;
+  private final Loop loop;
   private final Leadership leadership;
   private final Pacer pacer;
   private final ShardEntry.Builder next = ShardEntry.newBuilder().setNumber(1);
@@ -41,6 +42,7 @@ final class ProposalBatcher {
 
   ProposalBatcher(Log log, Loop loop, Leadership leadership) {
     this.log = log;
+    this.loop = loop;
     this.leadership = leadership;
     this.pacer = new Pacer(loop, ENTRY_INTERVAL, this::propose);
   }
@@ -65,7 +67,14 @@ final class ProposalBatcher {
     nextBytes += command.getSerializedSize();
     if (nextBytes >= ENTRY_BYTES) {
       propose();
-    } else {
+    } else if (next.getCommandsCount() == 1) {
+      // The batches that are waiting behind this one may be all that there is to wait for.
+      loop.execute(this::scheduleEntry);
+    }
+  }
+
+  private void scheduleEntry() {
+    if (next.getCommandsCount() > 0) {
       pacer.requestAfter(waitForOthers());
     }
   }
@@ -83,7 +92,7 @@ final class ProposalBatcher {
   }
 
   private Duration waitForOthers() {
-    if (latestByTenancy.size() <= 1) {
+    if (latestByTenancy.values().stream().allMatch(logged -> logged.entry() == next.getNumber())) {
       return Duration.ZERO;
     }
     String one = latestByTenancy.values().iterator().next().host();
