@@ -60,13 +60,15 @@ public final class ScratchAllocator extends AbstractByteBufAllocator {
     if (!isFree && ++scratch.misses < MISSES_BEFORE_REPLACING) {
       return pool.directBuffer(initialBytes);
     }
-    if (!isFree || scratch.buffer.capacity() != SCRATCH_BYTES) {
+    if (!isFree || scratch.buffer.clear().maxFastWritableBytes() > 2 * SCRATCH_BYTES) {
       ByteBuf old = scratch.buffer;
       scratch.buffer = pool.directBuffer(SCRATCH_BYTES);
       old.release();
     }
     scratch.misses = 0;
-    return scratch.buffer.clear().retain();
+    // Netty fills some buffers to their capacity, so that must be exactly what was asked for. With
+    // its default pool, this only changes a field.
+    return scratch.buffer.capacity(initialBytes).retain();
   }
 
   @Override

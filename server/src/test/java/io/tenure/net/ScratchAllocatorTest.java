@@ -5,6 +5,8 @@ import static io.tenure.net.ScratchAllocator.SCRATCH_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,17 @@ class ScratchAllocatorTest {
   }
 
   @Test
+  void nettysCopyOfAFramesPayload_takesNoBytesOfTheNextFrame() {
+    ByteBuf frames = Unpooled.wrappedBuffer(new byte[2 * SCRATCH_BYTES]);
+
+    for (int bytes : new int[] {10, 3000, 20}) {
+      ByteBuf payload = ByteBufUtil.readBytes(ScratchAllocator.INSTANCE, frames, bytes);
+      assertThat(payload.readableBytes()).isEqualTo(bytes);
+      payload.release();
+    }
+  }
+
+  @Test
   void aSliceThatIsKept_isNeverOverwritten_andFreesItsBufferInTheEnd() {
     ByteBuf whole = buffers.ioBuffer(100).writeLong(-1);
     ByteBuf slice = whole.retainedSlice();
@@ -34,7 +47,7 @@ class ScratchAllocatorTest {
 
     assertThat(slice.readLong()).isEqualTo(-1);
     slice.release();
-    assertThat(pool.metric().usedDirectMemory()).isEqualTo(SCRATCH_BYTES);
+    assertThat(pool.metric().usedDirectMemory()).isEqualTo(100);
   }
 
   @Test
@@ -53,6 +66,6 @@ class ScratchAllocatorTest {
     buffers.ioBuffer(100).writeZero(1 << 20).release();
     buffers.ioBuffer(100).release();
 
-    assertThat(pool.metric().usedDirectMemory()).isEqualTo(SCRATCH_BYTES);
+    assertThat(pool.metric().usedDirectMemory()).isEqualTo(100);
   }
 }
