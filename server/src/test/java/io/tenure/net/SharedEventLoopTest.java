@@ -15,6 +15,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -88,7 +89,7 @@ class SharedEventLoopTest {
     Runnable task =
         () -> {
           overlaps.addAndGet(running.getAndIncrement() + (watched.inEventLoop() ? 0 : 1));
-          Thread.yield();
+          LockSupport.parkNanos(1);
           running.decrementAndGet();
         };
     try (Socket client = echoOn(watched)) {
@@ -145,7 +146,8 @@ class SharedEventLoopTest {
     Channel listener =
         Sockets.bind(
             new ServerBootstrap().group(loop).childHandler(initializer),
-            new InetSocketAddress("127.0.0.1", 0));
-    return new Socket("127.0.0.1", ((InetSocketAddress) listener.localAddress()).getPort());
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return new Socket(
+        InetAddress.getLoopbackAddress(), ((InetSocketAddress) listener.localAddress()).getPort());
   }
 }
