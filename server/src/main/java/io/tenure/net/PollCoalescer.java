@@ -13,8 +13,7 @@ import java.util.function.LongSupplier;
  * Tasks and timers do not wait: only what has come in on sockets does.
  */
 final class PollCoalescer implements IoHandler {
-  final IoHandler sockets;
-
+  private final IoHandler sockets;
   private final PollPace pace;
   private volatile Thread napping;
 
@@ -35,11 +34,6 @@ final class PollCoalescer implements IoHandler {
     int events = sockets.run(loop);
     pace.polled(nowNanos, events);
     return events;
-  }
-
-  /** Counts events that the poll under way has found in another way. */
-  void countEvents(int events) {
-    pace.count(events);
   }
 
   private void nap(IoHandlerContext loop, long nanos) {

@@ -33,10 +33,6 @@ final class PollPace {
     return nextPollNanos - nowNanos;
   }
 
-  void count(int events) {
-    eventsInWindow += events;
-  }
-
   /** Counted from when the poll began, so a loop that has work for a whole period never pauses. */
   void polled(long begunNanos, int events) {
     if (begunNanos - windowBegunNanos >= WINDOW_NANOS) {

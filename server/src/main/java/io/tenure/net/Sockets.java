@@ -9,7 +9,6 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -47,28 +46,14 @@ public final class Sockets {
 
   /**
    * Each of these loops, when it is busy, leaves its sockets alone for as long as it is allowed.
-   * With epoll, several of them are {@link SharedEventLoop}s.
    */
   public static EventLoopGroup newNappingLoops(
       String name, int threads, ToLongFunction<Executor> patienceNanos) {
-    IoHandlerFactory handlers =
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory(name, true),
         loop ->
-            new PollCoalescer(
-                polling().newHandler(loop),
-                () ->
-                    loop instanceof SharedEventLoop shared
-                        ? shared.patienceNanos(patienceNanos)
-                        : patienceNanos.applyAsLong(loop));
-    var threadFactory = new DefaultThreadFactory(name, true);
-    if (threads == 1 || !Epoll.isAvailable()) {
-      return new MultiThreadIoEventLoopGroup(threads, threadFactory, handlers);
-    }
-    return new MultiThreadIoEventLoopGroup(threads, threadFactory, handlers) {
-      @Override
-      protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... more) {
-        return new SharedEventLoop(this, executor, factory);
-      }
-    };
+            new PollCoalescer(polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop)));
   }
 
   private static IoHandlerFactory polling() {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -135,11 +134,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   void answer(Result result) {
     ByteString value = result.value();
-    if (result.code() == Code.OK && value.size() <= Holdings.COPIED_BYTES) {
-      routes.answers.add(this, result);
-      return;
-    }
-    if (result.code() != Code.OK || !wantsBody) {
+    if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
       respond(Responses.of(result));
       return;
     }
@@ -150,20 +145,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       context.write(encode(Responses.headOf(result)), context.voidPromise());
       send(body, _ -> holding.giveBack(value));
     }
-  }
-
-  /** Reads a little of what answering needs, for the {@link AnswerQueue}. The sum means nothing. */
-  int touch() {
-    return (holding.isReading() ? 1 : 0)
-        + waiting.size()
-        + (context.pipeline().firstContext() == null ? 0 : 1);
-  }
-
-  int touchChannel() {
-    Channel channel = context.channel();
-    return (channel.isWritable() ? 1 : 0)
-        + (channel.isOpen() ? 1 : 0)
-        + channel.config().getWriteSpinCount();
   }
 
   void respond(EncodedResponse response) {

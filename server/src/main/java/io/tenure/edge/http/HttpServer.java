@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.loop.LoadSpreader;
-import io.tenure.net.SharedEventLoop;
 import io.tenure.net.Sockets;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -46,7 +45,6 @@ public final class HttpServer {
     var spreader = new LoadSpreader(all.size());
     if (all.size() > 1) {
       LoopUsage.watch(all, spreader::observe);
-      shareThreads(all, spreader);
     }
     var drainer = new ConnectionDrainer();
     var guard = new PortGuard(node.httpSecurity());
@@ -74,16 +72,6 @@ public final class HttpServer {
                 .childHandler(initializer),
             address));
     return drainer;
-  }
-
-  /** A loop that is not in use for HTTP still has its WebSockets, and joins one that is. */
-  private static void shareThreads(List<EventLoop> all, LoadSpreader spreader) {
-    for (int i = 0; i < all.size(); i++) {
-      int number = i;
-      if (all.get(number) instanceof SharedEventLoop loop) {
-        loop.follow(() -> (SharedEventLoop) all.get(spreader.loopFor(number, number)));
-      }
-    }
   }
 
   private static void measure(List<Holdings> all, MeterRegistry meters) {

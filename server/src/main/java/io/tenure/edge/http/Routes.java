@@ -52,7 +52,6 @@ final class Routes {
   final EventLoop loop;
   final Holdings holdings;
   final OriginPolicy origins;
-  final AnswerQueue answers;
 
   private final NodeControls node;
   private final AccessControl access;
@@ -67,7 +66,6 @@ final class Routes {
     this.lane = lane;
     this.loop = loop;
     this.holdings = new Holdings(budgets.connections(), System::nanoTime);
-    this.answers = new AnswerQueue(loop);
     this.flusher = new Flusher(loop);
   }
 
