@@ -31,7 +31,7 @@ import java.util.Optional;
  *       constructed afresh before any turn, and always is after one that threw.
  *   <li><b>A turn may be run more than once</b>, for instance when it reads state that has to be
  *       fetched first. Only one run counts, but what the others did to the outside world stays
- *       done.
+ *       done. Use {@link #startEffect} for that.
  *   <li><b>Each read gives a new copy</b> of the value that was written. Changing the copy changes
  *       nothing until it is written back. When a value's type changes, see {@link Versioned}.
  * </ul>
@@ -69,9 +69,9 @@ public abstract class DurableObject {
   }
 
   /**
-   * Who made the present call. It is empty if the edge asks for no tokens, and in {@link
-   * #onPresence} and {@link #onAlarm}. The constructor may not ask, because it runs for whoever
-   * happens to come first.
+   * Who made the present call. It is empty if the edge asks for no tokens, for a message or a call
+   * from another object, and in hooks other than {@link #onConnect}. The constructor may not ask,
+   * because it runs for whoever happens to come first.
    */
   protected final Optional<Caller> caller() {
     return context.caller();
@@ -111,8 +111,9 @@ public abstract class DurableObject {
 
   /**
    * Deletes all of this object's state, its alarms, and the events of earlier turns. From here on
-   * it looks new, and a further write creates it again. Event numbers go on, and sockets stay open.
-   * Like a write, this counts only if the turn returns.
+   * it looks new, and a further write creates it again. Event numbers go on, sockets stay open, and
+   * messages and effects that are under way are not called back. Like a write, this counts only if
+   * the turn returns.
    */
   protected final void deleteObject() {
     context.deleteObject();
@@ -152,6 +153,43 @@ public abstract class DurableObject {
   protected final void closeSocket(String socket, String code, String reason) {
     context.closeSocket(socket, new Rejected(code, Objects.requireNonNull(reason, "reason")));
   }
+
+  /** Another object, to send messages to or to call. It exists from its first use. */
+  protected final <T extends DurableObject> ObjectRef<T> object(Class<T> type, String name) {
+    return new ObjectRef<>(context, type, context.typeNameOf(type), name);
+  }
+
+  /** The same, by the name that clients use for the type. */
+  protected final ObjectRef<?> object(String type, String name) {
+    return new ObjectRef<>(context, DurableObject.class, type, name);
+  }
+
+  /** The object whose message or call this turn is running, if any. No client can forge it. */
+  protected final Optional<ObjectRef<?>> callingObject() {
+    return context.callingObject().map(it -> it.split("/", 2)).map(it -> object(it[0], it[1]));
+  }
+
+  /**
+   * Override this to hear of a message that its receiver has refused or could not run. It is an
+   * ordinary turn, and takes effect exactly once. If it throws, it is tried again, and later
+   * messages to that receiver wait. Without it, such a message is logged and dropped.
+   */
+  protected void onUndelivered(Undelivered message) {}
+
+  /**
+   * Runs the effect once this turn has been saved, and not at all if the turn throws.
+   *
+   * @return the effect's key, by which {@link #onEffect} can recognise it
+   */
+  protected final String startEffect(Effect effect) {
+    return context.startEffect(effect);
+  }
+
+  /**
+   * Override this to hear how an effect ended. It is an ordinary turn, and takes effect exactly
+   * once for each effect. If it throws, it is tried again with a growing pause.
+   */
+  protected void onEffect(EffectResult result) {}
 
   /** Declares a cell of the initial value's class, which must not be generic. */
   protected final <T> Cell<T> cell(String name, T initial) {

@@ -5,6 +5,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.MethodReferences;
 import io.tenure.runtime.Outcome;
 import java.io.Serializable;
 import java.lang.reflect.Method;

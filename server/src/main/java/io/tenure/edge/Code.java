@@ -46,7 +46,8 @@ public enum Code {
       case KEY_REUSED -> KEY_REUSED;
       case KEY_EXPIRED -> KEY_EXPIRED;
       case OVERLOADED -> OVERLOADED;
-      case EXPIRED -> UNAVAILABLE;
+      case EXPIRED, POSTPONED, CYCLE, OUTCOME_FORGOTTEN -> UNAVAILABLE;
+      case CALLEE_TIMED_OUT -> TIMEOUT;
       case FORBIDDEN -> FORBIDDEN;
       default -> null;
     };

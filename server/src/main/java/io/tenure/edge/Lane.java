@@ -106,6 +106,10 @@ public final class Lane implements Receiver {
     new RoutedCall(router, invocation, null, (result, _, _) -> then.accept(result)).start();
   }
 
+  Router router() {
+    return router;
+  }
+
   /**
    * Subscribes to an object's events, creating the object if it is new.
    *

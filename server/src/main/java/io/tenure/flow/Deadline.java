@@ -40,6 +40,10 @@ public final class Deadline {
     this.ownNanos = ownNanos;
   }
 
+  public long leftNanos(long nowNanos) {
+    return sender == null ? Long.MAX_VALUE : ownNanos - nowNanos;
+  }
+
   public boolean hasPassed(long nowNanos) {
     return sender != null && (nowNanos - ownNanos > 0 || sender.latestNanos - senderNanos > 0);
   }

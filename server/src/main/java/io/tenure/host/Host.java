@@ -5,19 +5,23 @@ import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.host.alarms.WakeUps;
+import io.tenure.host.calls.DeadlockProbe;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Trials;
+import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
@@ -73,15 +77,33 @@ public final class Host implements Receiver {
   private volatile boolean hasLeft;
   private volatile Optional<String> obstacle = Optional.of("no shard has been given to this host");
 
+  /** A host whose objects' messages and calls go nowhere. */
   public Host(
       Context context,
       Function<String, Optional<ObjectType>> types,
       Turns turns,
       IdleRelease idleRelease,
       MemoryBudget memory) {
+    this(context, types, turns, idleRelease, memory, (_, _, _) -> {}, EffectThreads.VIRTUAL);
+  }
+
+  public Host(
+      Context context,
+      Function<String, Optional<ObjectType>> types,
+      Turns turns,
+      IdleRelease idleRelease,
+      MemoryBudget memory,
+      CallRouter router,
+      EffectThreads effectThreads) {
     this.context = context;
     this.types = types;
-    this.shared = new HostContext(context, turns, idleRelease, memory);
+    this.shared =
+        new HostContext(
+            context,
+            turns,
+            idleRelease,
+            memory,
+            new Messaging(context, types, router, effectThreads));
     this.admission = new HostAdmission(shared);
     this.trials = new Trials(turns, context.outbox());
     this.guesses = new GuessCheck(shared, trials, this::residenceOf);
@@ -169,6 +191,11 @@ public final class Host implements Receiver {
     String typeName = call.getObject().substring(0, Math.max(0, call.getObject().indexOf('/')));
     ObjectType type = types.apply(typeName).orElse(null);
     Reply.Builder mistake = mistakeIn(call, typeName, type);
+    TurnPlan plan = call.hasOrigin() ? planFor(call, mistake) : null;
+    if (plan != null) {
+      type = type != null ? type : new UnknownType();
+      mistake = null;
+    }
     if (mistake != null) {
       admission.send(edge, call, mistake);
     } else if (!admission.admit(call)) {
@@ -180,6 +207,7 @@ public final class Host implements Receiver {
       var request =
           new Request(
               edge, call, typeName, type, admission::finish, admission.deadlineOf(edge, call));
+      request.plan = plan;
       if (call.getShard() == 0) {
         trials.run(request);
       } else if (call.getGuessed()) {
@@ -188,6 +216,14 @@ public final class Host implements Receiver {
         residenceOf(call.getShard()).offer(request);
       }
     }
+  }
+
+  /** Null for a call from an object that is served like any client's. */
+  private TurnPlan planFor(Call call, Reply.Builder mistake) {
+    if (call.getOrigin().hasEnvelope()) {
+      return new IncomingMessage(shared.messaging(), call, mistake);
+    }
+    return call.getMethod().equals(Methods.WAITS_FOR) ? DeadlockProbe.NOT_WAITING : null;
   }
 
   private static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
@@ -206,7 +242,8 @@ public final class Host implements Receiver {
           "%s has no method '%s'; it has %s"
               .formatted(typeName, method, new TreeSet<>(type.methods())));
     }
-    if (call.getFromQuery() && !type.readOnlyMethods().contains(method)) {
+    if ((call.getFromQuery() || call.getOrigin().getReadOnly())
+        && !type.readOnlyMethods().contains(method)) {
       return Replies.error(
           Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
     }

@@ -23,6 +23,7 @@ public record HostContext(
     HostBudgets buffers,
     OutputSizes outputSizes,
     OverloadDetector overload,
+    Messaging messaging,
     Counter strikes,
     Counter claims,
     Counter inherited,
@@ -34,7 +35,12 @@ public record HostContext(
     Counter handovers,
     Counter tenanciesLost) {
 
-  public HostContext(Context context, Turns turns, IdleRelease idleRelease, MemoryBudget budget) {
+  public HostContext(
+      Context context,
+      Turns turns,
+      IdleRelease idleRelease,
+      MemoryBudget budget,
+      Messaging messaging) {
     this(
         context,
         turns,
@@ -45,6 +51,7 @@ public record HostContext(
         budget.buffers(),
         new OutputSizes(),
         new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
+        messaging,
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.claims.inherited"),

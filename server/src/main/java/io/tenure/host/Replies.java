@@ -2,12 +2,14 @@ package io.tenure.host;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Rejection;
 import io.tenure.wire.Rejections;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.Locale;
 
 public final class Replies {
   public static final Reply NO_MEMORY =
@@ -31,7 +33,34 @@ public final class Replies {
       case Outcome.BadArguments(var detail) -> error(Status.BAD_REQUEST, detail);
       case Outcome.Rejected rejected -> rejection(rejected);
       case Outcome.Failed(var detail) -> error(Status.OBJECT_FAILED, detail);
+      case Outcome.Unavailable(var detail, boolean hasCalledOut) ->
+          error(hasCalledOut ? Status.CALLEE_TIMED_OUT : Status.OVERLOADED, detail);
       case Outcome.Harmed(var detail, _) -> error(Status.OBJECT_FAILED, detail);
+    };
+  }
+
+  /** What a reply means to the object that called. Null if the call should be sent again. */
+  public static CallAnswer answerIn(Reply reply) {
+    ByteString value = reply.getValue();
+    return switch (reply.getStatus()) {
+      case OK -> new CallAnswer.Returned(value);
+      case REJECTED -> {
+        Rejection it = Rejections.decode(value);
+        String data = it.getData().isEmpty() ? "null" : it.getData();
+        yield new CallAnswer.Rejected(new Outcome.Rejected(it.getDetail(), it.getCode(), data));
+      }
+      case CALLEE_TIMED_OUT -> new CallAnswer.Failed(CallAnswer.TIMEOUT, value.toStringUtf8());
+      case BAD_REQUEST,
+          UNKNOWN_TYPE,
+          UNKNOWN_METHOD,
+          NOT_READ_ONLY,
+          OBJECT_FAILED,
+          KEY_REUSED,
+          KEY_EXPIRED,
+          CYCLE ->
+          new CallAnswer.Failed(
+              reply.getStatus().name().toLowerCase(Locale.ROOT), value.toStringUtf8());
+      default -> null;
     };
   }
 

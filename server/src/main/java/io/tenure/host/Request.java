@@ -5,6 +5,7 @@ import io.tenure.api.Json;
 import io.tenure.flow.Deadline;
 import io.tenure.flow.Limiter;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.calls.WaitingTurn;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
@@ -48,6 +49,12 @@ public final class Request {
   /** Null unless this is a turn for an alarm. */
   public AlarmAttempt alarm;
 
+  /** Null unless the host has a part of its own in this turn. */
+  public TurnPlan plan;
+
+  /** Null until the turn has called another object. */
+  public WaitingTurn waitingTurn;
+
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
 
@@ -78,7 +85,7 @@ public final class Request {
 
   /** Whether the outcome is recorded under the key. A client's own key counts even for a read. */
   public boolean isKeyed() {
-    return !call.getKey().isEmpty() && !(readOnly && call.getEdgeKey());
+    return !call.getKey().isEmpty() && !(readOnly && (call.getEdgeKey() || call.hasOrigin()));
   }
 
   /** It runs no code, and only learns the number of the last event. */
@@ -88,7 +95,16 @@ public final class Request {
 
   /** Whether it is too late to start its turn. Any thread may ask. */
   public boolean isExpired(long nowNanos) {
-    return deadline.hasPassed(nowNanos);
+    return waitingTurn == null && deadline.hasPassed(nowNanos);
+  }
+
+  public long leftNanos(long nowNanos) {
+    return deadline.leftNanos(nowNanos);
+  }
+
+  /** The object whose turn waits for this call's answer, or empty. */
+  public String waitingObject() {
+    return plan == null ? call.getOrigin().getObject() : "";
   }
 
   /** The subscription that orders it among a room's calls, or null. */
@@ -107,7 +123,12 @@ public final class Request {
   public Arguments arguments() {
     return alarm != null
         ? alarm.arguments()
-        : new Arguments(call.getArguments(), call.getFromQuery(), this::caller, call.getSocket());
+        : new Arguments(
+            call.getArguments(),
+            call.getFromQuery(),
+            this::caller,
+            call.getSocket(),
+            call.getOrigin().getObject());
   }
 
   private Optional<Caller> caller() {
@@ -119,6 +140,10 @@ public final class Request {
 
   public void reply(Reply.Builder reply) {
     isAnswered = true;
+    if (waitingTurn != null && reply.getEpoch() == 0) {
+      // It is being turned away half done, so nobody may be told that it had no effect.
+      reply.clear().setStatus(Status.INTERRUPTED);
+    }
     replier.finish(edge, call, reply.setHome(home));
     releaseLookupPermit();
   }

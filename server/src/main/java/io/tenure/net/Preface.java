@@ -15,9 +15,9 @@ record Preface(int oldestVersion, int newestVersion, boolean usesTls, String nod
    * Raise the newest version when nodes begin to say something that the last release would
    * misunderstand. Raise the oldest too, unless the new build avoids saying it to such a peer.
    */
-  static final int OLDEST_VERSION = 2;
+  static final int OLDEST_VERSION = 3;
 
-  static final int NEWEST_VERSION = 2;
+  static final int NEWEST_VERSION = 3;
 
   private static final Pattern FORM =
       Pattern.compile("TENURE/([0-9]{1,4})(?:-([0-9]{1,4}))?(\\+TLS)? ([A-Za-z0-9._-]{1,63})");

@@ -2,6 +2,9 @@ package io.tenure.node;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tenure.edge.HostLane;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.state.HostBudgets;
@@ -11,6 +14,7 @@ import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationDescription;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
@@ -31,6 +35,9 @@ import org.slf4j.LoggerFactory;
 final class HostRole {
   private static final Logger log = LoggerFactory.getLogger(HostRole.class);
 
+  /** About a fiftieth of the heap, once objects have called so many others. */
+  private static final long HINTS = Math.min(400_000, Runtime.getRuntime().maxMemory() / 12_500);
+
   private record Running(Host host, Loop loop, Mailbox mailbox) {}
 
   private final Application types;
@@ -50,17 +57,36 @@ final class HostRole {
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
     var buffers = HostBudgets.ofHeap();
+    var hints = new Hints(HINTS);
+    var laneBudgets = Budgets.ofHeap();
     var rollCall = new RollCall(threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
       var loop = new HostLoop("host-" + number);
       var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
+      Address laneAddress = Address.hostLane(options.id, number);
+      // Its figures would pass for those of clients' calls, so they are kept nowhere.
+      HostLane lane =
+          wiring.build(
+              laneAddress,
+              loop,
+              new CompositeMeterRegistry(),
+              context -> new HostLane(context, hints, laneBudgets));
+      wiring.transport.register(laneAddress, wiring.newMailbox(loop, lane));
       Host host =
           wiring.build(
               address,
               loop,
               tagged(wiring.meters, number),
-              context -> new Host(context, this::typeNamed, loop, own.idleRelease, memory));
+              context ->
+                  new Host(
+                      context,
+                      this::typeNamed,
+                      loop,
+                      own.idleRelease,
+                      memory,
+                      lane,
+                      EffectThreads.VIRTUAL));
       Mailbox mailbox = wiring.newMailbox(loop, host);
       loop.execute(() -> host.watchMailbox(mailbox::length));
       running.add(new Running(host, loop, mailbox));

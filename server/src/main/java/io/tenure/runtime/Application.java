@@ -155,7 +155,7 @@ public final class Application {
   }
 
   /** ChatRoom is chat-room, and HTTPCache is http-cache. */
-  private static String typeName(Class<?> type) {
+  public static String typeName(Class<?> type) {
     return WORD_BOUNDARY.matcher(type.getSimpleName()).replaceAll("-").toLowerCase(Locale.ROOT);
   }
 

@@ -14,9 +14,19 @@ import tools.jackson.core.JsonParser;
  *     has to be read as its parameter's type
  * @param caller is asked only if the object's code wants to know, since that parses the claims
  * @param socket the id of the socket that made the call, or 0
+ * @param callingObject the "type/name" of the object that made the call, or empty
  */
 public record Arguments(
-    ByteString json, boolean fromQuery, Supplier<Optional<Caller>> caller, long socket) {
+    ByteString json,
+    boolean fromQuery,
+    Supplier<Optional<Caller>> caller,
+    long socket,
+    String callingObject) {
+  public Arguments(
+      ByteString json, boolean fromQuery, Supplier<Optional<Caller>> caller, long socket) {
+    this(json, fromQuery, caller, socket, "");
+  }
+
   public Arguments(ByteString json, boolean fromQuery) {
     this(json, fromQuery, Optional::empty, 0);
   }

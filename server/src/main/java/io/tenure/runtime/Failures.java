@@ -2,9 +2,11 @@ package io.tenure.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.api.CallFailed;
 import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.runtime.binding.ArgumentMismatch;
+import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -37,10 +39,14 @@ public final class Failures {
     this.quietUntilNanos = nanoTime.getAsLong();
   }
 
-  Outcome outcomeOf(Throwable thrown, String objectName) {
+  public Outcome outcomeOf(Throwable thrown, String objectName) {
     Throwable cause = unwrap(thrown);
     return switch (cause) {
       case TurnState.NotLoaded _ -> NOT_LOADED;
+      case TurnState.OutboxFull full -> new Outcome.Unavailable(full.getMessage(), false);
+      case CallFailed call when CallAnswer.TIMEOUT.equals(call.code()) ->
+          new Outcome.Unavailable(detailOf(call), /* hasCalledOut= */ true);
+      case CallFailed call -> fail(" failed " + detailOf(call), thrown, objectName);
       case ArgumentMismatch misfit -> new Outcome.BadArguments(misfit.getMessage());
       case Rejected rejected -> reject(rejected, objectName);
       case Violation violation -> fail(" failed: " + violation.getMessage(), thrown, objectName);
@@ -48,6 +54,10 @@ public final class Failures {
           new Outcome.Harmed(fail(" ran out of memory", thrown, objectName).detail(), false);
       default -> fail(" threw " + shortName(cause.getClass()), thrown, objectName);
     };
+  }
+
+  private static String detailOf(CallFailed call) {
+    return Limits.shorten(String.valueOf(call.getMessage()));
   }
 
   private Outcome reject(Rejected rejected, String objectName) {

@@ -15,6 +15,14 @@ public final class Limits {
 
   public static final int RESULT_BYTES = 16 << 20;
 
+  /** For what an object passes to another, or to an effect: as much as a request's body. */
+  public static final int ARGUMENT_BYTES = 1 << 20;
+
+  /** How many of an object's messages and effects may be unfinished at once. */
+  public static final int OUTBOX_ITEMS = 10_000;
+
+  public static final int OUTBOX_BYTES = 8 << 20;
+
   /** For a turn's keys, values and events together. */
   public static final int WRITTEN_BYTES = 16 << 20;
 

@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import io.tenure.runtime.outgoing.EffectRun;
 import java.util.Optional;
 import java.util.Set;
 
@@ -14,6 +15,12 @@ public interface ObjectType {
   /** The same, with a {@code Connection} named "connection". */
   String CONNECT_HOOK = "onConnect(Connection)";
 
+  /** The same, with the arguments that {@code Invocations.undelivered} makes. */
+  String UNDELIVERED_HOOK = "onUndelivered(Undelivered)";
+
+  /** The same, with the arguments that {@code Effects.report} makes. */
+  String EFFECT_HOOK = "onEffect(EffectResult)";
+
   Set<String> methods();
 
   Set<String> readOnlyMethods();
@@ -26,6 +33,19 @@ public interface ObjectType {
 
   default boolean hasAlarmHook() {
     return false;
+  }
+
+  default boolean hasUndeliveredHook() {
+    return false;
+  }
+
+  default boolean hasEffectHook() {
+    return false;
+  }
+
+  /** Runs an effect's code on this thread, and lets nothing that it throws escape. */
+  default Outcome runEffect(EffectRun run) {
+    return new Outcome.Failed("this type has no effects");
   }
 
   /** Says what is wrong with the arguments, if anything. This may run the user's code. */

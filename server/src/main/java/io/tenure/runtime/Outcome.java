@@ -24,6 +24,13 @@ public sealed interface Outcome {
   /** The object's code threw unexpectedly, or could not be run. */
   record Failed(String detail) implements Outcome {}
 
+  /**
+   * It cannot finish just now, and may be tried again as it is.
+   *
+   * @param hasCalledOut an object that it called may have been changed
+   */
+  record Unavailable(String detail, boolean hasCalledOut) implements Outcome {}
+
   /** It failed by taking more time or memory than a host can give, and counts as a strike. */
   record Harmed(String detail, boolean stillRuns) implements Outcome {}
 }

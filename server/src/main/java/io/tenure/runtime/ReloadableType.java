@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import io.tenure.runtime.outgoing.EffectRun;
 import java.util.Optional;
 import java.util.Set;
 
@@ -48,6 +49,21 @@ final class ReloadableType implements ObjectType {
   @Override
   public boolean hasAlarmHook() {
     return present.hasAlarmHook();
+  }
+
+  @Override
+  public boolean hasUndeliveredHook() {
+    return present.hasUndeliveredHook();
+  }
+
+  @Override
+  public boolean hasEffectHook() {
+    return present.hasEffectHook();
+  }
+
+  @Override
+  public Outcome runEffect(EffectRun run) {
+    return present.runEffect(run);
   }
 
   @Override

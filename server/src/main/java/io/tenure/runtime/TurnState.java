@@ -1,6 +1,8 @@
 package io.tenure.runtime;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.Outgoing;
 import java.util.List;
 import java.util.Map;
 
@@ -34,6 +36,12 @@ public interface TurnState {
 
   void send(SocketOutput output);
 
+  /** Adds to the object's outbox, or throws {@link OutboxFull}. */
+  void post(Outgoing item);
+
+  /** The calls that this turn has made in its earlier runs. */
+  CallJournal callJournal();
+
   /** The number of the object's latest event, or 0. */
   long lastEvent();
 
@@ -41,6 +49,13 @@ public interface TurnState {
   final class NotLoaded extends Error {
     public NotLoaded() {
       super("state is not in memory yet; the turn will run again", null, false, false);
+    }
+  }
+
+  /** The turn is refused for now, whatever its code does with this. */
+  final class OutboxFull extends Error {
+    public OutboxFull() {
+      super("the object has too many unfinished messages and effects", null, false, false);
     }
   }
 }

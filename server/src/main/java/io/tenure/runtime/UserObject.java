@@ -4,6 +4,8 @@ import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
+import io.tenure.api.Effect;
+import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.runtime.alarms.AlarmTable;
@@ -12,8 +14,13 @@ import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.JarLoader;
+import io.tenure.runtime.outgoing.Invocations;
+import io.tenure.runtime.outgoing.Outgoing;
+import java.io.Serializable;
 import java.lang.reflect.Type;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
@@ -53,7 +60,10 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     Throwable thrown = null;
     try {
       thread.setContextClassLoader(type.loader());
-      Object[] values = method.bind(arguments);
+      Object[] values =
+          methodName.equals(ObjectType.EFFECT_HOOK)
+              ? new Object[] {type.effects().resultIn(arguments)}
+              : method.bind(arguments);
       state = guarded;
       running = arguments;
       if (target == null) {
@@ -110,16 +120,16 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public Instant now() {
-    return type.environment().clock().instant();
+    InstantSource clock = type.environment().clock();
+    GuardedState current = state;
+    // Not every run of a turn constructs the object, so a constructor's readings are not repeated.
+    boolean isInMethod = current != null && current.belongsToThisThread() && declared == null;
+    return isInMethod ? current.callJournal().now(clock) : clock.instant();
   }
 
   @Override
   public String config(String name, String fallback) {
-    String value = type.environment().config().getOrDefault(name, fallback);
-    if (value == null) {
-      throw new Violation("nothing is configured under the name '" + Limits.shorten(name) + "'");
-    }
-    return value;
+    return type.environment().valueOf(name, fallback);
   }
 
   @Override
@@ -144,12 +154,50 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public Optional<Caller> caller() {
+    requireMethod("ask for the caller, since later calls have others");
+    return running.caller().get();
+  }
+
+  @Override
+  public Optional<String> callingObject() {
+    requireMethod("ask for the caller, since later calls have others");
+    return Optional.of(running.callingObject()).filter(name -> !name.isEmpty());
+  }
+
+  private void requireMethod(String action) {
     state();
     if (declared != null) {
-      throw new Violation(
-          "a constructor may not ask for the caller, since later calls have others");
+      throw new Violation("a constructor may not " + action);
     }
-    return running.caller().get();
+  }
+
+  @Override
+  public String typeNameOf(Class<?> objectClass) {
+    return Application.typeName(objectClass);
+  }
+
+  @Override
+  public Invocation invocationOf(Class<?> callee, Serializable methodReference, List<?> arguments) {
+    return type.invocations().of(callee, methodReference, arguments);
+  }
+
+  @Override
+  public void send(ObjectRef<?> receiver, Invocation message) {
+    state().post(Invocations.message(receiver, message));
+  }
+
+  @Override
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout) {
+    requireMethod("call another object");
+    return (R) Invocations.call(state(), callee, call, timeout);
+  }
+
+  @Override
+  public String startEffect(Effect effect) {
+    Outgoing.Effect stored = type.effects().store(effect);
+    state().post(stored);
+    return stored.key();
   }
 
   @Override

@@ -6,6 +6,9 @@ import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.loading.Signatures;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Effects;
+import io.tenure.runtime.outgoing.Invocations;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -26,12 +29,15 @@ final class UserType implements ObjectType {
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
   private final Fields fields;
+  private final Invocations invocations = new Invocations();
+  private final Effects effects;
 
   UserType(String name, Class<?> type, Environment environment) {
     this.environment = environment;
     this.type = type;
     this.constructor = constructorOf(type);
     this.fields = new Fields(type);
+    this.effects = new Effects(name, type.getClassLoader(), environment);
     for (Method method : Signatures.callableMethods(type)) {
       methods.put(method.getName(), new UserMethod(name, type, method));
     }
@@ -72,6 +78,21 @@ final class UserType implements ObjectType {
   }
 
   @Override
+  public boolean hasUndeliveredHook() {
+    return methods.containsKey(UNDELIVERED_HOOK);
+  }
+
+  @Override
+  public boolean hasEffectHook() {
+    return methods.containsKey(EFFECT_HOOK);
+  }
+
+  @Override
+  public Outcome runEffect(EffectRun run) {
+    return effects.run(run);
+  }
+
+  @Override
   public Optional<Outcome.BadArguments> check(String methodName, Arguments arguments) {
     UserMethod method = method(methodName);
     try {
@@ -104,6 +125,14 @@ final class UserType implements ObjectType {
 
   Fields fields() {
     return fields;
+  }
+
+  Invocations invocations() {
+    return invocations;
+  }
+
+  Effects effects() {
+    return effects;
   }
 
   Environment environment() {

@@ -7,6 +7,7 @@ public record Address(String node, int mailbox) {
   private static final int RAFT = 3;
   private static final int ADMIN = 8;
   private static final int FIRST_EDGE_LANE = 16;
+  private static final int FIRST_HOST_LANE = 512;
   private static final int FIRST_GROUP = 1024;
 
   /** The part of every node that keeps its copy of the cluster map. */
@@ -30,6 +31,11 @@ public record Address(String node, int mailbox) {
 
   public static Address edgeLane(String node, int lane) {
     return new Address(node, FIRST_EDGE_LANE + lane);
+  }
+
+  /** From where one of a host's loops calls other objects. */
+  public static Address hostLane(String node, int loop) {
+    return new Address(node, FIRST_HOST_LANE + loop);
   }
 
   /** A node's replica of a shard, of a directory partition or of the cluster map. */

@@ -1,7 +1,7 @@
 package io.tenure.wire;
 
 /**
- * Calls that only an edge itself may make. Their names have a parenthesis, which no method's has.
+ * Calls that only Tenure itself may make. Their names have a parenthesis, which no method's has.
  */
 public final class Methods {
   /** Deletes the object, and runs none of its code. */
@@ -9,6 +9,9 @@ public final class Methods {
 
   /** Asks the object to admit a socket. */
   public static final String CONNECT = "onConnect(Connection)";
+
+  /** From a host: asks which object this one is waiting for, if any. It runs no code. */
+  public static final String WAITS_FOR = "waitsFor()";
 
   private Methods() {}
 }

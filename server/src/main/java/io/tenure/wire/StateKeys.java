@@ -10,8 +10,21 @@ public final class StateKeys {
   /** Its value starts with the time of the object's next alarm: eight bytes of milliseconds. */
   public static final ByteString ALARMS = ByteString.copyFrom(new byte[] {0x04});
 
+  /**
+   * Keys from this one up are the host's records of messages and effects. They outlive the object's
+   * deletion, and do not make it exist.
+   */
+  public static final ByteString LASTING = ByteString.copyFrom(new byte[] {(byte) 0xf0});
+
+  /** Its value is an {@link OutboxHead}. */
+  public static final ByteString OUTBOX_HEAD = LASTING;
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
   private StateKeys() {}
+
+  public static boolean isLasting(ByteString key) {
+    return !key.isEmpty() && Byte.compareUnsigned(key.byteAt(0), LASTING.byteAt(0)) >= 0;
+  }
 }

@@ -1,6 +1,8 @@
 package io.tenure.runtime;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.Outgoing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,5 +67,15 @@ class MemoryState implements TurnState {
   @Override
   public long lastEvent() {
     return events.size();
+  }
+
+  @Override
+  public void post(Outgoing item) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CallJournal callJournal() {
+    return new CallJournal();
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.EffectRun;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -32,6 +33,21 @@ record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectTy
   @Override
   public boolean hasAlarmHook() {
     return type.hasAlarmHook();
+  }
+
+  @Override
+  public boolean hasUndeliveredHook() {
+    return type.hasUndeliveredHook();
+  }
+
+  @Override
+  public boolean hasEffectHook() {
+    return type.hasEffectHook();
+  }
+
+  @Override
+  public Outcome runEffect(EffectRun run) {
+    return type.runEffect(run);
   }
 
   @Override

@@ -4,10 +4,16 @@ import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
+import io.tenure.api.Effect;
+import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
+import java.io.Serializable;
 import java.lang.reflect.Type;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -57,4 +63,21 @@ public interface ObjectContext {
   void clearAlarm(String name);
 
   Optional<Instant> alarmTime(String name);
+
+  /** A method of another object, with its arguments by name. */
+  record Invocation(String method, Map<String, ?> arguments, Type resultType) {}
+
+  Invocation invocationOf(Class<?> type, Serializable methodReference, List<?> arguments);
+
+  String typeNameOf(Class<?> type);
+
+  /** As "type/name". */
+  Optional<String> callingObject();
+
+  void send(ObjectRef<?> receiver, Invocation message);
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout);
+
+  String startEffect(Effect effect);
 }

@@ -96,6 +96,7 @@ public abstract class PendingCall {
     // These outcomes are recorded under the key, so every other attempt gets the same.
     boolean isRecorded = code == Code.REJECTED || code == Code.OBJECT_FAILED;
     String owner = reply.getEpoch() == 0 ? "" : host;
+    hasUnknownAttempt |= reply.getStatus() == Status.CALLEE_TIMED_OUT;
     boolean mayHaveApplied = code == Code.OK ? mayWrite() : hasUnknownAttempt && !isRecorded;
     finish(new Result(code, reply.getValue(), owner, reply.getEpoch(), mayHaveApplied), reply);
   }

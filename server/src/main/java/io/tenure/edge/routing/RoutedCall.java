@@ -13,6 +13,7 @@ import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One call's way to its object: by hint, guess or directory, by redirect, and again if need be. */
 public final class RoutedCall extends PendingCall implements Hosts.Listener {
@@ -32,6 +33,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private final Subscribe subscribe;
   private final Arrival arrival;
   private Consumer<Hint> onHolderCutOff = _ -> {};
+  private Predicate<Call.Builder> beforeAttempt = _ -> true;
   private int shard;
   private int retries;
   private boolean contests;
@@ -47,6 +49,14 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   /** The listener hears of each redirect to a host that this edge cannot reach. */
   public void start(Consumer<Hint> onHolderCutOff) {
     this.onHolderCutOff = onHolderCutOff;
+    start();
+  }
+
+  /**
+   * The check sees each attempt before it is sent. It may add to it, or say no and end the call.
+   */
+  public void startChecked(Predicate<Call.Builder> check) {
+    this.beforeAttempt = check;
     start();
   }
 
@@ -144,7 +154,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     if (subscribe != null) {
       call.setSubscribe(subscribe);
     }
-    sent = router.hosts.send(route, call, this);
+    if (beforeAttempt.test(call)) {
+      sent = router.hosts.send(route, call, this);
+    } else {
+      timeOut();
+    }
   }
 
   private boolean isGuess(Hint route) {

@@ -48,6 +48,16 @@ public final class AlarmAttempt {
     return alarm.arguments();
   }
 
+  /** Empty if the alarm's turn has never called another object. */
+  public String callKey() {
+    return alarm.callKey();
+  }
+
+  /** Gives the alarm a key, and leaves it due. */
+  public void keyIn(TurnState turn, String callKey) {
+    table.withFirstReplacedBy(alarm.withCallKey(callKey)).writeTo(turn);
+  }
+
   /** Comes before the object's code, which may set the same alarm again. */
   public void removeIn(TurnState turn) {
     table.without(alarm.name()).writeTo(turn);

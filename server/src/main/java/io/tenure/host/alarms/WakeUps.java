@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.host.HostContext;
 import io.tenure.host.Request;
+import io.tenure.host.UnknownType;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -42,6 +43,7 @@ public final class WakeUps {
   }
 
   public void receive(Address leader, WakeUp wakeUp) {
+    shared.messaging().shardClocks.heard(wakeUp);
     var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
     if (shared.isFull() || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());

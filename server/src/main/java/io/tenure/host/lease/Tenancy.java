@@ -72,7 +72,7 @@ public final class Tenancy {
     return id;
   }
 
-  int shard() {
+  public int shard() {
     return shard;
   }
 

@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
+import io.tenure.host.calls.DeadlockProbe;
+import io.tenure.host.calls.WaitingTurn;
 import io.tenure.host.lease.Tenancy;
+import io.tenure.host.outbox.OutboxDispatcher;
 import io.tenure.host.rooms.HostPresence;
 import io.tenure.host.rooms.PresenceHook;
 import io.tenure.host.rooms.Subscriptions;
@@ -12,6 +15,7 @@ import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One object on this host, from its claim to its release: its calls, subscribers and memory. */
@@ -38,6 +42,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   /** Null until presence is of use to somebody. */
   private HostPresence hostPresence;
+
+  /** Null while its outbox is empty. */
+  private OutboxDispatcher outbox;
 
   private boolean hasWonClaim;
   private boolean called;
@@ -90,6 +97,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   public boolean isInUse() {
     return hasCalls()
         || !subscribers.isEmpty()
+        || outbox != null
         || (hostPresence != null && hostPresence.isAwaited());
   }
 
@@ -100,6 +108,33 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   public HostPresence audience() {
     hostPresence = hostPresence != null ? hostPresence : new HostPresence(this, null);
     return hostPresence;
+  }
+
+  OutboxDispatcher outbox() {
+    outbox = outbox != null ? outbox : new OutboxDispatcher(this);
+    return outbox;
+  }
+
+  public void outboxEmptied() {
+    outbox = null;
+    rest();
+  }
+
+  /** The object that its running turn is waiting for, or null. */
+  public String awaitedCallee() {
+    WaitingTurn turn = isBusy() && hasCalls() ? runner.waiting.first().waitingTurn : null;
+    return turn == null ? null : turn.callee();
+  }
+
+  /** The running call, if there is one, and those behind it. */
+  public List<Request> openCalls() {
+    return hasCalls() ? runner.waiting.toList() : List.of();
+  }
+
+  /** Takes calls out from behind the running one. The caller owes them their replies. */
+  public List<Request> takeQueued(Predicate<Request> which) {
+    Request running = runner.waiting.first();
+    return runner.waiting.takeOut(request -> !request.equals(running) && which.test(request));
   }
 
   public long epoch() {
@@ -134,6 +169,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public void offer(Request request) {
+    if (DeadlockProbe.NOT_WAITING.equals(request.plan)
+        && DeadlockProbe.answerIfWaiting(this, request)) {
+      return;
+    }
     called = true;
     long beforeNanos = lastUsedNanos;
     markUsed();
@@ -177,6 +216,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     long wallMillis = tenancy.shared.context().loop().wallMillis();
     cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
     runner().granted(live);
+    if (grant.getLease().getOutboxMillis() != 0) {
+      outbox = new OutboxDispatcher(this);
+    }
     advance();
   }
 
@@ -204,6 +246,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   public void close(Reply refusal) {
     closed = true;
     dropInstance();
+    if (outbox != null) {
+      outbox.close();
+      outbox = null;
+    }
     refuseWaiting(refusal);
     subscribers.forEach(tenancy.shared.subscriptions()::end);
     leaveLine();
@@ -219,6 +265,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   private void account() {
     int bytes = closed ? 0 : OVERHEAD_BYTES + object.length() + (isGranted() ? live.bytes() : 0);
+    bytes += outbox == null ? 0 : outbox.bytes();
     tenancy.shared.memory().charge(bytes - chargedBytes);
     chargedBytes = bytes;
   }

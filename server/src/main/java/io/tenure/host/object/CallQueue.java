@@ -106,6 +106,10 @@ final class CallQueue {
     return request;
   }
 
+  List<Request> toList() {
+    return List.copyOf(waiting);
+  }
+
   void forEach(Consumer<Request> action) {
     waiting.forEach(action);
   }

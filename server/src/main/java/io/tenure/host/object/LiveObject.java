@@ -96,7 +96,7 @@ public final class LiveObject {
     lastBatch = batch;
     if (commit.getDeletesObject()) {
       discardInstance();
-      cache = new StateCache().cleared(Turn.ALL_KEYS, batch);
+      cache = cache.cleared(Turn.DELETABLE_KEYS, batch);
     }
     for (int i = 0; i < commit.getClearsCount(); i++) {
       cache = cache.cleared(commit.getClears(i), batch);

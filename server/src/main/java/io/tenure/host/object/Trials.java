@@ -21,7 +21,7 @@ public record Trials(Turns turns, Outbox outbox) {
   public void run(Request request) {
     String method = request.call.getMethod();
     Runnable abandoned = () -> request.reply(Replies.of(UNSTOPPABLE));
-    if (method.isEmpty()) {
+    if (method.isEmpty() || request.plan != null) {
       request.reply(Status.NEEDS_HOME);
     } else if (request.readOnly && !request.isKeyed()) {
       ObjectType.Instance instance = request.type.newInstance(request.call.getObject());
@@ -29,7 +29,14 @@ public record Trials(Turns turns, Outbox outbox) {
       turns.run(
           request.kind(),
           () -> instance.run(method, request.arguments(), turn),
-          outcome -> request.reply(Replies.ifRoom(Replies.of(outcome), outbox, request.edge)),
+          outcome -> {
+            if (turn.wantedCall() != null) {
+              // Only an object with a lease may call another.
+              request.reply(Status.NEEDS_HOME);
+            } else {
+              request.reply(Replies.ifRoom(Replies.of(outcome), outbox, request.edge));
+            }
+          },
           abandoned);
     } else {
       checkArguments(request, abandoned);

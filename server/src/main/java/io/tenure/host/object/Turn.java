@@ -1,15 +1,21 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
+import io.tenure.host.outbox.OutboxRows;
 import io.tenure.host.state.CachedRange;
 import io.tenure.host.state.StateCache;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
+import io.tenure.wire.OutboxHead;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +34,7 @@ public final class Turn implements TurnState {
   /** A miss fetches its neighbours too, since a turn that reads one key often reads the next. */
   private static final int LEAST_TO_LOAD = 32;
 
-  static final KeyRange ALL_KEYS = KeyRange.newBuilder().setTo(StateKeys.END).build();
+  static final KeyRange DELETABLE_KEYS = KeyRange.newBuilder().setTo(StateKeys.LASTING).build();
 
   private final long lastEventBefore;
 
@@ -40,6 +46,13 @@ public final class Turn implements TurnState {
 
   private List<KeyRange> clears = List.of();
   private List<SocketOutput> socketOutputs = List.of();
+  private List<Outgoing> posted = List.of();
+  private long postedBytes;
+  private boolean mayOverfillOutbox;
+
+  /** Null until the code has called another object or read the clock. */
+  private CallJournal journal;
+
   private boolean deletesObject;
   private Load missing;
   private boolean calledOff;
@@ -149,7 +162,7 @@ public final class Turn implements TurnState {
   @Override
   public void deleteObject() {
     writes.clear();
-    cache = StateCache.knownToBeEmpty();
+    cache = cache.cleared(DELETABLE_KEYS, 0);
     clears = List.of();
     deletesObject = true;
   }
@@ -162,6 +175,47 @@ public final class Turn implements TurnState {
 
   List<SocketOutput> socketOutputs() {
     return socketOutputs;
+  }
+
+  @Override
+  public void post(Outgoing item) {
+    OutboxHead head = new OutboxRows(this).head();
+    long room = mayOverfillOutbox ? 2 : 1;
+    postedBytes += item.json().size();
+    if (head.getItems() + posted.size() >= room * Limits.OUTBOX_ITEMS
+        || head.getBytes() + postedBytes > room * Limits.OUTBOX_BYTES) {
+      throw new OutboxFull();
+    }
+    posted = posted.isEmpty() ? new ArrayList<>() : posted;
+    posted.add(item);
+  }
+
+  /**
+   * For a turn that finishes earlier work. If clients could fill an outbox to its very limit, two
+   * objects that answer each other's messages could both be full, and wait for each other for ever.
+   */
+  void allowOverfullOutbox() {
+    mayOverfillOutbox = true;
+  }
+
+  public List<Outgoing> posted() {
+    return posted;
+  }
+
+  @Override
+  public CallJournal callJournal() {
+    journal = journal != null ? journal : new CallJournal();
+    return journal;
+  }
+
+  void replay(CallJournal earlierRuns) {
+    journal = earlierRuns;
+    journal.rewind();
+  }
+
+  /** What to ask of another object before running again. If not null, the outcome means nothing. */
+  ObjectCall wantedCall() {
+    return journal == null ? null : journal.wanted();
   }
 
   /** Adds all that the turn has done to the object. */

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.flow.Limiter;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
+import io.tenure.host.calls.CallKeys;
+import io.tenure.host.calls.WaitingTurn;
 import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.lease.Tenancy;
@@ -86,7 +88,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         dropExpired();
         continue;
       }
-      FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
+      boolean needsCheck = request.isKeyed() && request.waitingTurn == null;
+      FoundKey seen = needsCheck ? checkKey(request) : FoundKey.getDefaultInstance();
       if (seen == null) {
         if (!live.keys.hasFreshLookup(request)) {
           // Those behind it have waited nearly as long, and should not ask one after another.
@@ -105,6 +108,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         join(request);
       } else if (request.call.getMethod().equals(Methods.DELETE)) {
         delete();
+      } else if (request.plan != null) {
+        runPlanned(request);
       } else if (request.alarm == null || chooseAlarm(request)) {
         live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
@@ -224,6 +229,29 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     commit(turn, DELETED);
   }
 
+  private void runPlanned(Request request) {
+    Turn turn = live.newTurn();
+    Reply.Builder reply;
+    try {
+      reply = request.plan.prepare(turn);
+    } catch (TurnState.NotLoaded _) {
+      busy = true;
+      load(turn);
+      return;
+    }
+    if (reply != null) {
+      Commit.Builder commit = live.nextCommit();
+      turn.addTo(commit);
+      finish(commit, reply, List.of());
+    } else if (live.quarantine
+        .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
+        .isPresent()) {
+      respond(Replies.error(Status.POSTPONED, "the object is quarantined"));
+    } else {
+      run(request);
+    }
+  }
+
   /** Returns whether there is an alarm to run the object's code for. */
   private boolean chooseAlarm(Request request) {
     Turn look = live.newTurn();
@@ -248,6 +276,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Turn turn = live.newTurn();
     if (request.alarm != null) {
       request.alarm.removeIn(turn);
+    }
+    if (request.plan != null) {
+      turn.allowOverfullOutbox();
+    }
+    if (request.waitingTurn != null) {
+      turn.replay(request.waitingTurn.journal);
     }
     Supplier<Outcome> code = live.code(request, turn);
     int expectedBytes = expectedBytes();
@@ -276,11 +310,55 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       load(turn);
       return;
     }
+    if (turn.wantedCall() != null
+        && turn.missing() == null
+        && !(outcome instanceof Outcome.Harmed)) {
+      live.discardInstance();
+      callOut(waiting.first(), turn);
+      return;
+    }
     busy = false;
     if (!turn.wasCalledOff()) {
       commit(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
     }
     activation.advance();
+  }
+
+  private void callOut(Request request, Turn turn) {
+    if (request.alarm != null && request.alarm.callKey().isEmpty()) {
+      // Every attempt at an alarm must use the same keys, so it saves one first and rings again.
+      Turn keying = live.newTurn();
+      request.alarm.keyIn(keying, CallKeys.fresh(tenancy.shared.context()));
+      busy = false;
+      finish(
+          live.nextCommit().addAllWrites(keying.writes()),
+          Reply.newBuilder().setStatus(Status.OK),
+          List.of());
+      activation.advance();
+      return;
+    }
+    if (request.waitingTurn == null) {
+      long leftNanos =
+          Math.min(request.leftNanos(tenancy.nanoTime()), WaitingTurn.LONGEST_WAIT.toNanos());
+      request.waitingTurn =
+          new WaitingTurn(
+              activation, request.call, turn.callJournal(), callKeyOf(request), leftNanos);
+    }
+    request.waitingTurn.callOut(
+        live.lastBatch(),
+        () -> {
+          busy = false;
+          activation.advance();
+        });
+  }
+
+  private String callKeyOf(Request request) {
+    if (request.plan != null) {
+      return request.plan.callKey();
+    } else if (request.alarm != null) {
+      return request.alarm.callKey();
+    }
+    return request.isKeyed() ? request.call.getKey() : CallKeys.fresh(tenancy.shared.context());
   }
 
   private void load(Turn turn) {
@@ -318,16 +396,26 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Request request = waiting.first();
     Reply.Builder reply = Replies.of(outcome);
     Commit.Builder commit = live.nextCommit();
-    if (outcome instanceof Outcome.Returned) {
-      turn.addTo(commit);
-    } else {
+    // A socket's call gets one chance, or a copy of it could apply after that socket's later calls.
+    boolean isFinal = !(outcome instanceof Outcome.Unavailable) || request.call.hasOrder();
+    Turn saved = turn;
+    if (!(outcome instanceof Outcome.Returned)) {
       live.discardInstance();
+      saved = live.newTurn();
       if (request.alarm != null) {
-        Turn retry = live.newTurn();
-        request.alarm.postponeIn(retry, tenancy.shared.context().random().nextDouble());
-        commit.addAllWrites(retry.writes());
+        request.alarm.postponeIn(saved, tenancy.shared.context().random().nextDouble());
       }
     }
+    if (isFinal && outcome instanceof Outcome.Unavailable) {
+      reply.setStatus(Status.OBJECT_FAILED);
+    }
+    if (isFinal && request.plan != null) {
+      request.plan.record(saved, outcome, reply);
+    }
+    if (!saved.posted().isEmpty()) {
+      activation.outbox().append(saved);
+    }
+    saved.addTo(commit);
     if (outcome instanceof Outcome.Harmed harm) {
       tenancy.shared.strikes().increment();
       live.quarantine =
@@ -335,7 +423,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       commit.setStrikes(live.quarantine.strikes());
       live.quarantine.logTermOf(request.call.getObject());
     }
-    if (request.isKeyed() && !(outcome instanceof Outcome.BadArguments)) {
+    if (request.isKeyed() && isFinal && !(outcome instanceof Outcome.BadArguments)) {
       commit.setKey(recordOf(request, reply));
     }
     finish(commit, reply, outcome instanceof Outcome.Returned ? turn.socketOutputs() : List.of());

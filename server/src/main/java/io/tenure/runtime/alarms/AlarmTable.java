@@ -31,6 +31,9 @@ public final class AlarmTable {
   /** Every change rewrites the whole table. */
   private static final int MAX_ALARMS = 1_000;
 
+  /** This bit of the count of failures says that a key follows the name. */
+  private static final int HAS_CALL_KEY = 1 << 31;
+
   private static final int MAX_NAME_CHARS = 255;
   private static final Instant EARLIEST = Instant.ofEpochMilli(1);
   private static final Instant LATEST = Instant.ofEpochMilli(Long.MAX_VALUE / 2);
@@ -41,8 +44,14 @@ public final class AlarmTable {
    * One alarm. Times are in milliseconds since 1970.
    *
    * @param nextMillis when to try next: the time that was set, or a later one after a failure
+   * @param callKey from which the keys of its turn's calls are derived; empty until it makes one
    */
-  public record Entry(long nextMillis, long setForMillis, int failures, String name) {
+  public record Entry(
+      long nextMillis, long setForMillis, int failures, String name, String callKey) {
+    public Entry withCallKey(String key) {
+      return new Entry(nextMillis, setForMillis, failures, name, key);
+    }
+
     /**
      * The same alarm after a failed attempt. Each wait is twice as long as the one before.
      *
@@ -54,7 +63,7 @@ public final class AlarmTable {
               Math.scalb((double) FIRST_BACKOFF.toMillis(), failures),
               (double) LONGEST_BACKOFF.toMillis());
       long waitMillis = (long) (backoffMillis * (1 + jitter / 4));
-      return new Entry(nowMillis + waitMillis, setForMillis, failures + 1, name);
+      return new Entry(nowMillis + waitMillis, setForMillis, failures + 1, name, callKey);
     }
 
     /** The arguments of the object's hook. */
@@ -79,7 +88,12 @@ public final class AlarmTable {
     var entries = new ArrayList<Entry>();
     try (var in = new DataInputStream((stored == null ? ByteString.EMPTY : stored).newInput())) {
       while (in.available() > 0) {
-        entries.add(new Entry(in.readLong(), in.readLong(), in.readInt(), in.readUTF()));
+        long nextMillis = in.readLong();
+        long setForMillis = in.readLong();
+        int flagged = in.readInt();
+        String name = in.readUTF();
+        String callKey = (flagged & HAS_CALL_KEY) == 0 ? "" : in.readUTF();
+        entries.add(new Entry(nextMillis, setForMillis, flagged & ~HAS_CALL_KEY, name, callKey));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -97,8 +111,11 @@ public final class AlarmTable {
       for (Entry entry : entries) {
         out.writeLong(entry.nextMillis);
         out.writeLong(entry.setForMillis);
-        out.writeInt(entry.failures);
+        out.writeInt(entry.failures | (entry.callKey.isEmpty() ? 0 : HAS_CALL_KEY));
         out.writeUTF(entry.name);
+        if (!entry.callKey.isEmpty()) {
+          out.writeUTF(entry.callKey);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -122,7 +139,7 @@ public final class AlarmTable {
     Instant bounded = time.isBefore(EARLIEST) ? EARLIEST : time.isAfter(LATEST) ? LATEST : time;
     // Rounded up, so that it never rings early.
     long millis = bounded.plusMillis(1).minusNanos(1).toEpochMilli();
-    return with(new Entry(millis, millis, 0, name));
+    return with(new Entry(millis, millis, 0, name, ""));
   }
 
   /** Replaces any alarm of the same name. Those set for the same time stay in the order set. */
@@ -134,6 +151,13 @@ public final class AlarmTable {
     more.add(entry);
     more.sort(comparingLong(Entry::nextMillis));
     return new AlarmTable(more);
+  }
+
+  /** The entry keeps its place ahead of any others that are set for the same time. */
+  public AlarmTable withFirstReplacedBy(Entry entry) {
+    var changed = new ArrayList<>(entries);
+    changed.set(0, entry);
+    return new AlarmTable(changed);
   }
 
   public AlarmTable without(String name) {

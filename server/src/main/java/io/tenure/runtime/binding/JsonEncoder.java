@@ -24,6 +24,13 @@ public final class JsonEncoder {
   public static final JsonEncoder MESSAGES =
       new JsonEncoder(Object.class, "a message", Limits.VALUE_BYTES);
 
+  public static final JsonEncoder ARGUMENTS =
+      new JsonEncoder(
+          Object.class, "the input of a message, call or effect", Limits.ARGUMENT_BYTES);
+
+  public static final JsonEncoder EFFECT_RESULTS =
+      new JsonEncoder(Object.class, "an effect's result", Limits.VALUE_BYTES);
+
   private final ObjectWriter writer;
   private final String what;
   private final int limitBytes;

@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
  * 04                          the object's alarms
  * 40 length name key          a map's entry
  * 80 length name width index  a log's entry
+ * f0 and above                the host's records of messages and effects
  * </pre>
  *
  * <p>What nearly every turn needs comes first, and arrives with the activation. Entries lie from 40

@@ -5,6 +5,10 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.runtime.outgoing.Outgoing;
 import java.util.List;
 import java.util.Map;
 
@@ -17,6 +21,8 @@ public final class GuardedState implements TurnState {
   private final TurnState state;
   private boolean writable;
   private long writtenBytes;
+  private int postedItems;
+  private long postedBytes;
   private Throwable fault;
 
   public GuardedState(TurnState state) {
@@ -33,6 +39,10 @@ public final class GuardedState implements TurnState {
 
   public boolean isWritable() {
     return writable;
+  }
+
+  public boolean hasWritten() {
+    return writtenBytes > 0;
   }
 
   /** Null if nothing went wrong. */
@@ -116,6 +126,42 @@ public final class GuardedState implements TurnState {
     try {
       state.send(output);
     } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public void post(Outgoing item) {
+    admitWrite(item.json().size());
+    postedBytes += item.json().size();
+    if (++postedItems > Limits.OUTBOX_ITEMS || postedBytes > Limits.OUTBOX_BYTES) {
+      throw remember(
+          new Violation(
+              "a turn may send and start %d messages and effects, of %d MiB in all"
+                  .formatted(Limits.OUTBOX_ITEMS, Limits.OUTBOX_BYTES >> 20)));
+    }
+    try {
+      state.post(item);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public CallJournal callJournal() {
+    return state.callJournal();
+  }
+
+  /** A run that is already void makes no calls, since it may have acted on state that it lacked. */
+  public CallAnswer answerTo(ObjectCall call) {
+    if (fault != null) {
+      throw new Violation("the turn has already failed");
+    }
+    try {
+      return state.callJournal().answerTo(call);
+    } catch (Error e) {
+      throw remember(e);
+    } catch (Violation e) {
       throw remember(e);
     }
   }

@@ -27,9 +27,16 @@ public final class Signatures {
   /** The methods that a host calls by itself, by the names that it calls them. */
   public static final Map<String, Method> HOOKS =
       Map.of(
-          ObjectType.PRESENCE_HOOK, hookNamed("onPresence"),
-          ObjectType.ALARM_HOOK, hookNamed("onAlarm"),
-          ObjectType.CONNECT_HOOK, hookNamed("onConnect"));
+          ObjectType.PRESENCE_HOOK,
+          hookNamed("onPresence"),
+          ObjectType.ALARM_HOOK,
+          hookNamed("onAlarm"),
+          ObjectType.CONNECT_HOOK,
+          hookNamed("onConnect"),
+          ObjectType.UNDELIVERED_HOOK,
+          hookNamed("onUndelivered"),
+          ObjectType.EFFECT_HOOK,
+          hookNamed("onEffect"));
 
   private Signatures() {}
 

@@ -18,6 +18,7 @@ import io.tenure.wire.Leader;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
@@ -96,7 +97,7 @@ public final class MessageRules {
     allow(WakeUpResult.class, HOST);
 
     // Between edges and hosts.
-    allow(Call.class, EDGE);
+    allowIf(Call.class, MessageRules::mayCall);
     allow(Pace.class, EDGE);
     allow(PresenceReport.class, EDGE);
     allow(Reply.class, HOST);
@@ -115,7 +116,7 @@ public final class MessageRules {
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));
     allow(Question.KindCase.CONFIRM_HOME, EDGE.or(HOST));
-    allow(Question.KindCase.CREATE_HOME, EDGE);
+    allow(Question.KindCase.CREATE_HOME, EDGE.or(HOST));
 
     // Questions to a shard.
     allow(Question.KindCase.OPEN_TENANCY, HOST);
@@ -141,6 +142,22 @@ public final class MessageRules {
 
   static boolean hasRuleFor(Question.KindCase kind) {
     return QUESTIONS.containsKey(kind);
+  }
+
+  /**
+   * An edge speaks for clients, and a host for objects. Neither can pass for the other, so object
+   * code may trust both {@code caller()} and {@code callingObject()}.
+   */
+  private static boolean mayCall(NodeIdentity sender, Call call) {
+    if (!call.hasOrigin()) {
+      return EDGE.test(sender);
+    }
+    String method = call.getMethod();
+    return HOST.test(sender)
+        && (method.equals(Methods.WAITS_FOR) || !(method.isEmpty() || method.contains("(")))
+        && !call.hasCaller()
+        && call.getSocket() == 0
+        && call.getStreamCase() == Call.StreamCase.STREAM_NOT_SET;
   }
 
   private static boolean mayAsk(NodeIdentity sender, Question question) {

@@ -2,10 +2,13 @@ package io.tenure.store.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
+import io.tenure.wire.LeaseOrBuilder;
+import io.tenure.wire.OutboxHead;
 import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,7 +16,8 @@ import java.util.function.BiPredicate;
 
 /**
  * A shard's objects in the order of their next alarms. It has one row for each object that has any,
- * and follows from the objects' state, in the same log entries.
+ * and follows from the objects' state, in the same log entries. An outbox that is not empty counts
+ * as an alarm, so that a new owner takes it up.
  *
  * <p>It also keeps a lower bound on its first row, in memory. A search starts there, and so is
  * needless while nothing is due, and does not wade through rows that were deleted.
@@ -32,33 +36,40 @@ final class AlarmIndex {
 
   /** Follows the writes of one commit, and notes on the lease where the object's row is. */
   void update(String object, Commit commit, Lease.Builder lease) {
+    long beforeMillis = wakeMillis(lease);
     if (commit.getDeletesObject()) {
-      move(object, 0, lease);
+      lease.clearAlarmMillis();
     }
     for (int i = 0; i < commit.getWritesCount(); i++) {
       Entry write = commit.getWrites(i);
       if (write.getKey().equals(StateKeys.ALARMS)) {
-        move(
-            object,
-            write.hasValue() ? write.getValue().asReadOnlyByteBuffer().getLong() : 0,
-            lease);
+        lease.setAlarmMillis(
+            write.hasValue() ? write.getValue().asReadOnlyByteBuffer().getLong() : 0);
+      } else if (write.getKey().equals(StateKeys.OUTBOX_HEAD)) {
+        lease.setOutboxMillis(Records.parse(OutboxHead.parser(), write.getValue()).getWakeMillis());
       }
     }
+    move(object, beforeMillis, wakeMillis(lease));
   }
 
-  /** A time of 0 removes the object's row. */
-  private void move(String object, long millis, Lease.Builder lease) {
-    if (millis == lease.getAlarmMillis()) {
+  /** The time of the object's row, or 0 if it has none. */
+  static long wakeMillis(LeaseOrBuilder lease) {
+    long alarm = lease.getAlarmMillis();
+    long outbox = lease.getOutboxMillis();
+    return alarm == 0 || outbox == 0 ? Math.max(alarm, outbox) : Math.min(alarm, outbox);
+  }
+
+  private void move(String object, long fromMillis, long toMillis) {
+    if (fromMillis == toMillis) {
       return;
     }
-    if (lease.getAlarmMillis() != 0) {
-      table.putIn(Rows.alarms(), position(lease.getAlarmMillis(), object), null);
+    if (fromMillis != 0) {
+      table.putIn(Rows.alarms(), position(fromMillis, object), null);
     }
-    if (millis != 0) {
-      table.putIn(Rows.alarms(), position(millis, object), NO_VALUE);
-      lowerBoundTo(position(millis, object));
+    if (toMillis != 0) {
+      table.putIn(Rows.alarms(), position(toMillis, object), NO_VALUE);
+      lowerBoundTo(position(toMillis, object));
     }
-    lease.setAlarmMillis(millis);
   }
 
   boolean mayHaveDue(long nowMillis) {

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Commit;
-import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Names;
+import io.tenure.wire.StateKeys;
 import java.util.Arrays;
 
 /**
@@ -28,7 +28,8 @@ record NameIndex(Table table) {
       return;
     }
     boolean exists =
-        commit.getWritesList().stream().anyMatch(Entry::hasValue)
+        commit.getWritesList().stream()
+                .anyMatch(it -> it.hasValue() && !StateKeys.isLasting(it.getKey()))
             || (commit.getEventsCount() > 0 && !commit.getDeletesObject());
     if (exists != lease.getIsListed()) {
       table.putIn(Rows.names(), object.getBytes(UTF_8), exists ? NO_VALUE : null);

@@ -29,6 +29,7 @@ record StateRows(Table table) {
     for (Entry write : writes) {
       if (!isEager(write.getKey())) {
         lease.setHasLazyRows(true);
+        lease.setHasLastingRows(lease.getHasLastingRows() || StateKeys.isLasting(write.getKey()));
         put(object, write);
       } else if (lease.getHasEagerRows()) {
         put(object, write);
@@ -58,10 +59,10 @@ record StateRows(Table table) {
     lease.setSmallState(Page.newBuilder().addAllEntries(kept).build().toByteString());
   }
 
-  /** Afterwards small state lies in the lease again. */
+  /** Leaves only the lasting keys. Afterwards small state lies in the lease again. */
   void clearAll(String object, Lease.Builder lease) {
-    clear(object, ByteString.EMPTY, StateKeys.END, lease);
-    lease.clearHasEagerRows().clearHasLazyRows();
+    clear(object, ByteString.EMPTY, StateKeys.LASTING, lease);
+    lease.clearHasEagerRows().setHasLazyRows(lease.getHasLastingRows());
   }
 
   /** What the lease itself says of the start of the state. */

@@ -1,4 +1,4 @@
-package io.tenure.junit;
+package io.tenure.api.spi;
 
 import java.io.Serializable;
 import java.lang.invoke.SerializedLambda;
@@ -52,7 +52,8 @@ public final class MethodReferences {
 
   private MethodReferences() {}
 
-  static Method resolve(Serializable reference, Class<?> type) {
+  /** The public method of this type that the reference names. */
+  public static Method resolve(Serializable reference, Class<?> type) {
     SerializedLambda lambda;
     try {
       Method describe = reference.getClass().getDeclaredMethod("writeReplace");

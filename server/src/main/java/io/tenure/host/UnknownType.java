@@ -1,4 +1,4 @@
-package io.tenure.host.alarms;
+package io.tenure.host;
 
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
@@ -8,9 +8,10 @@ import java.util.Set;
 
 /**
  * Stands in for a type that this host's jars lack. Such an object's alarms fail and are postponed
- * like any others, so that they neither get lost nor hold up the rest of their shard's.
+ * like any others, so that they neither get lost nor hold up the rest of their shard's. Its other
+ * hooks fail and are retried in the same way.
  */
-final class UnknownType implements ObjectType {
+public final class UnknownType implements ObjectType {
   @Override
   public Set<String> methods() {
     return Set.of();
@@ -24,6 +25,16 @@ final class UnknownType implements ObjectType {
   @Override
   public boolean hasPresenceHook() {
     return false;
+  }
+
+  @Override
+  public boolean hasUndeliveredHook() {
+    return true;
+  }
+
+  @Override
+  public boolean hasEffectHook() {
+    return true;
   }
 
   @Override

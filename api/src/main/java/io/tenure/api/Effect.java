@@ -1,0 +1,42 @@
+package io.tenure.api;
+
+/**
+ * Work in the outside world, such as a payment. Write it as a record, whose members are its input,
+ * and pass it to {@link DurableObject#startEffect}.
+ *
+ * <p>It runs on a thread of its own, once the turn that started it has been saved, and may block
+ * for up to 30 minutes. It cannot touch the object's state. <b>It may run more than once</b>: again
+ * after a failover, and up to five times if it throws. So give {@link Context#key} to the service
+ * that it calls. Exactly one outcome reaches {@link DurableObject#onEffect}.
+ */
+public interface Effect {
+  /**
+   * Does the work. The thread is interrupted if the object goes to another host.
+   *
+   * @return any value that can be written as JSON, or null
+   * @throws Rejected to fail at once, without another attempt
+   */
+  Object run(Context context) throws Exception;
+
+  /** What one run of an effect may use. */
+  interface Context {
+    /** A UUID that is the same in every run of this effect. Use it as an idempotency key. */
+    String key();
+
+    /**
+     * The epoch of the object's present owner. A later owner has a higher one, so a service that
+     * remembers the highest for each object can refuse an owner that has been replaced.
+     */
+    long epoch();
+
+    /** As {@link DurableObject#config(String)}. */
+    String config(String name);
+
+    /**
+     * Tells the object's subscribers of progress, by an ordinary event. Events keep their order,
+     * and come before those of {@link DurableObject#onEffect}. This waits if many are still
+     * unsaved.
+     */
+    void emit(Object data) throws InterruptedException;
+  }
+}

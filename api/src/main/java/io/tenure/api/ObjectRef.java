@@ -1,0 +1,133 @@
+package io.tenure.api;
+
+import io.tenure.api.spi.MethodReferences;
+import io.tenure.api.spi.ObjectContext;
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Another object, as seen from within a turn. See {@link DurableObject#object(Class, String)}.
+ *
+ * <p><b>{@code send}</b> leaves a message, and does not wait. The message is saved with the turn,
+ * and is applied exactly once, after this object's earlier messages to the same receiver. If the
+ * receiver refuses it, {@link DurableObject#onUndelivered} hears of that.
+ *
+ * <p><b>{@code call}</b> waits for the answer, and this object runs nothing else meanwhile. It
+ * throws the callee's {@link Rejected}, or a {@link CallFailed}. What the callee did stays done
+ * even if this turn is then rolled back, so use {@code send} when two objects must change together.
+ * Once a turn has written, it may call only {@link ReadOnly} methods.
+ */
+@SuppressWarnings({"FunctionalInterfaceClash", "TypeParameterUnusedInFormals"})
+public final class ObjectRef<T extends DurableObject> {
+  private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ObjectContext context;
+  private final Class<T> javaType;
+  private final String type;
+  private final String name;
+  private final Duration timeout;
+
+  ObjectRef(ObjectContext context, Class<T> javaType, String type, String name) {
+    this(context, javaType, type, name, USUAL_TIMEOUT);
+  }
+
+  private ObjectRef(
+      ObjectContext context, Class<T> javaType, String type, String name, Duration timeout) {
+    this.context = context;
+    this.javaType = javaType;
+    this.type = Objects.requireNonNull(type, "type");
+    this.name = Objects.requireNonNull(name, "name");
+    this.timeout = Objects.requireNonNull(timeout, "timeout");
+  }
+
+  /** The type as clients name it, such as {@code todo-list}. */
+  public String type() {
+    return type;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** The same object, for calls that wait so long instead of 5 s. */
+  public ObjectRef<T> within(Duration newTimeout) {
+    return new ObjectRef<>(context, javaType, type, name, newTimeout);
+  }
+
+  /** Sends a message by the method's name. It suits any number of arguments. */
+  public void send(String method, Map<String, ?> arguments) {
+    context.send(this, new ObjectContext.Invocation(method, arguments, Json.class));
+  }
+
+  /** Sends a message to the method that a reference names, as in {@code send(Cart::empty)}. */
+  public void send(MethodReferences.Void0<T> method) {
+    context.send(this, request(method));
+  }
+
+  public <A> void send(MethodReferences.Void1<T, A> method, A a) {
+    context.send(this, request(method, a));
+  }
+
+  public <A, B> void send(MethodReferences.Void2<T, A, B> method, A a, B b) {
+    context.send(this, request(method, a, b));
+  }
+
+  public <A, B, C> void send(MethodReferences.Void3<T, A, B, C> method, A a, B b, C c) {
+    context.send(this, request(method, a, b, c));
+  }
+
+  /** Calls a method by its name. It suits any number of arguments. */
+  public Json call(String method, Map<String, ?> arguments) {
+    return context.call(this, new ObjectContext.Invocation(method, arguments, Json.class), timeout);
+  }
+
+  /** Calls the method that a reference names, as in {@code call(Counter::get)}. */
+  public <R> R call(MethodReferences.Returning0<T, R> method) {
+    return invoke(method);
+  }
+
+  public void call(MethodReferences.Void0<T> method) {
+    invoke(method);
+  }
+
+  public <A, R> R call(MethodReferences.Returning1<T, A, R> method, A a) {
+    return invoke(method, a);
+  }
+
+  public <A> void call(MethodReferences.Void1<T, A> method, A a) {
+    invoke(method, a);
+  }
+
+  public <A, B, R> R call(MethodReferences.Returning2<T, A, B, R> method, A a, B b) {
+    return invoke(method, a, b);
+  }
+
+  public <A, B> void call(MethodReferences.Void2<T, A, B> method, A a, B b) {
+    invoke(method, a, b);
+  }
+
+  public <A, B, C, R> R call(MethodReferences.Returning3<T, A, B, C, R> method, A a, B b, C c) {
+    return invoke(method, a, b, c);
+  }
+
+  public <A, B, C> void call(MethodReferences.Void3<T, A, B, C> method, A a, B b, C c) {
+    invoke(method, a, b, c);
+  }
+
+  /** Such as {@code todo-list/groceries}. */
+  @Override
+  public String toString() {
+    return type + "/" + name;
+  }
+
+  private <R> R invoke(Serializable method, Object... values) {
+    return context.call(this, request(method, values), timeout);
+  }
+
+  private ObjectContext.Invocation request(Serializable method, Object... values) {
+    return context.invocationOf(javaType, method, Arrays.asList(values));
+  }
+}

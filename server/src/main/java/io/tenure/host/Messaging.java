@@ -1,0 +1,59 @@
+package io.tenure.host;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.cluster.Context;
+import io.tenure.host.outbox.ShardClocks;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.outgoing.EffectThreads;
+import io.tenure.wire.CallRouter;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** What all objects on one of a host's loops share for their messages, calls and effects. */
+public final class Messaging {
+  public final CallRouter router;
+  public final EffectThreads effectThreads;
+  public final ShardClocks shardClocks;
+  public final Counter delivered;
+  public final Counter undelivered;
+  public final Counter duplicates;
+  public final Counter gaps;
+  public final Counter calls;
+  public final Counter cycles;
+  public final Counter effectRuns;
+
+  /** The effects whose threads have not ended. */
+  public int runningEffects;
+
+  /** The messages and effects that this loop's objects have yet to finish. */
+  public int pendingItems;
+
+  private final Function<String, Optional<ObjectType>> types;
+
+  Messaging(
+      Context context,
+      Function<String, Optional<ObjectType>> types,
+      CallRouter router,
+      EffectThreads effectThreads) {
+    this.types = types;
+    this.router = router;
+    this.effectThreads = effectThreads;
+    this.shardClocks = new ShardClocks(context.loop());
+    MeterRegistry meters = context.meters();
+    delivered = meters.counter("tenure.host.messages.delivered");
+    undelivered = meters.counter("tenure.host.messages.undelivered");
+    duplicates = meters.counter("tenure.host.messages.duplicates");
+    gaps = meters.counter("tenure.host.message.gaps");
+    calls = meters.counter("tenure.host.object.calls");
+    cycles = meters.counter("tenure.host.object.call.cycles");
+    effectRuns = meters.counter("tenure.host.effect.runs");
+    Gauge.builder("tenure.host.effects.running", () -> runningEffects).register(meters);
+    Gauge.builder("tenure.host.outbox.items", () -> pendingItems).register(meters);
+  }
+
+  public ObjectType typeNamed(String name) {
+    return types.apply(name).orElseGet(UnknownType::new);
+  }
+}

@@ -1,0 +1,50 @@
+package io.tenure.host.calls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.cluster.Context;
+import io.tenure.wire.Keys;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.UUID;
+
+/**
+ * The idempotency keys of a turn's calls. They follow from the key of whatever started the turn, so
+ * that every attempt at it, on any host, uses the same ones. All versions must agree on them.
+ */
+public final class CallKeys {
+  private CallKeys() {}
+
+  public static String fresh(Context context) {
+    return uuid7(
+        context.loop().wallMillis(), context.random().nextLong(), context.random().nextLong());
+  }
+
+  /**
+   * Calls are counted for each callee and method, and not all together. So a later attempt that
+   * finds other state, and leaves out some call, does not give new keys to the rest.
+   */
+  static String derive(String turnKey, String caller, String method, long occurrence) {
+    byte[] hash = sha256(String.join("\0", method, Long.toString(occurrence), turnKey, caller));
+    long millis = Keys.timeOf(turnKey);
+    ByteBuffer bits = ByteBuffer.wrap(hash);
+    return millis == Keys.NO_TIME
+        ? HexFormat.of().formatHex(hash, 0, 16)
+        : uuid7(millis, bits.getLong(), bits.getLong());
+  }
+
+  private static String uuid7(long millis, long someBits, long moreBits) {
+    return new UUID(millis << 16 | 0x7000 | (someBits & 0xfff), Long.MIN_VALUE | moreBits >>> 2)
+        .toString();
+  }
+
+  private static byte[] sha256(String text) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JVM has SHA-256", e);
+    }
+  }
+}

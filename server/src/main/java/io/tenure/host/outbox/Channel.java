@@ -1,0 +1,210 @@
+package io.tenure.host.outbox;
+
+import io.tenure.host.Replies;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.Invocations;
+import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.wire.Call;
+import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.Envelope;
+import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.OutboxItem;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sender's side of its messages to one receiver, which wait for no other receiver's.
+ *
+ * <p>This is go-back-N, in rounds. A round sends the oldest messages together, and waits for all
+ * their answers. Those that were applied, up to the first that was not, are confirmed. The next
+ * round starts from there. Confirmed messages leave the stored outbox a little later, and if a
+ * failover comes first, they are merely sent again.
+ */
+final class Channel {
+  private static final Logger log = LoggerFactory.getLogger(Channel.class);
+  private static final int SMALLEST_ROUND = 16;
+  private static final int LARGEST_ROUND = 256;
+  private static final int ROUND_BYTES = 1 << 20;
+  private static final int ATTEMPT_MILLIS = 9_000;
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
+
+  final String receiver;
+
+  private final OutboxDispatcher outbox;
+  private final Backoff backoff;
+  private final ArrayDeque<OutboxItem> unconfirmed = new ArrayDeque<>(1);
+  private final List<OutboxItem> confirmed = new ArrayList<>(1);
+
+  /** Just before the oldest unconfirmed message. */
+  private ChannelPosition position;
+
+  private int roundSize = SMALLEST_ROUND;
+
+  /** It is in a round, waits for one, or deals with a failure. */
+  private boolean isActive;
+
+  Channel(OutboxDispatcher outbox, String receiver, ChannelPosition position) {
+    this.outbox = outbox;
+    this.receiver = receiver;
+    this.position = position;
+    this.backoff = new Backoff(outbox.context, FIRST_PAUSE, LONGEST_PAUSE);
+  }
+
+  void add(OutboxItem message) {
+    unconfirmed.add(message);
+  }
+
+  boolean isEmpty() {
+    return unconfirmed.isEmpty() && confirmed.isEmpty();
+  }
+
+  /** Takes the confirmed messages out of the stored outbox. */
+  void removeConfirmed(OutboxRows rows) {
+    rows.remove(confirmed);
+    rows.putSentTo(receiver, position);
+    confirmed.forEach(outbox::forget);
+    confirmed.clear();
+  }
+
+  /** Asks for a round, if there is a durable message to send. */
+  void resume() {
+    if (!isActive && !unconfirmed.isEmpty() && outbox.isDurable(unconfirmed.getFirst())) {
+      isActive = true;
+      outbox.requestRound(this);
+    }
+  }
+
+  void startRound() {
+    List<Call> calls = new ArrayList<>();
+    ChannelPosition before = position;
+    int bytes = 0;
+    for (OutboxItem message : unconfirmed) {
+      if (calls.size() == roundSize || bytes >= ROUND_BYTES || !outbox.isDurable(message)) {
+        break;
+      }
+      calls.add(callFor(message, before, /* isOldest= */ calls.isEmpty()));
+      before = after(before, message);
+      bytes += message.getJson().size();
+    }
+    var replies = new Reply[calls.size()];
+    int[] missing = {replies.length};
+    for (int i = 0; i < replies.length; i++) {
+      int index = i;
+      outbox.messaging.router.route(
+          calls.get(i),
+          outbox::maySend,
+          reply -> {
+            replies[index] = reply;
+            if (--missing[0] == 0 && !outbox.isClosed()) {
+              endRound(List.of(replies));
+              outbox.roundEnded();
+            }
+          });
+    }
+  }
+
+  private Call callFor(OutboxItem message, ChannelPosition before, boolean isOldest) {
+    Envelope.Builder envelope =
+        Envelope.newBuilder()
+            .setId(message.getId())
+            .setPrevious(before.getLast())
+            .setCountBefore(before.getCount())
+            .setIsOldest(isOldest);
+    return Call.newBuilder()
+        .setObject(receiver)
+        .setMethod(message.getMethod())
+        .setArguments(message.getJson())
+        .setTimeLeftMillis(ATTEMPT_MILLIS)
+        .setOrigin(ObjectOrigin.newBuilder().setObject(outbox.object()).setEnvelope(envelope))
+        .build();
+  }
+
+  private void endRound(List<Reply> replies) {
+    int count = 0;
+    while (count < replies.size() && confirm(replies.get(count))) {
+      count++;
+    }
+    roundSize = Math.clamp(2L * count, SMALLEST_ROUND, LARGEST_ROUND);
+    if (count > 0) {
+      backoff.reset();
+      outbox.confirmed(this);
+    }
+    if (count < replies.size() && isFailure(replies.get(count))) {
+      CallAnswer failure = Replies.answerIn(replies.get(count));
+      // The stored position must not pass a message that is still stored.
+      outbox.afterBookkeeping(() -> handBack(unconfirmed.getFirst(), failure));
+    } else if (count > 0) {
+      carryOn();
+    } else {
+      backoff.pauseBefore(this::carryOn);
+    }
+  }
+
+  /** Returns whether the reply lets the oldest message go. */
+  private boolean confirm(Reply reply) {
+    if (reply.getStatus() == Status.OUTCOME_FORGOTTEN) {
+      outbox.messaging.gaps.increment();
+      log.error(
+          "Message {} from {} to {} has had its turn, but the receiver no longer knows whether it"
+              + " refused it. Their states are of different moments, as after a restore",
+          position.getCount() + 1,
+          OutboxDispatcher.printable(outbox.object()),
+          OutboxDispatcher.printable(receiver));
+    } else if (reply.getStatus() == Status.OK) {
+      outbox.messaging.delivered.increment();
+    } else {
+      return false;
+    }
+    confirmed.add(unconfirmed.removeFirst());
+    position = after(position, confirmed.getLast());
+    return true;
+  }
+
+  /** The receiver has recorded these, so no copy of the message can succeed. */
+  private static boolean isFailure(Reply reply) {
+    return switch (reply.getStatus()) {
+      case REJECTED, OBJECT_FAILED, BAD_REQUEST, UNKNOWN_TYPE, UNKNOWN_METHOD -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * The next round waits until this is durable, because it lets the receiver forget the failure.
+   */
+  private void handBack(OutboxItem message, CallAnswer failure) {
+    var sent = new Outgoing.Message(receiver, message.getMethod(), message.getJson());
+    ChannelPosition next = after(position, message);
+    new Completion(outbox, message, failure, rows -> rows.putSentTo(receiver, next))
+        .run(
+            ObjectType.UNDELIVERED_HOOK,
+            Invocations.undelivered(sent, failure),
+            () -> {
+              outbox.messaging.undelivered.increment();
+              position = next;
+              outbox.forget(unconfirmed.removeFirst());
+              outbox.dropIfEmpty(this);
+              backoff.reset();
+              carryOn();
+            });
+  }
+
+  private void carryOn() {
+    isActive = false;
+    resume();
+  }
+
+  private static ChannelPosition after(ChannelPosition before, OutboxItem message) {
+    return ChannelPosition.newBuilder()
+        .setLast(message.getId())
+        .setCount(before.getCount() + 1)
+        .build();
+  }
+}

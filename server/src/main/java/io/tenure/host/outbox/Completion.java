@@ -1,0 +1,107 @@
+package io.tenure.host.outbox;
+
+import io.tenure.host.TurnPlan;
+import io.tenure.host.object.Turn;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.wire.OutboxItem;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The turn that tells an object how an effect ended, or that a message was not applied. The same
+ * turn takes the item out of the outbox, so the hook takes effect exactly once. It is tried until
+ * it succeeds.
+ */
+final class Completion implements TurnPlan {
+  private static final Logger log = LoggerFactory.getLogger(Completion.class);
+
+  private final OutboxDispatcher outbox;
+  private final OutboxItem item;
+  private final CallAnswer answer;
+  private final Consumer<OutboxRows> otherWrites;
+  private final Backoff backoff;
+
+  Completion(
+      OutboxDispatcher outbox,
+      OutboxItem item,
+      CallAnswer answer,
+      Consumer<OutboxRows> otherWrites) {
+    this.outbox = outbox;
+    this.item = item;
+    this.answer = answer;
+    this.otherWrites = otherWrites;
+    this.backoff = new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
+  }
+
+  /** Calls {@code then} once the turn is durable, unless the activation has ended. */
+  void run(String hook, Arguments arguments, Runnable then) {
+    outbox.enqueue(
+        hook,
+        arguments.json(),
+        this,
+        reply -> {
+          if (reply.getStatus() == Status.OK) {
+            then.run();
+          } else {
+            backoff.pauseBefore(() -> run(hook, arguments, then));
+          }
+        });
+  }
+
+  @Override
+  public Reply.Builder prepare(Turn turn) {
+    // This loads the head, which the removal will need.
+    var _ = new OutboxRows(turn).head();
+    ObjectType type = outbox.type();
+    if (isEffect() ? type.hasEffectHook() : type.hasUndeliveredHook()) {
+      return null;
+    }
+    logIfFailure();
+    remove(turn);
+    return Reply.newBuilder().setStatus(Status.OK);
+  }
+
+  @Override
+  public void record(Turn turn, Outcome outcome, Reply.Builder reply) {
+    if (outcome instanceof Outcome.Returned) {
+      remove(turn);
+    }
+  }
+
+  @Override
+  public String callKey() {
+    return "completion %s %s".formatted(item.getId().getEpoch(), item.getId().getNumber());
+  }
+
+  private boolean isEffect() {
+    return item.getReceiver().isEmpty();
+  }
+
+  private void remove(Turn turn) {
+    var rows = new OutboxRows(turn);
+    rows.remove(List.of(item));
+    otherWrites.accept(rows);
+  }
+
+  private void logIfFailure() {
+    if (answer.failure() != null) {
+      String what =
+          isEffect()
+              ? "its effect " + item.getEffectClass()
+              : "its message " + item.getMethod() + " to " + item.getReceiver();
+      log.warn(
+          "{}",
+          OutboxDispatcher.printable(
+              "%s has no hook to hear that %s failed: %s"
+                  .formatted(outbox.object(), what, answer.failure().detail())));
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.tenure.host.outbox;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Effects;
+import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.wire.OutboxItem;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Runs one object's effects, oldest first and several at a time. Nothing about a run is stored: an
+ * effect stays in the outbox until its {@link Completion}, so the next owner simply runs it again.
+ */
+final class EffectRunner {
+  private static final int MOST_PER_OBJECT = 64;
+  private static final int MOST_PER_LOOP = 10_000;
+  private static final Duration TIME_LIMIT = Duration.ofMinutes(30);
+
+  /**
+   * An owner that is without its lease for less, as during an election, has probably not been
+   * replaced. Its effects are not interrupted, but it starts none and saves nothing of theirs.
+   */
+  private static final Duration SUSPENSION_LIMIT = Duration.ofSeconds(5);
+
+  /** For events that are not durable yet. An effect waits in {@code emit} when it is used up. */
+  private static final int EVENT_BUDGET_BYTES = 1 << 20;
+
+  private static final int EVENT_OVERHEAD_BYTES = 256;
+
+  private final OutboxDispatcher outbox;
+  private final ArrayDeque<Pending> waiting = new ArrayDeque<>(0);
+  private final List<Run> running = new ArrayList<>(0);
+  private final Semaphore eventBudget = new Semaphore(EVENT_BUDGET_BYTES, /* fair= */ true);
+  private List<ByteString> events = new ArrayList<>(0);
+  private long leaseSeenNanos;
+
+  EffectRunner(OutboxDispatcher outbox) {
+    this.outbox = outbox;
+    this.leaseSeenNanos = outbox.context.nanoTime();
+  }
+
+  /** The effect's row must be durable. */
+  void add(OutboxItem item) {
+    waiting.add(new Pending(item));
+    startWaiting();
+  }
+
+  /** The events that effects have emitted since this was last asked. */
+  List<ByteString> takeEvents() {
+    List<ByteString> taken = events;
+    events = new ArrayList<>(0);
+    return taken;
+  }
+
+  void saved(List<ByteString> taken) {
+    eventBudget.release(taken.stream().mapToInt(EffectRunner::costOf).sum());
+  }
+
+  private static int costOf(ByteString event) {
+    return Math.min(event.size() + EVENT_OVERHEAD_BYTES, EVENT_BUDGET_BYTES);
+  }
+
+  void tick() {
+    long nowNanos = outbox.context.nanoTime();
+    leaseSeenNanos = outbox.maySend() ? nowNanos : leaseSeenNanos;
+    for (Run run : List.copyOf(running)) {
+      if (nowNanos - leaseSeenNanos > SUSPENSION_LIMIT.toNanos()) {
+        run.stop();
+        waiting.add(run.pending);
+      } else if (nowNanos - run.startedNanos > TIME_LIMIT.toNanos()) {
+        run.stop();
+        String detail = "the effect ran for more than " + TIME_LIMIT.toMinutes() + " minutes";
+        run.pending.report(new CallAnswer.Failed(CallAnswer.TIMEOUT, detail));
+      }
+    }
+    startWaiting();
+  }
+
+  void stopAll() {
+    List.copyOf(running).forEach(Run::stop);
+  }
+
+  private void startWaiting() {
+    while (!waiting.isEmpty()
+        && running.size() < MOST_PER_OBJECT
+        && outbox.messaging.runningEffects < MOST_PER_LOOP
+        && outbox.maySend()) {
+      new Run(waiting.remove()).start();
+    }
+  }
+
+  /** One effect, over all this owner's attempts at it. */
+  private final class Pending {
+    final OutboxItem item;
+    final Outgoing.Effect effect;
+    private final Backoff backoff =
+        new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
+    private int attempts;
+
+    Pending(OutboxItem item) {
+      this.item = item;
+      this.effect = new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), item.getJson());
+    }
+
+    void ended(Outcome outcome) {
+      CallAnswer answer = Effects.answerOf(outcome);
+      if (answer instanceof CallAnswer.Failed && ++attempts < EffectRun.MAX_ATTEMPTS) {
+        backoff.pauseBefore(
+            () -> {
+              waiting.add(this);
+              startWaiting();
+            });
+      } else {
+        report(answer);
+      }
+    }
+
+    /** Its events go first. */
+    void report(CallAnswer answer) {
+      outbox.afterBookkeeping(
+          () ->
+              new Completion(outbox, item, answer, _ -> {})
+                  .run(
+                      ObjectType.EFFECT_HOOK,
+                      Effects.report(effect, answer),
+                      () -> outbox.forget(item)));
+    }
+  }
+
+  /** One attempt, on a thread of its own. */
+  private final class Run {
+    final Pending pending;
+    final long startedNanos = outbox.context.nanoTime();
+    private volatile boolean isOver;
+    private Runnable interrupt;
+
+    Run(Pending pending) {
+      this.pending = pending;
+    }
+
+    void start() {
+      running.add(this);
+      outbox.messaging.runningEffects++;
+      outbox.messaging.effectRuns.increment();
+      ObjectType type = outbox.type();
+      var run = new EffectRun(outbox.object(), pending.effect, outbox.epoch(), this::emit);
+      interrupt =
+          outbox.messaging.effectThreads.start(
+              () -> {
+                // The process may have been frozen since the check on the loop.
+                Outcome outcome = !isOver && outbox.hasLease() ? type.runEffect(run) : null;
+                outbox.context.loop().execute(() -> ended(outcome));
+              });
+    }
+
+    void stop() {
+      isOver = true;
+      running.remove(this);
+      interrupt.run();
+    }
+
+    /** Runs on the effect's thread. */
+    private void emit(ByteString json) throws InterruptedException {
+      if (isOver) {
+        throw new InterruptedException("this run of the effect is over");
+      }
+      eventBudget.acquire(costOf(json));
+      outbox.context.loop().execute(() -> emitted(json));
+    }
+
+    private void emitted(ByteString json) {
+      if (isOver) {
+        eventBudget.release(costOf(json));
+      } else {
+        events.add(json);
+        outbox.requestBookkeeping();
+      }
+    }
+
+    /** The outcome is null if the code never started. */
+    private void ended(Outcome outcome) {
+      outbox.messaging.runningEffects--;
+      if (isOver) {
+        return;
+      }
+      isOver = true;
+      running.remove(this);
+      if (outcome == null) {
+        waiting.addFirst(pending);
+      } else {
+        pending.ended(outcome);
+      }
+      startWaiting();
+    }
+  }
+}

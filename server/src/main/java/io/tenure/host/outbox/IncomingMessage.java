@@ -1,0 +1,125 @@
+package io.tenure.host.outbox;
+
+import static java.util.Comparator.comparingLong;
+
+import io.tenure.host.Messaging;
+import io.tenure.host.Replies;
+import io.tenure.host.TurnPlan;
+import io.tenure.host.object.Turn;
+import io.tenure.runtime.Outcome;
+import io.tenure.wire.Call;
+import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.Envelope;
+import io.tenure.wire.MessageId;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.Comparator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The receiver's side of one message. For each sender the receiver keeps the id of the last message
+ * that has had its turn, and changes it in that same turn. That row never expires, so a copy is
+ * recognised however late it comes.
+ *
+ * <p>The row has room for one failure. So after a message has failed, the next is taken only once
+ * the sender says that it has dealt with that.
+ */
+public final class IncomingMessage implements TurnPlan {
+  private static final Logger log = LoggerFactory.getLogger(IncomingMessage.class);
+  private static final Comparator<MessageId> ORDER =
+      comparingLong(MessageId::getEpoch).thenComparingLong(MessageId::getNumber);
+
+  private final Messaging messaging;
+  private final String receiver;
+  private final String sender;
+  private final Envelope envelope;
+  private final Reply.Builder mistake;
+  private ChannelPosition position;
+
+  /**
+   * A message that names an unknown type or method comes with that mistake. It is recorded like any
+   * failure, or a host with another jar might yet apply a copy.
+   */
+  public IncomingMessage(Messaging messaging, Call call, Reply.Builder mistake) {
+    this.messaging = messaging;
+    this.receiver = call.getObject();
+    this.sender = call.getOrigin().getObject();
+    this.envelope = call.getOrigin().getEnvelope();
+    this.mistake = mistake;
+  }
+
+  @Override
+  public Reply.Builder prepare(Turn turn) {
+    position = new OutboxRows(turn).receivedFrom(sender);
+    if (ORDER.compare(envelope.getId(), position.getLast()) <= 0) {
+      messaging.duplicates.increment();
+      return earlierOutcome();
+    }
+    if (!envelope.getIsOldest() && (!followsLast() || hasLastFailed())) {
+      return Replies.error(Status.POSTPONED, "an earlier message has to be dealt with first");
+    }
+    if (mistake != null) {
+      advance(turn, mistake);
+    }
+    return mistake;
+  }
+
+  @Override
+  public void record(Turn turn, Outcome outcome, Reply.Builder reply) {
+    advance(turn, outcome instanceof Outcome.Returned ? reply.clearValue() : reply);
+  }
+
+  @Override
+  public String callKey() {
+    return "message %s %s %s"
+        .formatted(envelope.getId().getEpoch(), envelope.getId().getNumber(), sender);
+  }
+
+  private Reply.Builder earlierOutcome() {
+    if (envelope.getId().equals(position.getLast()) && hasLastFailed()) {
+      return Reply.newBuilder()
+          .setStatus(position.getFailure())
+          .setValue(position.getFailureDetail());
+    }
+    // Only a sender that was restored from a backup can still be waiting for one of these.
+    boolean isForgotten = ORDER.compare(envelope.getId(), position.getLastSettledFailure()) <= 0;
+    return Reply.newBuilder().setStatus(isForgotten ? Status.OUTCOME_FORGOTTEN : Status.OK);
+  }
+
+  private void advance(Turn turn, Reply.Builder reply) {
+    if (!followsLast()) {
+      reportGap();
+    }
+    ChannelPosition.Builder next =
+        ChannelPosition.newBuilder()
+            .setLast(envelope.getId())
+            .setCount(envelope.getCountBefore() + 1)
+            .setLastSettledFailure(
+                hasLastFailed() ? position.getLast() : position.getLastSettledFailure());
+    if (reply.getStatus() != Status.OK) {
+      next.setFailure(reply.getStatus()).setFailureDetail(reply.getValue());
+    }
+    new OutboxRows(turn).putReceivedFrom(sender, next.build());
+  }
+
+  private boolean followsLast() {
+    return envelope.getPrevious().equals(position.getLast());
+  }
+
+  private boolean hasLastFailed() {
+    return position.getFailure() != Status.STATUS_UNKNOWN;
+  }
+
+  /** Nothing could fill the gap, so to wait would only stop the two objects for good. */
+  private void reportGap() {
+    messaging.gaps.increment();
+    log.error(
+        "There is a gap in the messages from {} to {}: the sender has sent {}, and the receiver has"
+            + " had {}. Their states are of different moments, as after a restore. Delivery goes on",
+        OutboxDispatcher.printable(sender),
+        OutboxDispatcher.printable(receiver),
+        envelope.getCountBefore(),
+        position.getCount());
+  }
+}

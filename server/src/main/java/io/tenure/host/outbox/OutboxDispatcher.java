@@ -1,0 +1,338 @@
+package io.tenure.host.outbox;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
+import io.tenure.host.Messaging;
+import io.tenure.host.Request;
+import io.tenure.host.TurnPlan;
+import io.tenure.host.object.Activation;
+import io.tenure.host.object.Turn;
+import io.tenure.runtime.ObjectType;
+import io.tenure.wire.Call;
+import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.OutboxHead;
+import io.tenure.wire.OutboxItem;
+import io.tenure.wire.Priority;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Works off one object's outbox: a transactional outbox, in the usual sense. An activation has one
+ * only while its outbox is not empty.
+ *
+ * <p>It learns of items only by reading them in a turn of its own, and acts on them only when that
+ * turn's reply has passed the output gate. So nothing leaves before it is durable, and a new owner
+ * takes over by the same path as the old one started.
+ *
+ * <p>The head of the outbox holds a time at which the shard will wake the object, as for an alarm.
+ * A living owner keeps putting that time off, so it passes only if the owner has gone.
+ */
+public final class OutboxDispatcher {
+  private static final Duration TICK = Duration.ofMillis(500);
+
+  /** The wake-up is put off by a tenth of the time without progress, within these bounds. */
+  private static final long SOONEST_WAKE_MILLIS = 3_000;
+
+  private static final long LATEST_WAKE_MILLIS = 30_000;
+
+  /** Each new receiver may need a load, and the object's calls wait meanwhile. */
+  private static final int ITEMS_PER_TURN = 64;
+
+  private static final int MOST_ROUNDS = 256;
+  private static final int ITEM_OVERHEAD_BYTES = 400;
+
+  final Context context;
+  final Messaging messaging;
+
+  private final Activation activation;
+  private final String typeName;
+  private final EffectRunner effects;
+  private final Map<String, Channel> channels = new HashMap<>();
+  private final Set<Channel> withConfirmed = new LinkedHashSet<>();
+  private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
+  private final List<Runnable> awaitingBookkeeping = new ArrayList<>(0);
+  private int rounds;
+  private boolean isBookkeepingRequested;
+
+  /** The items up to these numbers have been read, and are known to be durable. */
+  private long readThrough;
+
+  private long durableThrough;
+  private int heldItems;
+  private int heldBytes;
+  private long wakeMillis;
+  private long progressNanos;
+
+  public OutboxDispatcher(Activation activation) {
+    this.activation = activation;
+    this.context = activation.tenancy.shared.context();
+    this.messaging = activation.tenancy.shared.messaging();
+    this.typeName = object().substring(0, object().indexOf('/'));
+    this.effects = new EffectRunner(this);
+    this.progressNanos = context.nanoTime();
+    requestBookkeeping();
+    context.loop().after(TICK.toNanos(), this::tick);
+  }
+
+  /** Adds the rows for what a turn has sent or started, just before that turn commits. */
+  public void append(Turn turn) {
+    wakeMillis = new OutboxRows(turn).append(turn.posted(), epoch(), nextWakeMillis());
+    requestBookkeeping();
+  }
+
+  /** Roughly how much memory it takes. */
+  public int bytes() {
+    return heldBytes;
+  }
+
+  /** The activation has ended. */
+  public void close() {
+    effects.stopAll();
+    messaging.pendingItems -= heldItems;
+  }
+
+  String object() {
+    return activation.object;
+  }
+
+  long epoch() {
+    return activation.epoch();
+  }
+
+  ObjectType type() {
+    return messaging.typeNamed(typeName);
+  }
+
+  boolean isClosed() {
+    return activation.isClosed();
+  }
+
+  /** Any thread may ask. */
+  boolean hasLease() {
+    return activation.tenancy.isValid();
+  }
+
+  boolean maySend() {
+    return !isClosed() && hasLease();
+  }
+
+  boolean isDurable(OutboxItem item) {
+    return item.getId().getNumber() <= durableThrough;
+  }
+
+  /** The item has left the stored outbox. */
+  void forget(OutboxItem item) {
+    count(item, -1);
+    progressNanos = context.nanoTime();
+  }
+
+  private void count(OutboxItem item, int change) {
+    heldItems += change;
+    heldBytes += change * (item.getSerializedSize() + ITEM_OVERHEAD_BYTES);
+    messaging.pendingItems += change;
+  }
+
+  void requestRound(Channel channel) {
+    awaitingRound.add(channel);
+    startRounds();
+  }
+
+  void roundEnded() {
+    rounds--;
+    startRounds();
+  }
+
+  private void startRounds() {
+    for (; rounds < MOST_ROUNDS && !awaitingRound.isEmpty() && !isClosed(); rounds++) {
+      awaitingRound.remove().startRound();
+    }
+  }
+
+  void confirmed(Channel channel) {
+    withConfirmed.add(channel);
+    requestBookkeeping();
+  }
+
+  void dropIfEmpty(Channel channel) {
+    if (channel.isEmpty()) {
+      channels.remove(channel.receiver);
+    }
+  }
+
+  /** Runs the task once all confirmations and events so far have had their turn. */
+  void afterBookkeeping(Runnable task) {
+    if (isBookkeepingRequested) {
+      awaitingBookkeeping.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  void requestBookkeeping() {
+    if (!isBookkeepingRequested) {
+      isBookkeepingRequested = true;
+      context.loop().execute(() -> new Bookkeeping().enqueue());
+    }
+  }
+
+  /** Queues a turn behind the object's calls. Nobody hears of it once the activation has ended. */
+  void enqueue(String method, ByteString arguments, TurnPlan plan, Consumer<Reply.Builder> then) {
+    if (isClosed()) {
+      return;
+    }
+    Call call =
+        Call.newBuilder()
+            .setObject(object())
+            .setMethod(method)
+            .setArguments(arguments)
+            .setPriority(Priority.RECOVERY)
+            .build();
+    Request.Replier replier =
+        (_, _, reply) ->
+            context
+                .loop()
+                .execute(
+                    () -> {
+                      if (!isClosed()) {
+                        then.accept(reply);
+                      }
+                    });
+    var request = new Request(null, call, typeName, type(), replier);
+    request.plan = plan;
+    activation.markUsed();
+    activation.enqueue(request);
+  }
+
+  private void tick() {
+    if (isClosed()) {
+      return;
+    }
+    if (heldItems == 0 && !isBookkeepingRequested) {
+      activation.outboxEmptied();
+      return;
+    }
+    if (isWakeNear()) {
+      requestBookkeeping();
+    }
+    effects.tick();
+    context.loop().after(TICK.toNanos(), this::tick);
+  }
+
+  private boolean isWakeNear() {
+    return wakeMillis - shardMillis() < SOONEST_WAKE_MILLIS / 2;
+  }
+
+  private long nextWakeMillis() {
+    long stalledMillis = NANOSECONDS.toMillis(context.nanoTime() - progressNanos);
+    return shardMillis() + Math.clamp(stalledMillis / 10, SOONEST_WAKE_MILLIS, LATEST_WAKE_MILLIS);
+  }
+
+  private long shardMillis() {
+    long keyClockMillis = activation.tenancy.keyClock().getNowMillis();
+    return messaging.shardClocks.nowMillis(activation.tenancy.shard(), keyClockMillis);
+  }
+
+  /** A client chose the names, so they must not be able to start a line of the log. */
+  static String printable(String text) {
+    return text.replaceAll("\\p{Cntrl}", "?");
+  }
+
+  /**
+   * A turn that runs none of the object's code. It reads new items, removes confirmed messages,
+   * emits the events of effects, and puts off the wake-up.
+   */
+  private final class Bookkeeping implements TurnPlan {
+    /** Null until the turn has run. */
+    private List<OutboxItem> read;
+
+    private List<ByteString> events;
+
+    void enqueue() {
+      OutboxDispatcher.this.enqueue("outbox()", ByteString.EMPTY, this, _ -> ended());
+    }
+
+    @Override
+    public Reply.Builder prepare(Turn turn) {
+      var rows = new OutboxRows(turn);
+      OutboxHead head = rows.head();
+      long after = Math.max(readThrough, head.getEmptyAtNumber());
+      List<OutboxItem> items = rows.items(after, head.getLastNumber(), ITEMS_PER_TURN);
+      Map<String, ChannelPosition> positions = new HashMap<>();
+      for (OutboxItem item : items) {
+        if (!item.getReceiver().isEmpty() && !channels.containsKey(item.getReceiver())) {
+          positions.computeIfAbsent(item.getReceiver(), rows::sentTo);
+        }
+      }
+      // Everything has been read, so the turn can no longer be cut short.
+      isBookkeepingRequested = false;
+      take(items, positions, head.getLastNumber());
+      write(turn, rows);
+      awaitingBookkeeping.forEach(context.loop()::execute);
+      awaitingBookkeeping.clear();
+      return Reply.newBuilder().setStatus(Status.OK);
+    }
+
+    private void take(List<OutboxItem> items, Map<String, ChannelPosition> positions, long last) {
+      read = items;
+      positions.forEach(
+          (receiver, position) ->
+              channels.put(receiver, new Channel(OutboxDispatcher.this, receiver, position)));
+      for (OutboxItem item : items) {
+        count(item, 1);
+        if (!item.getReceiver().isEmpty()) {
+          channels.get(item.getReceiver()).add(item);
+        }
+      }
+      readThrough = items.size() < ITEMS_PER_TURN ? last : items.getLast().getId().getNumber();
+      if (readThrough < last) {
+        requestBookkeeping();
+      }
+    }
+
+    private void write(Turn turn, OutboxRows rows) {
+      for (Channel channel : withConfirmed) {
+        channel.removeConfirmed(rows);
+        dropIfEmpty(channel);
+      }
+      withConfirmed.clear();
+      events = effects.takeEvents();
+      events.forEach(turn::emit);
+      OutboxHead head = rows.head();
+      wakeMillis = head.getWakeMillis();
+      if (head.getItems() > 0 && isWakeNear()) {
+        wakeMillis = nextWakeMillis();
+        rows.putHead(head.toBuilder().setWakeMillis(wakeMillis));
+      }
+    }
+
+    /** Either it was turned away, or it has run and all that it saw is durable. */
+    private void ended() {
+      if (read == null) {
+        context.loop().after(TICK.toNanos(), this::enqueue);
+        return;
+      }
+      effects.saved(events);
+      if (!read.isEmpty()) {
+        durableThrough = Math.max(durableThrough, read.getLast().getId().getNumber());
+      }
+      for (OutboxItem item : read) {
+        if (item.getReceiver().isEmpty()) {
+          effects.add(item);
+        } else if (channels.containsKey(item.getReceiver())) {
+          channels.get(item.getReceiver()).resume();
+        }
+      }
+    }
+  }
+}

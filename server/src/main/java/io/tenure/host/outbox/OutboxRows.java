@@ -1,0 +1,113 @@
+package io.tenure.host.outbox;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.MessageId;
+import io.tenure.wire.OutboxHead;
+import io.tenure.wire.OutboxItem;
+import io.tenure.wire.StateKeys;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Where messages and effects lie among an object's keys. This is a stored format.
+ *
+ * <pre>
+ * f0           OutboxHead
+ * f1 number    OutboxItem: a message or an effect that is not finished
+ * f2 receiver  ChannelPosition: the last message to it that has left the outbox
+ * f3 sender    ChannelPosition: the last message from it that has had its turn
+ * </pre>
+ *
+ * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.
+ */
+public record OutboxRows(TurnState state) {
+  private static final byte ITEM = (byte) 0xf1;
+  private static final byte SENT = (byte) 0xf2;
+  private static final byte RECEIVED = (byte) 0xf3;
+
+  public OutboxHead head() {
+    return parse(OutboxHead.parser(), state.get(StateKeys.OUTBOX_HEAD));
+  }
+
+  /** The time counts only if the outbox was empty. Returns the time that is stored. */
+  long append(List<Outgoing> items, long epoch, long wakeMillis) {
+    OutboxHead.Builder head = head().toBuilder();
+    if (head.getItems() == 0) {
+      head.setWakeMillis(wakeMillis);
+    }
+    for (Outgoing item : items) {
+      long number = head.getLastNumber() + 1;
+      OutboxItem.Builder row = OutboxItem.newBuilder().setJson(item.json());
+      row.setId(MessageId.newBuilder().setEpoch(epoch).setNumber(number));
+      switch (item) {
+        case Outgoing.Message it -> row.setReceiver(it.receiver()).setMethod(it.method());
+        case Outgoing.Effect it -> row.setEffectClass(it.className()).setEffectKey(it.key());
+      }
+      state.put(itemKey(number), row.build().toByteString());
+      head.setLastNumber(number).setItems(head.getItems() + 1);
+      head.setBytes(head.getBytes() + item.json().size());
+    }
+    putHead(head);
+    return head.getWakeMillis();
+  }
+
+  /** The first items whose numbers are in (after, upTo]. */
+  List<OutboxItem> items(long after, long upTo, int limit) {
+    return state
+        .range(itemKey(after + 1), itemKey(upTo + 1), limit, /* downwards= */ false)
+        .stream()
+        .map(row -> parse(OutboxItem.parser(), row.getValue()))
+        .toList();
+  }
+
+  void remove(List<OutboxItem> items) {
+    OutboxHead.Builder head = head().toBuilder();
+    for (OutboxItem item : items) {
+      state.delete(itemKey(item.getId().getNumber()));
+      head.setItems(head.getItems() - 1).setBytes(head.getBytes() - item.getJson().size());
+    }
+    putHead(
+        head.getItems() > 0 ? head : head.clearWakeMillis().setEmptyAtNumber(head.getLastNumber()));
+  }
+
+  void putHead(OutboxHead.Builder head) {
+    state.put(StateKeys.OUTBOX_HEAD, head.build().toByteString());
+  }
+
+  ChannelPosition sentTo(String receiver) {
+    return parse(ChannelPosition.parser(), state.get(key(SENT, receiver)));
+  }
+
+  void putSentTo(String receiver, ChannelPosition position) {
+    state.put(key(SENT, receiver), position.toByteString());
+  }
+
+  ChannelPosition receivedFrom(String sender) {
+    return parse(ChannelPosition.parser(), state.get(key(RECEIVED, sender)));
+  }
+
+  void putReceivedFrom(String sender, ChannelPosition position) {
+    state.put(key(RECEIVED, sender), position.toByteString());
+  }
+
+  private static ByteString itemKey(long number) {
+    return ByteString.copyFrom(ByteBuffer.allocate(9).put(ITEM).putLong(number).array());
+  }
+
+  private static ByteString key(byte kind, String object) {
+    return ByteString.copyFrom(new byte[] {kind}).concat(ByteString.copyFromUtf8(object));
+  }
+
+  private static <T> T parse(Parser<T> parser, ByteString row) {
+    try {
+      return parser.parseFrom(row == null ? ByteString.EMPTY : row);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a row of an outbox is damaged", e);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.tenure.runtime.outgoing;
+
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Violation;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Lets a turn wait for other objects without holding a thread. When the turn makes a call whose
+ * answer is not here yet, it is cut short. The host makes the call, adds the answer, and runs the
+ * turn again from the start. That run must make the same calls in the same order, so it is also
+ * given the same readings of the clock.
+ *
+ * <p>One run uses it at a time, and between runs only the host does.
+ */
+public final class CallJournal {
+  private static final int MAX_CALLS = 100;
+
+  /** Code that waits for the clock reads it without end. */
+  private static final int MAX_CLOCK_READINGS = 256;
+
+  private record Answered(ObjectCall call, CallAnswer answer) {}
+
+  private final List<Answered> answered = new ArrayList<>(0);
+  private final List<Instant> clockReadings = new ArrayList<>(0);
+  private int nextCall;
+  private int nextReading;
+  private long resultBytes;
+  private ObjectCall wanted;
+
+  /** To be called before each further run. */
+  public void rewind() {
+    nextCall = 0;
+    nextReading = 0;
+    wanted = null;
+  }
+
+  /** The call at which the last run was cut short, or null. */
+  public ObjectCall wanted() {
+    return wanted;
+  }
+
+  /** How many calls of the same method of the same object came before the wanted one. */
+  public long earlierCallsLikeWanted() {
+    return answered.stream()
+        .map(Answered::call)
+        .filter(it -> it.callee().equals(wanted.callee()) && it.method().equals(wanted.method()))
+        .count();
+  }
+
+  public void answer(CallAnswer answer) {
+    answered.add(new Answered(wanted, answer));
+    resultBytes += answer instanceof CallAnswer.Returned(var json) ? json.size() : 0;
+    rewind();
+  }
+
+  /** Throws {@link TurnState.NotLoaded} if the call has yet to be made. */
+  public CallAnswer answerTo(ObjectCall call) {
+    if (nextCall < answered.size()) {
+      Answered earlier = answered.get(nextCall++);
+      if (!earlier.call.isSameAs(call)) {
+        throw new Violation(
+            Limits.shorten(
+                "a turn runs again after each call, and must repeat its calls exactly, but its call"
+                    + " to %s changed. Is an argument random?".formatted(earlier.call)));
+      }
+      return earlier.answer;
+    }
+    if (answered.size() == MAX_CALLS || resultBytes > Limits.RESULT_BYTES) {
+      throw new Violation(
+          "a turn may make %d calls, with %d MiB of results"
+              .formatted(MAX_CALLS, Limits.RESULT_BYTES >> 20));
+    }
+    wanted = wanted != null ? wanted : call;
+    throw new TurnState.NotLoaded();
+  }
+
+  public Instant now(InstantSource clock) {
+    if (nextReading == MAX_CLOCK_READINGS) {
+      return clock.instant();
+    }
+    if (nextReading == clockReadings.size()) {
+      clockReadings.add(clock.instant());
+    }
+    return clockReadings.get(nextReading++);
+  }
+}

@@ -1,0 +1,14 @@
+package io.tenure.runtime.outgoing;
+
+import com.google.protobuf.ByteString;
+
+/** One attempt at an effect, with what its host provides. The object is "type/name". */
+public record EffectRun(String object, Outgoing.Effect effect, long epoch, Progress progress) {
+  /** How often an owner runs an effect that throws, before it reports the failure. */
+  public static final int MAX_ATTEMPTS = 5;
+
+  /** Takes an effect's events, on the effect's thread. */
+  public interface Progress {
+    void emit(ByteString json) throws InterruptedException;
+  }
+}

@@ -1,0 +1,153 @@
+package io.tenure.runtime.outgoing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.CallFailed;
+import io.tenure.api.Json;
+import io.tenure.api.ObjectRef;
+import io.tenure.api.Rejected;
+import io.tenure.api.spi.ExactNumberParser;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.MethodReferences;
+import io.tenure.api.spi.ObjectContext.Invocation;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Violation;
+import io.tenure.runtime.binding.JsonEncoder;
+import io.tenure.runtime.fields.GuardedState;
+import io.tenure.runtime.loading.Signatures;
+import java.io.Serializable;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+
+/** The messages and calls of one type's objects, between Java and JSON. Any thread may use it. */
+public final class Invocations {
+  private static final int MAX_NAME_BYTES = 256;
+
+  /** It leaves out the names of hooks, and of the calls that only an edge may make. */
+  private static final Pattern TYPE_OR_METHOD = Pattern.compile("[\\p{L}\\p{N}_$-]{1,256}");
+
+  private record Reference(Class<?> lambda, Class<?> type) {}
+
+  private record Target(Method method, List<String> parameters) {}
+
+  private final Map<Reference, Target> targets = new ConcurrentHashMap<>();
+
+  public Invocation of(Class<?> type, Serializable methodReference, List<?> values) {
+    Target target =
+        targets.computeIfAbsent(
+            new Reference(methodReference.getClass(), type), _ -> resolve(methodReference, type));
+    Map<String, Object> arguments = new LinkedHashMap<>();
+    for (int i = 0; i < values.size(); i++) {
+      arguments.put(target.parameters.get(i), values.get(i));
+    }
+    return new Invocation(target.method.getName(), arguments, target.method.getGenericReturnType());
+  }
+
+  private static Target resolve(Serializable methodReference, Class<?> type) {
+    try {
+      Method method = MethodReferences.resolve(methodReference, type);
+      return new Target(method, Signatures.parameterNames(method));
+    } catch (IllegalArgumentException e) {
+      throw new Violation(e.getMessage(), e);
+    }
+  }
+
+  public static Outgoing.Message message(ObjectRef<?> receiver, Invocation message) {
+    return new Outgoing.Message(nameOf(receiver), checked(message.method()), argumentsOf(message));
+  }
+
+  /** Returns the result, or throws what the object's code is to see. */
+  public static Object call(
+      GuardedState state, ObjectRef<?> callee, Invocation invocation, Duration timeout) {
+    // What this turn has written may yet be rolled back, so no other object may store news of it.
+    boolean mayWrite = state.isWritable() && !state.hasWritten();
+    var call =
+        new ObjectCall(
+            nameOf(callee),
+            checked(invocation.method()),
+            argumentsOf(invocation),
+            mayWrite,
+            timeout);
+    return switch (state.answerTo(call)) {
+      case CallAnswer.Returned(var json) -> decode(json, invocation.resultType(), call);
+      case CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data)) ->
+          throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
+      case CallAnswer.Failed(var code, _) when code.equals(CallAnswer.NOT_READ_ONLY) ->
+          throw new Violation(
+              Limits.shorten(
+                  "%s is not @ReadOnly, so %s may not call it. Call before writing, or send a message"
+                      .formatted(
+                          call,
+                          state.isWritable() ? "a turn that has written" : "a @ReadOnly method")));
+      case CallAnswer.Failed(var code, var detail) ->
+          throw new CallFailed(code, Limits.shorten("calling " + call + ": " + detail));
+    };
+  }
+
+  /** The arguments of the hook that hears of a message which was not applied. */
+  public static Arguments undelivered(Outgoing.Message message, CallAnswer answer) {
+    String[] receiver = message.receiver().split("/", 2);
+    String json =
+        "{\"message\":{\"type\":%s,\"name\":%s,\"method\":%s,\"arguments\":%s,\"failure\":%s}}"
+            .formatted(
+                Json.of(receiver[0]),
+                Json.of(receiver[1]),
+                Json.of(message.method()),
+                message.json().toStringUtf8(),
+                Json.of(answer.failure()));
+    return new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false);
+  }
+
+  /** Sorted, because a repeat of a call must have the same bytes whatever the map's order. */
+  private static ByteString argumentsOf(Invocation invocation) {
+    return JsonEncoder.ARGUMENTS.encode(new TreeMap<>(invocation.arguments()));
+  }
+
+  private static Object decode(ByteString json, Type type, ObjectCall call) {
+    if (type.equals(void.class)) {
+      return null;
+    }
+    try {
+      return read(json, type);
+    } catch (JacksonException e) {
+      throw new Violation(Limits.shorten("the result of " + call + " does not fit its type"), e);
+    }
+  }
+
+  static Object read(ByteString json, Type type) {
+    try (JsonParser in =
+        new ExactNumberParser(
+            JsonMapping.VALUES.createParser(json.toByteArray()), /* mayRoundFractions= */ true)) {
+      return JsonMapping.VALUES.readValue(in, JsonMapping.VALUES.constructType(type));
+    }
+  }
+
+  private static String nameOf(ObjectRef<?> object) {
+    byte[] name = object.name().getBytes(UTF_8);
+    if (name.length == 0
+        || name.length > MAX_NAME_BYTES
+        || !new String(name, UTF_8).equals(object.name())) {
+      throw new Violation("an object's name must be 1 to " + MAX_NAME_BYTES + " bytes of UTF-8");
+    }
+    return checked(object.type()) + "/" + object.name();
+  }
+
+  private static String checked(String typeOrMethod) {
+    if (!TYPE_OR_METHOD.matcher(typeOrMethod).matches()) {
+      throw new Violation("'" + Limits.shorten(typeOrMethod) + "' cannot name a type or a method");
+    }
+    return typeOrMethod;
+  }
+}

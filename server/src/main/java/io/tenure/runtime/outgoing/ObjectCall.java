@@ -1,0 +1,27 @@
+package io.tenure.runtime.outgoing;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+
+/**
+ * A call that a turn makes to another object.
+ *
+ * @param callee "type/name"
+ * @param mayWrite false if only a read-only method may answer it
+ */
+public record ObjectCall(
+    String callee, String method, ByteString arguments, boolean mayWrite, Duration timeout) {
+
+  /** The timeout does not count, since code may work it out from a clock. */
+  boolean isSameAs(ObjectCall other) {
+    return callee.equals(other.callee)
+        && method.equals(other.method)
+        && arguments.equals(other.arguments)
+        && mayWrite == other.mayWrite;
+  }
+
+  @Override
+  public String toString() {
+    return method + " of " + callee;
+  }
+}
