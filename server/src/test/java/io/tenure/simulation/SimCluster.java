@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.edge.HostLane;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
@@ -16,15 +17,19 @@ import io.tenure.raft.api.Records;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
+import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
+import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Outbox;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +38,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three regions: a store in each, four hosts and two edges; one partition and two shards. */
@@ -173,14 +179,15 @@ final class SimCluster {
 
   private void bootHost(SimNode node) {
     Address address = Address.host(node.id());
-    List<Host> loops = Stream.generate(() -> newHost(node, address)).limit(loopsPerHost).toList();
+    List<Host> loops =
+        IntStream.range(0, loopsPerHost).mapToObj(i -> newHost(node, address, i)).toList();
     node.mailboxes.put(address.mailbox(), new HostDispatcher(loops));
     if (node.id().equals(LEARNER)) {
       groups.getFirst().boot(node);
     }
   }
 
-  private Host newHost(SimNode node, Address address) {
+  private Host newHost(SimNode node, Address address, int number) {
     Context context = context(node, address);
     ObjectType watched = new WatchedType(TAPE, object -> turnStarts(node, object));
     // A turn takes time, and the host may be frozen before it starts or before it has finished.
@@ -198,6 +205,12 @@ final class SimCluster {
                               : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
                       context.loop().after(turnNanos, () -> finished.accept(outcome));
                     });
+    // An effect takes up to a few seconds, and cannot be interrupted.
+    EffectThreads effectThreads =
+        task -> {
+          context.loop().after(world.nanosBetween(0, world.chance(0.2) ? 5000 : 50), task);
+          return () -> {};
+        };
     return new Host(
         context,
         type ->
@@ -211,7 +224,27 @@ final class SimCluster {
             },
         turns,
         IdleRelease.after(weather.idleRelease()),
-        MemoryBudget.of(() -> objectBytes));
+        MemoryBudget.of(() -> objectBytes),
+        newHostLane(node, number, context),
+        effectThreads);
+  }
+
+  /** Whatever an object sends is held against the leases, as its turns are. */
+  private HostLane newHostLane(SimNode node, int number, Context host) {
+    Address address = Address.hostLane(node.id(), number);
+    Outbox watched =
+        (to, message) -> {
+          if (message instanceof Call call && !call.getMethod().equals(Methods.WAITS_FOR)) {
+            turnStarts(node, call.getOrigin().getObject());
+          }
+          network.outbox(address).send(to, message);
+        };
+    var context =
+        new Context(
+            node.info, address, host.loop(), watched, host.random(), host.layouts(), meters);
+    var lane = new HostLane(context, new Hints(1000), Budgets.ofHeap());
+    node.mailboxes.put(address.mailbox(), lane);
+    return lane;
   }
 
   private void note(ByteString directoryEntry) {
@@ -240,7 +273,7 @@ final class SimCluster {
     if (home == null
         || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {
       throw new AssertionError(
-          "P0: %s ran a turn of %s without its lease".formatted(host.id(), object));
+          "P0: %s acted for %s without its lease".formatted(host.id(), object));
     }
   }
 

@@ -47,6 +47,7 @@ record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectTy
 
   @Override
   public Outcome runEffect(EffectRun run) {
+    onTurn.accept(run.object());
     return type.runEffect(run);
   }
 

@@ -1,0 +1,143 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ObjectCallsTest {
+  private static final String A = "dialer/a";
+
+  private final Workbench bench = new Workbench(1, Dialer.class);
+  private final World world = bench.world;
+
+  @Test
+  void turnCallsTheSameMethodTwice_eachCallAppliesOnce() {
+    assertThat(bench.call(A, "addTwice", Map.of("to", "b", "by", 5))).hasToString("[5,10]");
+    assertThat(total("b")).isEqualTo(10);
+  }
+
+  @Test
+  void calleeRejects_theClientGetsItsCodeAndData() {
+    Result result = bench.await(A, "addTwice", Map.of("to", "b", "by", -1), "");
+
+    assertThat(result.explanation())
+        .isEqualTo(new Result.Explanation("only more", "negative", "{\"by\":-1}"));
+  }
+
+  @Test
+  void argumentIsTheTime_everyRunSeesTheSame_butARandomOneFailsTheTurn() {
+    assertThat(bench.call(A, "addTheTime", Map.of("to", "b")).asLong()).isEqualTo(total("b"));
+    assertThat(failureOf("addAtRandom", Map.of("to", "c"))).contains("must repeat its calls");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"writeThenCall", "readThenCall"})
+  void turnHasWrittenOrIsReadOnly_itMayCallOnlyReadOnlyMethods(String method) {
+    assertThat(bench.call(A, method, Map.of("to", "b", "writes", false)).asLong()).isZero();
+    assertThat(failureOf(method, Map.of("to", "b", "writes", true))).contains("is not @ReadOnly");
+    assertThat(total("b")).isZero();
+  }
+
+  @Test
+  void calleeIsToldTheCallingObject_andNoClient() {
+    assertThat(byName("dialer", "who")).isEqualTo("\"dialer/a Optional.empty\"");
+    assertThat(bench.call(A, "who", Map.of()).asString()).startsWith("a client");
+  }
+
+  @Test
+  void callNamesNothingThatClientsCouldCall_itFails() {
+    assertThat(byName("nothing", "get")).isEqualTo("unknown_type");
+    assertThat(byName("dialer", "nothing")).isEqualTo("unknown_method");
+    assertThat(byName("dialer", "add")).isEqualTo("bad_request");
+    assertThat(failureOf("byName", Map.of("type", "dialer", "method", "delete()")))
+        .contains("cannot name");
+  }
+
+  @Test
+  void chainComesBackToACaller_itFailsAtOnceAndNamesTheCycle() {
+    long startMillis = bench.nowMillis();
+    String outcome =
+        bench.call(A, "along", Map.of("path", List.of("b", "c", "b"), "millis", 9000)).asString();
+
+    assertThat(outcome).startsWith("cycle").endsWith("dialer/b -> dialer/c -> dialer/b");
+    assertThat(bench.nowMillis() - startMillis).isLessThan(2500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void separateRequestsFormARing_theDeadlockIsBrokenLongBeforeTheDeadline(int size) {
+    List<String> outcomes = new ArrayList<>();
+    for (int i = 0; i < size; i++) {
+      bench.call("dialer/" + i, "add", Map.of("by", 1));
+    }
+    for (int i = 0; i < size; i++) {
+      // The write keeps the call behind the output gate until every object is waiting.
+      bench.send("dialer/" + i, "add", Map.of("by", 1), "", _ -> {});
+    }
+    bench.cluster.edges.getLast().freeze();
+    for (int i = 0; i < size; i++) {
+      var arguments = Map.of("path", List.of("" + (i + 1) % size), "millis", 9000);
+      bench.send(
+          "dialer/" + i, "along", arguments, "", it -> outcomes.add(it.value().toStringUtf8()));
+    }
+    world.runFor(2000);
+
+    assertThat(outcomes)
+        .hasSize(size)
+        .anyMatch(it -> it.startsWith("\"cycle"))
+        .noneMatch(it -> it.contains("timeout"));
+  }
+
+  @Test
+  void calleeCannotBeReached_theCallTimesOutWithoutAStrike_andARetryCarriesOn() {
+    bench.home = "c";
+    bench.call("dialer/far", "add", Map.of("by", 0));
+    bench.home = "a";
+    List<SimNode> homeHosts = bench.cluster.hosts.subList(0, 2);
+    SimNode far = bench.cluster.hosts.getLast();
+    // The calls arrive and are applied, but their answers do not come back.
+    homeHosts.forEach(host -> bench.cluster.network.cut(far, host));
+    long startMillis = bench.nowMillis();
+    assertThat(bench.call(A, "along", Map.of("path", List.of("far"), "millis", 300)).asString())
+        .startsWith("timeout");
+    assertThat(bench.nowMillis() - startMillis).isLessThan(1500);
+    homeHosts.forEach(host -> bench.cluster.network.mend(far, host));
+    bench.call(A, "along", Map.of("path", List.of("far"), "millis", 9000));
+
+    List<SimNode> others = bench.cluster.hosts.subList(2, 4);
+    homeHosts.forEach(host -> others.forEach(other -> bench.cluster.network.cut(other, host)));
+    homeHosts.forEach(host -> bench.cluster.network.cut(bench.cluster.stores.getLast(), host));
+    Map<String, ?> arguments = Map.of("to", "far", "by", 5);
+    Result first = bench.await(A, "addTwice", arguments, "key");
+    assertThat(first.code()).isEqualTo(Code.TIMEOUT);
+    assertThat(first.mayHaveApplied()).isTrue();
+    assertThat(total("far")).isEqualTo(5);
+
+    homeHosts.forEach(host -> others.forEach(other -> bench.cluster.network.mend(other, host)));
+    homeHosts.forEach(host -> bench.cluster.network.mend(bench.cluster.stores.getLast(), host));
+    assertThat(bench.await(A, "addTwice", arguments, "key").value().toStringUtf8())
+        .isEqualTo("[5,10]");
+    assertThat(bench.cluster.meters.counter("tenure.host.strikes").count()).isZero();
+  }
+
+  private long total(String name) {
+    return bench.call("dialer/" + name, "get", Map.of()).asLong();
+  }
+
+  private String byName(String type, String method) {
+    return bench.call(A, "byName", Map.of("type", type, "method", method)).asString();
+  }
+
+  private String failureOf(String method, Map<String, ?> arguments) {
+    Result result = bench.await(A, method, arguments, "");
+    assertThat(result.code()).isEqualTo(Code.OBJECT_FAILED);
+    return result.value().toStringUtf8();
+  }
+}
