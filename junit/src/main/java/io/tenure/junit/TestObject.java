@@ -187,6 +187,7 @@ public final class TestObject<T extends DurableObject> {
           throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
       case Outcome.BadArguments bad -> throw new IllegalArgumentException(bad.detail());
       case Outcome.Failed failed -> throw new ObjectFailedException(failed.detail());
+      case Outcome.Unavailable later -> throw new ObjectFailedException(later.detail());
       case Outcome.Harmed harmed -> throw new ObjectFailedException(harmed.detail());
     };
   }

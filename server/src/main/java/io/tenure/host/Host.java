@@ -196,7 +196,10 @@ public final class Host implements Receiver {
       type = type != null ? type : new UnknownType();
       mistake = null;
     }
-    if (mistake != null) {
+    // Another jar may have the method, so the refusal of a socket's call has to be recorded.
+    boolean needsRecord =
+        mistake != null && call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD;
+    if (mistake != null && !needsRecord) {
       admission.send(edge, call, mistake);
     } else if (!admission.admit(call)) {
       admission.send(
@@ -207,6 +210,7 @@ public final class Host implements Receiver {
       var request =
           new Request(
               edge, call, typeName, type, admission::finish, admission.deadlineOf(edge, call));
+      request.mistake = mistake;
       request.plan = plan;
       if (call.getShard() == 0) {
         trials.run(request);

@@ -55,6 +55,9 @@ public final class Request {
   /** Null until the turn has called another object. */
   public WaitingTurn waitingTurn;
 
+  /** If not null, this refusal is recorded under the key, and no code runs. */
+  public Reply.Builder mistake;
+
   /** For a guess: the name's home, once it has been found. The reply passes it on. */
   int home;
 

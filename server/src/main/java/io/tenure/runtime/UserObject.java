@@ -173,7 +173,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public String typeNameOf(Class<?> objectClass) {
-    return Application.typeName(objectClass);
+    return type.invocations().typeNameOf(objectClass);
   }
 
   @Override

@@ -105,13 +105,8 @@ class MessagesTest {
 
   @Test
   void oneReceiverCannotBeReached_theOutboxFillsAndRefusesForNow_butOthersAreServed() {
-    bench.home = "c";
-    bench.call("trader/far", "post", Map.of("to", "far", "tokens", List.of()));
-    bench.home = "a";
-    List<SimNode> farSide = List.of(bench.cluster.hosts.getLast(), bench.cluster.stores.getLast());
-    List<SimNode> homeHosts = bench.cluster.hosts.subList(0, 2);
-    homeHosts.forEach(host -> farSide.forEach(far -> bench.cluster.network.cut(host, far)));
-    homeHosts.forEach(host -> bench.cluster.network.cut(host, bench.cluster.hosts.get(2)));
+    bench.cluster.network.loses =
+        it -> it instanceof Call call && call.getObject().equals("trader/far");
     post("from", "far", numbered("ok", 9_999));
     post("from", "near", List.of("ok"));
     world.runFor(5000);
@@ -122,7 +117,7 @@ class MessagesTest {
     assertThat(refused.code()).isEqualTo(Code.OVERLOADED);
     assertThat(refused.mayHaveApplied()).isFalse();
 
-    homeHosts.forEach(host -> farSide.forEach(far -> bench.cluster.network.mend(host, far)));
+    bench.cluster.network.loses = _ -> false;
     world.runFor(120_000);
     assertThat(bench.await("trader/from", "post", two, "key").code()).isEqualTo(Code.OK);
     world.runFor(2000);

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,31 +101,28 @@ class ObjectCallsTest {
 
   @Test
   void calleeCannotBeReached_theCallTimesOutWithoutAStrike_andARetryCarriesOn() {
-    bench.home = "c";
     bench.call("dialer/far", "add", Map.of("by", 0));
-    bench.home = "a";
-    List<SimNode> homeHosts = bench.cluster.hosts.subList(0, 2);
-    SimNode far = bench.cluster.hosts.getLast();
     // The calls arrive and are applied, but their answers do not come back.
-    homeHosts.forEach(host -> bench.cluster.network.cut(far, host));
+    Set<Long> ids = new HashSet<>();
+    bench.cluster.network.loses =
+        message -> {
+          if (message instanceof Call call && call.hasOrigin()) {
+            ids.add(call.getId());
+          }
+          return message instanceof Reply reply && ids.contains(reply.getId());
+        };
     long startMillis = bench.nowMillis();
     assertThat(bench.call(A, "along", Map.of("path", List.of("far"), "millis", 300)).asString())
         .startsWith("timeout");
     assertThat(bench.nowMillis() - startMillis).isLessThan(1500);
-    homeHosts.forEach(host -> bench.cluster.network.mend(far, host));
-    bench.call(A, "along", Map.of("path", List.of("far"), "millis", 9000));
 
-    List<SimNode> others = bench.cluster.hosts.subList(2, 4);
-    homeHosts.forEach(host -> others.forEach(other -> bench.cluster.network.cut(other, host)));
-    homeHosts.forEach(host -> bench.cluster.network.cut(bench.cluster.stores.getLast(), host));
     Map<String, ?> arguments = Map.of("to", "far", "by", 5);
     Result first = bench.await(A, "addTwice", arguments, "key");
     assertThat(first.code()).isEqualTo(Code.TIMEOUT);
     assertThat(first.mayHaveApplied()).isTrue();
     assertThat(total("far")).isEqualTo(5);
 
-    homeHosts.forEach(host -> others.forEach(other -> bench.cluster.network.mend(other, host)));
-    homeHosts.forEach(host -> bench.cluster.network.mend(bench.cluster.stores.getLast(), host));
+    bench.cluster.network.loses = _ -> false;
     assertThat(bench.await(A, "addTwice", arguments, "key").value().toStringUtf8())
         .isEqualTo("[5,10]");
     assertThat(bench.cluster.meters.counter("tenure.host.strikes").count()).isZero();

@@ -61,19 +61,24 @@ public final class Trader extends DurableObject {
   }
 
   public void take(String token) {
+    if (token.startsWith("consult")) {
+      trader("oracle").call(Trader::relay, token, List.<String>of(), "");
+    }
     note("received", token, callingObject().orElseThrow().name());
     if (token.startsWith("refuse")) {
       throw new Rejected("declined", "no");
     } else if (token.startsWith("break")) {
       throw new IllegalStateException("a bug");
-    } else if (token.startsWith("consult")) {
-      trader("oracle").call(Trader::relay, token, List.<String>of(), "");
     }
   }
 
   @Override
   protected void onUndelivered(Undelivered message) {
-    note("returned", message.argument("token", String.class), message.failure().code());
+    boolean isExpired = message.failure().detail().contains("older than the key window");
+    note(
+        "returned",
+        message.argument("token", String.class),
+        isExpired ? "key_expired" : message.failure().code());
   }
 
   /**

@@ -147,7 +147,7 @@ public final class TradingStorm {
           String code = returned.remove(token);
           String wanted = failureOf(token);
           // The call that this message makes may have been applied before its key expired.
-          boolean isExcused = keysExpire && token.startsWith("consult") && code != null;
+          boolean isExcused = keysExpire && "key_expired".equals(code);
           demand(
               isExcused || wanted.equals(code == null ? "" : code),
               "messages: %s came back as %s",

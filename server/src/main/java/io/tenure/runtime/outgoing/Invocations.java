@@ -11,6 +11,7 @@ import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
 import io.tenure.api.spi.ObjectContext.Invocation;
+import io.tenure.runtime.Application;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -43,6 +45,17 @@ public final class Invocations {
   private record Target(Method method, List<String> parameters) {}
 
   private final Map<Reference, Target> targets = new ConcurrentHashMap<>();
+
+  private final Map<Class<?>, String> typeNames = new ConcurrentHashMap<>();
+
+  public String typeNameOf(Class<?> type) {
+    return typeNames.computeIfAbsent(type, Application::typeName);
+  }
+
+  /** The classes that this type's objects have referred to so far. */
+  public Set<Class<?>> referredClasses() {
+    return typeNames.keySet();
+  }
 
   public Invocation of(Class<?> type, Serializable methodReference, List<?> values) {
     Target target =
