@@ -45,7 +45,7 @@ public final class HostLane implements CallRouter, Receiver {
             false,
             call.getKey(),
             "",
-            false);
+            call.getQuorum());
     RoutedCall.Arrival arrival =
         (result, reply, _) ->
             context.loop().execute(() -> then.accept(reply != null ? reply : unanswered(result)));

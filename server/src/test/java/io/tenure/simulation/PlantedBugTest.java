@@ -34,15 +34,36 @@ class PlantedBugTest {
   })
   void withAPlantedBug_someSeedBreaksThePromise(
       PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
-    assertBreaks(bug, promise, 1, scratch);
+    assertBreaks(Simulation.class, bug, promise, 1, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MESSAGE_APPLIED_AGAIN, messages",
+    "DELETION_DROPS_MESSAGES, messages",
+    "OUTBOX_NOT_WOKEN, progress",
+    "RESEND_WITHOUT_LEASE, P0",
+    "CALL_KEYS_NOT_DERIVED, calls",
+    "CALL_SKIPS_GATE, leak",
+    "EFFECT_BEFORE_COMMIT, effects"
+  })
+  void withABugBetweenObjects_someSeedBreaksThePromise(
+      PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
+    assertBreaks(TradingStorm.class, bug, promise, 1, scratch);
   }
 
   @Test
   void withSharesThatExcludeNobody_someSeedRunsTwoCopies(@TempDir Path scratch) throws Exception {
-    assertBreaks(PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", Simulation.FIRST_SEED_WITH_SHARES, scratch);
+    assertBreaks(
+        Simulation.class,
+        PlantedBug.SHARE_NOT_EXCLUSIVE,
+        "P0",
+        Simulation.FIRST_SEED_WITH_SHARES,
+        scratch);
   }
 
-  private static void assertBreaks(PlantedBug bug, String promise, long firstSeed, Path scratch)
+  private static void assertBreaks(
+      Class<?> simulation, PlantedBug bug, String promise, long firstSeed, Path scratch)
       throws Exception {
     String classPath = System.getProperty("java.class.path");
     List<URL> urls = new ArrayList<>();
@@ -54,12 +75,12 @@ class PlantedBugTest {
 
     try (var loader =
         new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-      Method run = loader.loadClass(Simulation.class.getName()).getMethod("run", long.class);
+      Method run = loader.loadClass(simulation.getName()).getMethod("run", long.class);
       for (long seed = firstSeed; seed < firstSeed + SEEDS && !broken.contains(promise); seed++) {
         try {
           run.invoke(null, seed);
         } catch (InvocationTargetException failure) {
-          broken.add(failure.getCause().getMessage().split(":", 2)[0]);
+          broken.add(String.valueOf(failure.getCause().getMessage()).split(":", 2)[0]);
           System.out.printf("%s, seed %d: %s%n", bug, seed, broken.getLast());
         }
       }

@@ -76,6 +76,44 @@ public enum PlantedBug {
   SHARE_NOT_EXCLUSIVE(
       "store/shard/Ledger.java", "heir != null && heir.getId() != claimant", "false"),
 
+  /** A receiver takes a copy of a message for a new one. */
+  MESSAGE_APPLIED_AGAIN(
+      "host/outbox/IncomingMessage.java",
+      "if (ORDER.compare(envelope.getId(), position.getLast()) <= 0) {",
+      "if (false) {"),
+
+  /** Deleting an object also deletes its outbox, and its record of what it has received. */
+  DELETION_DROPS_MESSAGES(
+      "store/shard/StateRows.java",
+      "ByteString.EMPTY, StateKeys.LASTING",
+      "ByteString.EMPTY, StateKeys.END"),
+
+  /** An outbox whose owner has gone waits until somebody calls its object. */
+  OUTBOX_NOT_WOKEN(
+      "store/shard/AlarmIndex.java", "long outbox = lease.getOutboxMillis();", "long outbox = 0;"),
+
+  /** Messages and calls are sent again whether or not their object's owner still has its lease. */
+  RESEND_WITHOUT_LEASE("edge/HostLane.java", " && maySend.getAsBoolean()", ""),
+
+  /** Each attempt at a turn gives its calls new keys. */
+  CALL_KEYS_NOT_DERIVED(
+      "host/calls/WaitingTurn.java",
+      "this.turnKey = turnKey;",
+      "this.turnKey = CallKeys.fresh(context);"),
+
+  /** A call does not wait for the commits of earlier turns. */
+  CALL_SKIPS_GATE(
+      "host/calls/WaitingTurn.java", "activation.tenancy.hold(batch, started);", "started.send();"),
+
+  /** An effect starts as soon as its row has been read, and not once that is durable. */
+  EFFECT_BEFORE_COMMIT(
+      "host/outbox/OutboxDispatcher.java",
+      "effects.add(item);",
+      "",
+      "host/outbox/OutboxDispatcher.java",
+      "count(item, 1);",
+      "count(item, 1); if (item.getReceiver().isEmpty()) effects.add(item);"),
+
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
       "raft/election/RestartGate.java",

@@ -84,6 +84,8 @@ record Run(
         load.start(objectsPerType);
         load.startTimers();
         load.startScratchpads();
+        load.startBetweenObjects();
+        load.startYjs();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(List.of());
       }

@@ -1,5 +1,5 @@
 /**
- * Object types for tests from outside: one that is easy to overload, one that sets alarms, and one
- * that deletes itself.
+ * Object types for tests from outside. They are easy to overload, set alarms, delete themselves,
+ * send messages, call each other, or start effects.
  */
 package io.tenure.mill;

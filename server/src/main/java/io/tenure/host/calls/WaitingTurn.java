@@ -38,6 +38,7 @@ public final class WaitingTurn {
   private final Context context;
   private final Messaging messaging;
   private final String turnKey;
+  private final boolean readsByQuorum;
   private final long deadlineNanos;
 
   /** The objects that wait for this turn, the outermost first. */
@@ -53,6 +54,7 @@ public final class WaitingTurn {
     this.messaging = activation.tenancy.shared.messaging();
     this.journal = journal;
     this.turnKey = turnKey;
+    this.readsByQuorum = call.getQuorum();
     this.deadlineNanos = context.nanoTime() + leftNanos;
     if (call.hasOrigin() && !call.getOrigin().hasEnvelope()) {
       callers.addAll(call.getOrigin().getWaitingList());
@@ -149,6 +151,7 @@ public final class WaitingTurn {
               .setMethod(call.method())
               .setArguments(call.arguments())
               .setKey(key)
+              .setQuorum(readsByQuorum)
               .setTimeLeftMillis((int) NANOSECONDS.toMillis(leftNanos()))
               .setOrigin(origin)
               .build();

@@ -54,15 +54,20 @@ public final class KeyCheck {
    *
    * <p>A malformed call does not use up its key. But a host with another jar may find it well
    * formed, so its refusal is recorded if it came from a socket. That record answers only a resend
-   * which would otherwise apply after the socket's later calls. Any other call replaces it.
+   * which would otherwise apply after the socket's later calls. Any other call replaces it. The
+   * same goes for a turn that could not finish just then.
    */
   public static boolean isAnswerTo(Request request, FoundKey seen) {
     if (!seen.hasRecord()) {
       return seen.getExpired();
     }
     Status status = seen.getRecord().getStatus();
-    boolean wasMalformed = status == Status.BAD_REQUEST || status == Status.UNKNOWN_METHOD;
-    return !wasMalformed || request.call.getOrder().getMayBeOvertaken();
+    boolean leavesKeyFree =
+        switch (status) {
+          case BAD_REQUEST, UNKNOWN_METHOD, OVERLOADED, CALLEE_TIMED_OUT -> true;
+          default -> false;
+        };
+    return !leavesKeyFree || request.call.getOrder().getMayBeOvertaken();
   }
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */

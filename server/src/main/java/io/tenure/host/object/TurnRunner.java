@@ -402,8 +402,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Request request = waiting.first();
     Reply.Builder reply = Replies.of(outcome);
     Commit.Builder commit = live.nextCommit();
-    // A socket's call gets one chance, or a copy of it could apply after that socket's later calls.
-    boolean isFinal = !(outcome instanceof Outcome.Unavailable) || request.call.hasOrder();
+    boolean isFinal = !(outcome instanceof Outcome.Unavailable);
     Turn saved = turn;
     if (!(outcome instanceof Outcome.Returned)) {
       live.discardInstance();
@@ -411,9 +410,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       if (request.alarm != null) {
         request.alarm.postponeIn(saved, tenancy.shared.context().random().nextDouble());
       }
-    }
-    if (isFinal && outcome instanceof Outcome.Unavailable) {
-      reply.setStatus(Status.OBJECT_FAILED);
     }
     if (isFinal && request.plan != null) {
       request.plan.record(saved, outcome, reply);
@@ -429,9 +425,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       commit.setStrikes(live.quarantine.strikes());
       live.quarantine.logTermOf(request.call.getObject());
     }
-    if (request.isKeyed()
-        && isFinal
-        && (request.call.hasOrder() || !(outcome instanceof Outcome.BadArguments))) {
+    boolean usesUpKey = isFinal && !(outcome instanceof Outcome.BadArguments);
+    if (request.isKeyed() && (usesUpKey || request.call.hasOrder())) {
       commit.setKey(recordOf(request, reply));
     }
     finish(commit, reply, outcome instanceof Outcome.Returned ? turn.socketOutputs() : List.of());

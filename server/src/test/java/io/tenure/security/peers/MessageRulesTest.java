@@ -9,12 +9,15 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallerInfo;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.FrameKinds;
 import io.tenure.wire.Load;
 import io.tenure.wire.MapChange;
 import io.tenure.wire.MapOffered;
+import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Question;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Report;
@@ -22,6 +25,7 @@ import io.tenure.wire.ReportAnswer;
 import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
 import io.tenure.wire.Role;
+import io.tenure.wire.Subscribe;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,26 @@ class MessageRulesTest {
                 BatchResult.getDefaultInstance(),
                 Answer.getDefaultInstance()))
         .noneMatch(message -> MessageRules.permits(EDGE, message));
+  }
+
+  @Test
+  void anEdgeSpeaksOnlyForClients_andAHostOnlyForObjects() {
+    Call fromClient = Call.newBuilder().setMethod("add").build();
+    Call fromObject =
+        fromClient.toBuilder().setOrigin(ObjectOrigin.newBuilder().setObject("a/b")).build();
+
+    assertThat(MessageRules.permits(EDGE, fromClient)).isTrue();
+    assertThat(MessageRules.permits(EDGE, fromObject)).isFalse();
+    assertThat(MessageRules.permits(HOST, fromObject)).isTrue();
+    assertThat(
+            List.of(
+                fromClient.toBuilder(),
+                fromObject.toBuilder().setCaller(CallerInfo.newBuilder().setSubject("root")),
+                fromObject.toBuilder().setSocket(1),
+                fromObject.toBuilder().setSubscribe(Subscribe.getDefaultInstance()),
+                fromObject.toBuilder().setMethod(Methods.DELETE),
+                fromObject.toBuilder().setMethod(Methods.CONNECT)))
+        .noneMatch(call -> MessageRules.permits(HOST, call.build()));
   }
 
   @Test

@@ -16,6 +16,9 @@ public record Name(String type, String name) {
   /** A counter that keeps clearing a map, and deleting itself. */
   public static final String SCRATCHPAD = "scratchpad";
 
+  /** A counter that calls another object for everything. */
+  public static final String FORWARDER = "forwarder";
+
   public boolean is(String otherType) {
     return type.equals(otherType);
   }

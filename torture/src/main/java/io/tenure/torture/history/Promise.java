@@ -12,6 +12,9 @@ public enum Promise {
   EVENTS("Events in order"),
   SOCKETS("Sockets"),
   ALARMS("Alarms"),
+  MESSAGES("Messages"),
+  EFFECTS("Effects"),
+  YJS("Yjs"),
   REPAIR("Repair"),
   OVERLOAD("Overload"),
   CONTRACT("Contract");

@@ -10,7 +10,8 @@ import tools.jackson.databind.JsonNode;
  * @param quorum whether a read is to be confirmed with storage
  */
 public record Request(Name object, String method, JsonNode args, String key, boolean quorum) {
-  private static final Set<String> READS = Set.of("get", "history", "snapshot", "rings");
+  private static final Set<String> READS =
+      Set.of("get", "history", "snapshot", "rings", "books", "payments");
 
   public static Request of(Name object, String method, JsonNode args) {
     return new Request(object, method, args, null, false);

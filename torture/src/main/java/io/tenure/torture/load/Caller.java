@@ -51,7 +51,7 @@ public final class Caller {
     return call;
   }
 
-  /** A read that stays out of the history, for a check of its own. Null if it did not succeed. */
+  /** A call that stays out of the history, for a check of its own. Null if it did not succeed. */
   JsonNode peek(Edge edge, Request request, Duration timeout) {
     Answer answer = send(request, http -> new Client(edge.url()).send(http, timeout));
     return answer.succeeded() ? answer.value() : null;

@@ -1,7 +1,11 @@
 package io.tenure.torture.load;
 
+import io.tenure.torture.history.Json;
 import io.tenure.torture.history.Name;
 import io.tenure.torture.history.Recorder;
+import io.tenure.torture.history.Request;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -24,6 +28,8 @@ public final class Workload {
   private final Probes probes;
   private final Queue<Subject> subjects = new ConcurrentLinkedQueue<>();
   private final Queue<Subscriber> subscribers = new ConcurrentLinkedQueue<>();
+
+  private final List<SelfChecking> selfChecking = new ArrayList<>();
 
   /** The prefix starts every name, and must be new to the cluster. */
   public Workload(Recorder recorder, List<Edge> edges, String prefix, SplittableRandom random) {
@@ -62,6 +68,7 @@ public final class Workload {
     List<Edge> survivors = edges.stream().filter(edge -> !lostEdgeIds.contains(edge.id())).toList();
     new Audit(caller, survivors).run(subjects, subscribers);
     try (var auditors = new Crew()) {
+      selfChecking.forEach(load -> auditors.start(() -> load.audit(survivors)));
       for (Subject subject : subjects) {
         if (subject.name().is(Name.TIMER)) {
           auditors.start(() -> new Timers(caller, survivors).audit(subject));
@@ -110,6 +117,32 @@ public final class Workload {
   public void startScratchpads() {
     startBusy(subject(Name.SCRATCHPAD, "busy"), edges.getFirst());
     startSleepy(subject(Name.SCRATCHPAD, "sleepy"), edges.getLast());
+  }
+
+  /** Adds messages, calls between objects and effects, for a cluster that serves the mill's jar. */
+  public void startBetweenObjects() {
+    start(new Transfers(caller, prefix));
+    start(new Payments(caller, prefix));
+    for (int i = 0; i < edges.size(); i++) {
+      Edge home = edges.get(i);
+      Edge next = edges.get((i + 1) % edges.size());
+      Subject forwarder = subject(Name.FORWARDER, home.id());
+      // The first use decides the region, and this puts the callee into another than its caller's.
+      var keeper = new Name(Name.FORWARDER, forwarder.name().name() + "-keeper");
+      Request touch = Request.of(keeper, "addHere", Json.object().put("by", 0));
+      var _ = caller.peek(next, touch, Duration.ofSeconds(10));
+      repeat(forwarder, 900, user -> user.write(home));
+      repeat(forwarder, 1500, user -> user.read(user.anyEdge()));
+    }
+  }
+
+  public void startYjs() {
+    start(new YjsEditors(caller.recorder(), prefix + "-document"));
+  }
+
+  private void start(SelfChecking load) {
+    selfChecking.add(load);
+    load.start(crew, edges, random.split());
   }
 
   /** Two for each home, since a cut may catch one of them with a write on its way. */
