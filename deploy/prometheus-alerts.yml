@@ -70,6 +70,12 @@ groups:
         annotations:
           summary: "An object on {{ $labels.instance }} ran out of time or memory."
           description: "If that goes on, the object is quarantined. Read the host's log."
+      - alert: TenureMessageGap
+        expr: sum by (instance) (increase(tenure_host_message_gaps_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Two objects disagree about the messages between them, as after a restore."
+          description: "The log of {{ $labels.instance }} names them. Reconcile their state."
       - alert: TenureMapDiverged
         expr: increase(tenure_map_divergences_total[30m]) > 0
         labels: {severity: warning}

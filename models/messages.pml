@@ -45,7 +45,12 @@ bool wasSent[SLOTS], wasSentAsOldest[SLOTS];
 byte previous[SLOTS], countBefore[SLOTS];
 
 bool hasSenderCopy, hasReceiverCopy, isRestored, gapReported;
-hidden byte i, oldest, before, beforeCount, verdict, follows, isLast;
+
+/* These are used within one step, and cleared at its end so that they add no states. */
+byte i, oldest, before, beforeCount, verdict, follows, isLast;
+inline endStep() {
+  i = 0; oldest = 0; before = 0; beforeCount = 0; verdict = 0; follows = 0; isLast = 0
+}
 
 #ifdef SEND_BEFORE_COMMIT
 #define isSendable(m) (sender.state[m] == stored || sender.state[m] == unsaved)
@@ -143,7 +148,8 @@ inline receive(m, isOldest, refuses, answerArrives) {
      verdict = (refuses -> failed : ok)
   fi;
   printf("the receiver gets %d, and answers %e\n", m, verdict);
-  answer[m] = (answerArrives && isOpen(m) && verdict != 0 -> verdict : answer[m])
+  answer[m] = (answerArrives && isOpen(m) && verdict != 0 -> verdict : answer[m]);
+  endStep()
 }
 
 /* The sender acts on the answer to its oldest open message. */
@@ -171,14 +177,16 @@ inline takeAnswer(m) {
      isConfirmed[m] = true
   :: else
   fi;
-  answer[m] = (oldest == m -> 0 : answer[m])
+  answer[m] = (oldest == m -> 0 : answer[m]);
+  endStep()
 }
 
 inline send(m) {
   survey(m);
   printf("the sender sends %d\n", m);
   previous[m] = before; countBefore[m] = beforeCount;
-  wasSent[m] = wasSent[m] || oldest != m; wasSentAsOldest[m] = wasSentAsOldest[m] || oldest == m
+  wasSent[m] = wasSent[m] || oldest != m; wasSentAsOldest[m] = wasSentAsOldest[m] || oldest == m;
+  endStep()
 }
 
 #define ARRIVALS(m, sent, isOldest) \
@@ -222,23 +230,23 @@ active proctype world() {
        sender.state[made] == unsaved ->
        sender.state[made] = stored; sender.count++; printf("that turn commits\n")
      }
-  :: d_step { printf("confirmed messages leave the outbox\n"); removeConfirmed() }
+  :: d_step { printf("confirmed messages leave the outbox\n"); removeConfirmed(); endStep() }
 #ifdef DELETION_FORGETS
   :: d_step { printf("the receiver is deleted\n"); receiver.lastId = 0; receiver.lastFailed = false }
 #endif
 #ifdef RESTORE
-  :: d_step { !hasSenderCopy && !isRestored -> hasSenderCopy = true; copySender(sender, senderCopy); printf("the sender is copied\n") }
-  :: d_step { !hasReceiverCopy && !isRestored -> hasReceiverCopy = true; copyReceiver(receiver, receiverCopy); printf("the receiver is copied\n") }
+  :: d_step { !hasSenderCopy && !isRestored -> hasSenderCopy = true; copySender(sender, senderCopy); printf("the sender is copied\n"); endStep() }
+  :: d_step { !hasReceiverCopy && !isRestored -> hasReceiverCopy = true; copyReceiver(receiver, receiverCopy); printf("the receiver is copied\n"); endStep() }
   :: d_step {
        hasSenderCopy && hasReceiverCopy && !isRestored ->
        printf("both are restored\n");
        isRestored = true; epoch++; loseOwner();
        copySender(senderCopy, sender); copyReceiver(receiverCopy, receiver);
        copySender(noSender, senderCopy); copyReceiver(noReceiver, receiverCopy);
-       for (i : 1 .. MESSAGES) { wasSent[i] = false; wasSentAsOldest[i] = false; previous[i] = 0; countBefore[i] = 0 }
+       for (i : 1 .. MESSAGES) { wasSent[i] = false; wasSentAsOldest[i] = false; previous[i] = 0; countBefore[i] = 0 }; endStep()
      }
 #else
-  :: d_step { failovers < FAILOVERS -> failovers++; epoch++; loseOwner(); printf("the sender fails over\n") }
+  :: d_step { failovers < FAILOVERS -> failovers++; epoch++; loseOwner(); printf("the sender fails over\n"); endStep() }
 #endif
   od
 }

@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlantedBugsTest {
   private static final int CORES_FOR_ALL = 8;
 
+  private static final Set<Promise> ONLY_OBSERVED = Set.of(Promise.NO_AMNESIA, Promise.MESSAGES);
+
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest(name = "{0} under {1} breaks {2}")
   @CsvSource({
@@ -31,7 +33,8 @@ class PlantedBugsTest {
     "NO_EPOCH_CHECK,      ISOLATE_REGION, FENCED LINEARIZABLE",
     "REPLY_BEFORE_COMMIT, ISOLATE_REGION, SAVED",
     "READ_AFTER_LEASE,    ISOLATE_REGION, ONE_COPY LINEARIZABLE",
-    "KEYS_NOT_SAVED,      RESTART_ALL,    AT_MOST_ONCE"
+    "KEYS_NOT_SAVED,      RESTART_ALL,    AT_MOST_ONCE",
+    "MESSAGE_APPLIED_AGAIN, RESTART_ALL,  MESSAGES"
   })
   void withAPlantedBug_theBrokenPromisesAreNamed(PlantedBug bug, Fault fault, String promises)
       throws IOException {
@@ -46,7 +49,7 @@ class PlantedBugsTest {
 
     Set<Promise> broken =
         run.execute(folder, _ -> {}).verdict().violations().stream()
-            .filter(found -> found.promise() == Promise.NO_AMNESIA || isSeenByClients(found))
+            .filter(found -> ONLY_OBSERVED.contains(found.promise()) || isSeenByClients(found))
             .map(Violation::promise)
             .collect(Collectors.toSet());
 

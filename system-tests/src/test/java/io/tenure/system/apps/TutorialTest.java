@@ -1,5 +1,9 @@
 package io.tenure.system.apps;
 
+import io.tenure.testkit.Call;
+import java.net.URI;
+import io.tenure.testkit.Client;
+import io.tenure.testkit.Name;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
@@ -46,6 +50,7 @@ class TutorialTest {
         follow(block);
       }
       runTheReferencesExample();
+      runTheExamplesOfMessages();
     } finally {
       // The logs stay, for whoever has to explain a failure; the data, which is large, goes.
       NODES.forEach(node -> Folders.emptied(data.resolve(node)));
@@ -117,6 +122,26 @@ class TutorialTest {
     terminals.run("mvn --quiet package -DskipTests", List.of());
     terminals.await(List.of("b-node-1 | Reloaded…todo-list]", "c-node-1 | Reloaded…todo-list]"));
     follow(new Markdown.Block("", "console", Markdown.firstBlock(page, "console", port + 1)));
+  }
+
+  /** Their own tests run first. The cluster has no payment provider, so the effect has to fail. */
+  private void runTheExamplesOfMessages() throws IOException {
+    for (Markdown.Block block : Markdown.blocksOf("docs/messages.md", port)) {
+      follow(block);
+    }
+    terminals.run("mvn --quiet package -Dtest=ShopTest", List.of());
+    terminals.await(List.of("b-node-1 | Reloaded…wallet]", "c-node-1 | Reloaded…wallet]"));
+    var edge = new Client(URI.create("http://127.0.0.1:" + (port + 1)));
+    var ann = new Name("wallet", "ann");
+    var order = new Name("order", "1");
+    edge.insist(order.post("checkOut", "{\"cents\": 500}").withKey("order"));
+    edge.insist(ann.post("pay", "{\"to\": \"bob\", \"amount\": 40}").withKey("fits"));
+    edge.insist(ann.post("pay", "{\"to\": \"bob\", \"amount\": 20}").withKey("comes-back"));
+
+    Patience.await("the refund").until(() -> edge.insist(ann.get("balance")).value().asInt() == 60);
+    Call wealth = new Name("family", "smiths").post("wealth", "{\"members\": [\"ann\", \"bob\"]}");
+    assertThat(edge.insist(wealth.withKey("sum")).value().asInt()).isEqualTo(200);
+    terminals.await(List.of("…an effect of order failed: nothing is configured under the name 'payments'…"));
   }
 
   private Path fileNamedBefore(Markdown.Block block) {
