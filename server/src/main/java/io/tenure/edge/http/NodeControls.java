@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import java.util.List;
 import java.util.Optional;
@@ -26,11 +27,21 @@ public interface NodeControls {
     return HttpSecurity.OPEN;
   }
 
+  /** Stores refuse to show state to a certificate that lacks the host role. */
+  default boolean mayReadStoredState() {
+    return true;
+  }
+
   /** In Prometheus's text format. */
   String metrics();
 
   /** Takes the operator's word for this node's disk, and returns the groups that were waiting. */
   List<Integer> vouch();
+
+  /** Empty until the node has started, and for good if its certificate does not allow it. */
+  default Optional<BackupRelay> backupRelay() {
+    return Optional.empty();
+  }
 
   /** Empty until the node has started. */
   Optional<ClusterControls> cluster();

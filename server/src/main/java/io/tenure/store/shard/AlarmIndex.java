@@ -52,8 +52,13 @@ final class AlarmIndex {
     move(object, beforeMillis, wakeMillis(lease));
   }
 
+  /** Gives an imported object the row that its lease names. */
+  void adopt(String object, Lease lease) {
+    move(object, 0, wakeMillis(lease));
+  }
+
   /** The time of the object's row, or 0 if it has none. */
-  static long wakeMillis(LeaseOrBuilder lease) {
+  private static long wakeMillis(LeaseOrBuilder lease) {
     long alarm = lease.getAlarmMillis();
     long outbox = lease.getOutboxMillis();
     return alarm == 0 || outbox == 0 ? Math.max(alarm, outbox) : Math.min(alarm, outbox);
