@@ -4,11 +4,10 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.config.MeterFilter;
 import io.tenure.edge.HostLane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
-
-import io.micrometer.core.instrument.config.MeterFilter;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.state.HostBudgets;
