@@ -1,0 +1,83 @@
+# Messages and calls between objects
+
+## The problem
+
+An object could change only itself. Users could have called the HTTP interface from inside a turn, but a turn may run many times and may be rolled back after it has acted, and a
+blocked turn earns a strike. We wanted messages that commit with a turn and are applied once and in order, and calls that wait for an answer. Objects that use neither must not pay for them.
+
+## Messages
+
+### Who delivers them
+
+| | For | Against |
+|---|---|---|
+| The shard's leader, from an index | It needs no activation | Stores would have to find hosts, follow redirects and create homes. A failure has to reach object code anyway |
+| The host, through an edge | No new routing | A cluster's messages would depend on its edges, queue behind clients, and take a further hop. A host would have to find a living edge |
+| **The host, with an edge's routing code on its own loop** | One hop, and every rule of failover is reused | Hosts may now send calls and create homes |
+
+We built only the last. The price in security is small, since a host can already write any object. It still cannot speak for a client, and an edge cannot speak for an object.
+
+A message is a row of its sender's own state, so commit, rollback, fencing and backup needed no new code. A dormant sender is woken through the index of alarms. The owner keeps putting that
+time off, so in good times no wake-up is ever sent, and a message that is settled within 1.5 s causes no such commit either.
+
+### Exactly once, without a window
+
+Idempotency keys looked like the natural tool, and are the wrong one. A key expires, so after a long outage a message would get `key_expired`, and nobody could tell whether it had been applied. Keys also give no order.
+So the receiver keeps, for each sender, the id of the last message, for good. These rows and the outbox outlive a deletion. Otherwise a copy would be applied to the new object, and "send the balance
+elsewhere, then delete myself" would lose the money.
+
+**Our first idea for the id, a counter for each pair, had two faults.** The sending turn would have to read that counter, so a turn that sends to 1,000 cold receivers would be cut short for a load again and again. And a sender
+restored from a backup would use its numbers a second time, so that its new messages were dropped as copies, silently. An id is therefore the sender's epoch and a number for the whole object. The host adds
+the id of the pair's previous message later, outside the user's turn. A receiver whose last id is another one reports a gap.
+
+### A message that fails
+
+| | Against |
+|---|---|
+| Retry it for ever | One bad message stops its pair for good, and then fills the outbox |
+| Drop it | Money is lost |
+| The receiver sends a message back | Those would have to be exempt from the outbox's bound, or two full objects would block each other. Then nothing would bound them |
+| **The receiver records the failure, and the sender's hook removes the message** | The pair pauses until that turn is durable |
+
+The receiver has room for one failure, so it takes the next message only when the sender says that it has dealt with that one. An unknown method is recorded too, or a copy could succeed at a host with a newer jar after the
+sender had refunded it.
+
+### The model
+
+`models/messages.pml` was written after the first version of the code, and found no fault in it. It gives a counterexample for each of eleven rules that we take out. Three of them matter only after a restore: the epoch in the id, comparing
+ids and not counts, and answering "forgotten" and not "applied" for a copy from before a recorded failure.
+
+## Calls
+
+### How a turn waits
+
+| | Against |
+|---|---|
+| Block its thread | A host has 256 side threads, and a failover of a popular callee would take them all. The wait would count towards the time limit |
+| Return a future, and let other turns run meanwhile | State changes under the author's feet, and a turn is no longer a transaction |
+| Two turns: a request and a callback | That is a message, which exists already |
+| **Cut the turn short, and run it again with the answer** | A turn with n calls runs n + 1 times, and must repeat its calls |
+
+Turns are already cut short for loads, so authors have no new rule to learn except that arguments must not be random. The clock's readings are replayed, since `now()` is too natural an argument to forbid.
+
+### What must not leak
+
+A call waits at the output gate for earlier turns. But the calling turn's own writes cannot be made durable first, because the turn may still throw. So once a turn has written, it may call only read-only methods, which can
+store nothing. This rule has a real cost: the first test object that we wrote broke it, by noting a message before making a call. It failed on its first run with a sentence that said what to do, so we kept the rule.
+
+### Not twice
+
+A call's key is derived from the key of its turn. Numbering the turn's calls would not do: a retry after a failover may find other state and skip a call, which would give new keys to all later ones. They are counted for each callee and method.
+An alarm has no key, and its name and time will not do, since the same alarm may be set again. So an alarm's turn that makes its first call saves a key in the alarm and rings again.
+
+A timeout that the caller does not catch is not recorded under the client's key. If it were, the client could only retry under a new key, and the callee would then apply twice.
+
+### Cycles
+
+Passing the chain of callers along finds a cycle within one request. It does not find two requests that make two objects call each other, which is the case that shows up only under load. For that, an object that has waited 0.1 s with another
+object's call in its queue follows the chain of waits. Nothing is sent otherwise. Several objects of a cycle may find it at once, and then several calls fail.
+
+## Tests
+
+`TradingStorm` mixes messages, calls, alarms, effects and deletions under all of the simulation's faults. Its first 1,000 seeds found nothing, which made us doubt it, so we planted seven bugs, and it names each. In `torture`, money is conserved
+and each pair keeps its order. That check also breaks under three of the older planted bugs.
