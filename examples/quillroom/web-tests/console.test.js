@@ -96,7 +96,7 @@ test("a quarantined object shows its state, and the operator ends its quarantine
   }
 
   await lookUp(page, "glutton", name);
-  await sees(page, "#object", /for \d+ s more.*ran out of memory/);
+  await sees(page, "#object", /for up to \d+ s.*ran out of memory/);
   await sees(page, "#state tbody tr", 'larder mapfood"<img src=x>"');
   await press(page, "End quarantine");
 
@@ -151,7 +151,7 @@ test("trouble is shown first, and stale data is marked", async (t) => {
   await page.getByLabel("Filter nodes and groups").fill("-node-");
   await sees(page, "#nodes tbody tr:first-child", /c-node-1.*silent for 7 s/);
   await lookUp(page, "counter", "x");
-  await sees(page, "#object", /for 42 s more.*<u>too slow<\/u>/);
+  await sees(page, "#object", /for up to 42 s.*<u>too slow<\/u>/);
 
   await page.route("**/v1/admin/status", (route) => route.abort());
   await sees(page, "#verdict", "No answer from this node");

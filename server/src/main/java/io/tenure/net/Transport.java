@@ -223,6 +223,7 @@ public final class Transport {
     new Bootstrap()
         .group(loop)
         .channelFactory(Sockets::newChannel)
+        .resolver(BackgroundResolver.INSTANCE)
         .attr(TrafficClass.DIALLED_FOR, trafficClass)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)

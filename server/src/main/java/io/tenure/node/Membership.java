@@ -63,6 +63,14 @@ final class Membership implements Member.Owner {
     return Readiness.obstacle(wiring.layout(), wiring.self, seeds.silent());
   }
 
+  /**
+   * For a node that has a map already, and so has no obstacle of its own. The reason why a seed
+   * cannot be reached, such as another version of the protocol, is often why its roles are waiting.
+   */
+  List<String> unreachedSeeds() {
+    return obstacle().isPresent() ? List.of() : seeds.silent().stream().map(seed -> "not reached since this node started: " + seed).toList();
+  }
+
   @Override
   public Collection<NodeInfo> seedsMet() {
     return seeds.met();

@@ -167,6 +167,9 @@ final class Node implements NodeControls {
     if (!isStopping) {
       replicas.map(ReplicaRoles::obstacles).ifPresent(troubles::addAll);
       host.flatMap(HostRole::obstacle).ifPresent(troubles::add);
+      if (!troubles.isEmpty()) {
+        troubles.addAll(membership.unreachedSeeds());
+      }
     }
     return troubles;
   }

@@ -117,9 +117,10 @@ final class NodeOptions {
   /** Where an operator can reach the HTTP port. */
   String httpUrl() {
     InetSocketAddress bound = Sockets.parse(http);
+    String scheme = security.httpsFolder == null ? "http://" : "https://";
     return WILDCARDS.contains(bound.getHostString())
-        ? "http://%s:%d".formatted(Sockets.parse(address()).getHostString(), bound.getPort())
-        : "http://" + http;
+        ? scheme + Sockets.parse(address()).getHostString() + ":" + bound.getPort()
+        : scheme + http;
   }
 
   private String address() {

@@ -93,6 +93,16 @@ public final class Node {
     process = Program.start(log(), command).handle();
   }
 
+  /** As {@link #restart}, but with another build of the server. */
+  public void restartFrom(String classPath) {
+    requireDead();
+    var command = new ArrayList<>(command());
+    int jar = command.indexOf("-jar");
+    command.subList(jar, jar + 2).clear();
+    command.addAll(jar, List.of("-cp", classPath, "io.tenure.node.Main"));
+    process = Program.start(log(), command).handle();
+  }
+
   private void requireDead() {
     if (isAlive()) {
       throw new IllegalStateException(id() + " is still running");

@@ -1,16 +1,7 @@
 package io.tenure.testkit;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
+import java.util.List;
 
 /**
  * Bugs that the checks have to catch. Each is an edit or two to copies of the server's sources,
@@ -92,33 +83,6 @@ public enum PlantedBug {
 
   /** Compiles the changed files against the server's class path, into a new folder in scratch. */
   public Path compile(Path repository, String classPath, Path scratch) {
-    try {
-      Path folder = Files.createDirectories(scratch.resolve(name()));
-      Set<String> sources = new LinkedHashSet<>();
-      for (int i = 0; i < edits.length; i += 3) {
-        Path original = repository.resolve("server/src/main/java/io/tenure").resolve(edits[i]);
-        Path copy = folder.resolve(original.getFileName());
-        String source = Files.readString(sources.add(copy.toString()) ? original : copy);
-        if (source.split(Pattern.quote(edits[i + 1]), -1).length != 2) {
-          throw new IllegalStateException(this + " no longer fits " + original);
-        }
-        Files.writeString(copy, source.replace(edits[i + 1], edits[i + 2]));
-      }
-      javac(
-          Stream.concat(
-              Stream.of("-proc:none", "-cp", classPath, "-d", folder.toString()),
-              sources.stream()));
-      return folder;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void javac(Stream<String> arguments) {
-    var complaints = new ByteArrayOutputStream();
-    String[] all = arguments.toArray(String[]::new);
-    if (ToolProvider.getSystemJavaCompiler().run(null, complaints, complaints, all) != 0) {
-      throw new IllegalStateException(this + ": " + complaints.toString(Charset.defaultCharset()));
-    }
+    return new SourceEdits(name(), List.of(edits)).compile(repository, classPath, scratch);
   }
 }

@@ -14,13 +14,18 @@ import io.tenure.testkit.Name;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Socket;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Each node in turn gets SIGTERM, and is started again. How long calls wait is for a benchmark. */
 @Order(2)
@@ -32,7 +37,35 @@ class RollingRestartTest {
   private final Map<Name, Long> totals = new HashMap<>();
 
   @Test
-  void everyNodeRestartsInTurn_noCallFailsAndAllIsHandedOver() {
+  void everyNodeRestartsInTurn_noCallFailsAndAllIsHandedOver() throws IOException {
+    restartInTurn(Node::restart);
+  }
+
+  @Test
+  void nodesAreUpgradedInTurn_anIncompatibleBuildIsRefusedAndACompatibleOneFailsNoCall(
+      @TempDir Path scratch) throws IOException {
+    String incompatible = NextRelease.incompatible(scratch);
+    String compatible = NextRelease.compatible(scratch);
+    Node first = cluster.nodes().getFirst();
+    first.terminate();
+    first.awaitEnd();
+
+    first.restartFrom(incompatible);
+
+    for (Node node : cluster.nodes()) {
+      Patience.await("the reason in the log of " + node)
+          .until(() -> Files.readString(node.log()).contains("cannot share a cluster"));
+    }
+    Patience.await("the reason in /readyz")
+        .until(() -> first.client().get("/readyz").body().contains("protocol version"));
+    first.kill();
+    cluster.restartTheDead();
+
+    restartInTurn(node -> node.restartFrom(compatible));
+  }
+
+  private void restartInTurn(Consumer<Node> restart) throws IOException {
+    cluster.awaitLeadersAtHome();
     List<Node> nodes = cluster.nodes();
     for (Node node : nodes) {
       Client other = nodes.get((nodes.indexOf(node) + 1) % nodes.size()).client();
@@ -41,16 +74,16 @@ class RollingRestartTest {
       assertThat(cluster.ownerOf(counter)).isEqualTo(node);
       totals.put(counter, 0L);
 
-      restartUnderLoad(node, other);
+      int logged = Files.readString(node.log()).length();
+      restartUnderLoad(node, other, restart);
 
-      assertThat(node.log())
-          .content()
+      assertThat(Files.readString(node.log()).substring(logged))
           .contains("All leases are handed", "All groups are handed", "All clients are handed")
           .doesNotContain("TENANCY_ENDED");
     }
   }
 
-  private void restartUnderLoad(Node node, Client other) {
+  private void restartUnderLoad(Node node, Client other, Consumer<Node> restart) {
     Name chat = Name.fresh("chat");
     try (Socket leaving = node.client().open(chat);
         Socket staying = other.open(chat)) {
@@ -71,7 +104,7 @@ class RollingRestartTest {
       assertThat(other.send(post(chat, "still here")).isOk()).isTrue();
       assertEvent(staying, 1);
     }
-    node.restart();
+    restart.accept(node);
     do {
       addToAllThrough(other);
     } while (!node.isReady());

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.tenure.system.Newcomer;
 import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.Test;
 
 /** TLS, HTTP/2 and the limits on clients. One edge has limits that are low enough to reach. */
 class PortTest extends OnSecureCluster {
+  private static final String HTTP2_PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
   private static final int RATE = 5;
   private static final int CONNECTIONS_PER_ADDRESS = 12;
 
@@ -115,7 +117,7 @@ class PortTest extends OnSecureCluster {
     try (Socket listener = strict.client().open(chat);
         var silent = new java.net.Socket(InetAddress.getLoopbackAddress(), port());
         SSLSocket idle = connect("GET /healthz HTTP/1.1\r\n\r\n");
-        SSLSocket idleHttp2 = connect("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0");
+        SSLSocket idleHttp2 = connect(HTTP2_PREFACE + "\0\0\0\4\0\0\0\0\0");
         SSLSocket slowHead = connect("GET /healthz HTTP/1.1\r\nX-Slow: ");
         SSLSocket slowBody =
             connect("POST /v1/objects/chat/x/post HTTP/1.1\r\nContent-Length: 9999\r\n\r\n");
@@ -132,6 +134,47 @@ class PortTest extends OnSecureCluster {
 
       listener.call(1, "post", "{\"text\":\"still here\"}");
       assertThat(listener.nextAnswer().at("/value/seq").asLong()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void overHttp2_aRequestIsNeverFinishedWhilePingsGoOn_theConnectionIsClosed() throws Exception {
+    // An empty SETTINGS frame, and then the HEADERS of a POST whose body is still to come.
+    String start = HTTP2_PREFACE + "\0\0\0\4\0\0\0\0\0";
+    String post = "\0\0\6\1\4\0\0\0\1" + "\u0083\u0087\u0084\1\1x";
+    byte[] ping = "\0\0\10\6\0\0\0\0\0abcdefgh".getBytes(ISO_8859_1);
+    double before = closedAsSlow();
+    try (SSLSocket slow = connect(start + post)) {
+      Patience.await("the slow sender closed").until(() -> refuses(slow, ping));
+    }
+
+    assertThat(closedAsSlow()).isGreaterThan(before);
+  }
+
+  private double closedAsSlow() {
+    String series = "tenure_edge_connections_closed_total{reason=\"slow\"} ";
+    return strict.client().get("/metrics").body().lines().filter(line -> line.startsWith(series)).mapToDouble(line -> Double.parseDouble(line.substring(series.length()))).sum();
+  }
+
+  @Test
+  void manyAddressesTogetherOpenTooManyConnections_theRestAreClosed() throws Exception {
+    List<java.net.Socket> held = new ArrayList<>();
+    try (Newcomer small = newCertifiedEdge("small").with("--max-connections", "8");
+        Program _ = small.start()) {
+      awaitReady(small);
+      int port = small.client().url().getPort();
+      for (int i = 0; i < 12; i++) {
+        InetAddress from = InetAddress.ofLiteral("127.0.0." + (10 + i));
+        held.add(new java.net.Socket(InetAddress.getLoopbackAddress(), port, from, 0));
+      }
+
+      // This client's own connection, which was there first, is one of the eight.
+      Patience.await("five refusals")
+          .until(() -> small.client().get("/metrics").body().contains("closed_total{reason=\"limit\"} 5.0"));
+    } finally {
+      for (java.net.Socket each : held) {
+        each.close();
+      }
     }
   }
 
@@ -240,7 +283,7 @@ class PortTest extends OnSecureCluster {
     var socket = (SSLSocket) credentials.tls().getSocketFactory().createSocket("127.0.0.1", port());
     socket.setSoTimeout((int) Patience.LIMIT.toMillis());
     socket.startHandshake();
-    socket.getOutputStream().write(firstBytes.getBytes(US_ASCII));
+    socket.getOutputStream().write(firstBytes.getBytes(ISO_8859_1));
     return socket;
   }
 
@@ -263,8 +306,12 @@ class PortTest extends OnSecureCluster {
   }
 
   private static boolean refusesAByte(SSLSocket socket) {
+    return refuses(socket, new byte[] {'x'});
+  }
+
+  private static boolean refuses(SSLSocket socket, byte[] bytes) {
     try {
-      socket.getOutputStream().write('x');
+      socket.getOutputStream().write(bytes);
       return false;
     } catch (IOException _) {
       return true;

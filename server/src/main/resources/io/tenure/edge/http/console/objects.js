@@ -28,7 +28,7 @@ const pathOf = (type, name) => `objects/${segment(type)}/${segment(name)}`;
 function quarantineOf(harm) {
   if (harm === null) return badge({ level: "good", word: "no" });
   return harm.quarantineSeconds > 0
-    ? badge({ level: "bad", word: `for ${harm.quarantineSeconds} s more` })
+    ? badge({ level: "bad", word: `for up to ${harm.quarantineSeconds} s` })
     : badge({ level: "warn", word: "not now" });
 }
 

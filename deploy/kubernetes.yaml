@@ -1,0 +1,150 @@
+# Three nodes with every role, one in each of three zones. docs/containers.md has the steps, and
+# makes the secrets tenure-tls and tenure-tokens. This needs Kubernetes 1.28 or later.
+
+# Gives each pod a stable name. The nodes must find each other before any of them is ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tenure-nodes
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/name: tenure}
+  ports:
+    - {name: links, port: 7500}
+    - {name: https, port: 7400}
+---
+# For clients.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tenure
+spec:
+  selector: {app.kubernetes.io/name: tenure}
+  ports:
+    - {name: https, port: 7400}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tenure
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: tenure}
+---
+# One set, and not one for each zone, so that an update restarts one node at a time.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tenure
+spec:
+  serviceName: tenure-nodes
+  replicas: 3
+  # No node is ready until all three have met, so they cannot be started in order.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app.kubernetes.io/name: tenure}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: tenure}
+    spec:
+      # Tenure takes each pod for a region. Its promises rest on their not failing together.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: tenure}
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 20
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 7400
+        runAsGroup: 7400
+        fsGroup: 7400
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: node
+          image: tenure-app:1
+          args:
+            - node
+            - --id=$(POD)
+            - --region=r$(INDEX)
+            - --advertise=$(POD).tenure-nodes:7500
+            - --seeds=tenure-0.tenure-nodes:7500,tenure-1.tenure-nodes:7500,tenure-2.tenure-nodes:7500
+            - --listen=0.0.0.0:7500
+            - --http=0.0.0.0:7400
+            - --data=/var/lib/tenure/node
+            - --app=/opt/app.jar
+            - --tls-dir=/etc/tenure/tls/$(POD)
+            - --https-dir=/etc/tenure/tls/$(POD)
+            - --admin-token-file=/etc/tenure/tokens/admin.token
+            - --jwt-secret-file=/etc/tenure/tokens/jwt.secret
+            - --log-format=json
+            # Without a limit on CPU, the JVM would count all of the machine's cores.
+            - --cores=2
+            # A Service takes a few seconds to stop sending connections to a pod that is ending.
+            - --stop-notice=5s
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: INDEX
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+            # RocksDB and the sockets need the other half of the memory.
+            - name: JDK_JAVA_OPTIONS
+              value: -XX:MaxRAMPercentage=50
+          ports:
+            - {name: https, containerPort: 7400}
+            - {name: links, containerPort: 7500}
+          # There is no limit on CPU, because a node that is throttled looks dead to its peers.
+          resources:
+            requests: {cpu: "2", memory: 4Gi}
+            limits: {memory: 4Gi}
+          # It passes only once the node's replicas could take the lead, which paces an update.
+          # There is no liveness probe: a node that is confused exits, and a needless restart while
+          # another zone is away could stop the cluster.
+          readinessProbe:
+            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            periodSeconds: 2
+            timeoutSeconds: 3
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/tenure}
+            - {name: tls, mountPath: /etc/tenure/tls, readOnly: true}
+            - {name: tokens, mountPath: /etc/tenure/tokens, readOnly: true}
+            # The JVM unpacks native libraries here.
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: tmp
+          emptyDir: {}
+        - name: tokens
+          secret: {secretName: tenure-tokens, defaultMode: 288} # 0440
+        - name: tls
+          secret:
+            secretName: tenure-tls
+            defaultMode: 288 # 0440
+            items:
+              - {key: ca.crt, path: tenure-0/ca.crt}
+              - {key: tenure-0.crt, path: tenure-0/tls.crt}
+              - {key: tenure-0.key, path: tenure-0/tls.key}
+              - {key: ca.crt, path: tenure-1/ca.crt}
+              - {key: tenure-1.crt, path: tenure-1/tls.crt}
+              - {key: tenure-1.key, path: tenure-1/tls.key}
+              - {key: ca.crt, path: tenure-2/ca.crt}
+              - {key: tenure-2.crt, path: tenure-2/tls.crt}
+              - {key: tenure-2.key, path: tenure-2/tls.key}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 50Gi}
