@@ -29,12 +29,14 @@ class ArchitectureTest {
           Map.entry("flow", "wire cluster"),
           Map.entry("runtime", "api loop"),
           Map.entry("raft", "wire loop flow store.kv raft.api"),
-          Map.entry("store.directory", "wire loop store.kv raft.api"),
-          Map.entry("store.shard", "wire loop store.kv raft.api"),
+          Map.entry("store.export", "wire loop store.kv raft.api"),
+          Map.entry("store.directory", "wire loop store.kv raft.api store.export"),
+          Map.entry("store.shard", "wire loop store.kv raft.api store.export"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
           Map.entry("host", "wire loop cluster flow runtime api telemetry"),
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry"),
+          Map.entry("backup", "wire cluster admin security store.shard"),
           Map.entry("yjs", "api"),
           Map.entry("edge.http", "yjs edge flow net loop admin security wire telemetry"));
 
@@ -44,6 +46,7 @@ class ArchitectureTest {
     "io.tenure.flow",
     "io.tenure.yjs",
     "io.tenure.store.directory",
+    "io.tenure.store.export",
     "io.tenure.store.shard",
     "io.tenure.coordinator..",
     "io.tenure.host..",
@@ -72,6 +75,7 @@ class ArchitectureTest {
   void eachLibrary_staysBehindItsPackage() {
     confine("com.alipay..", "io.tenure.raft..");
     confine("org.bouncycastle..", "io.tenure.security..");
+    confine("software.amazon..", "io.tenure.backup.storage");
     confine("com.nimbusds..", "io.tenure.security.tokens");
     confine("io.opentelemetry.sdk..", "io.tenure.telemetry");
     confine("org.rocksdb..", "io.tenure.store.kv", "io.tenure.raft..");

@@ -3,6 +3,7 @@ package io.tenure.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tenure.yjs.YjsFuzzer;
+import io.tenure.backup.BackupFuzzer;
 import io.tenure.edge.http.CallFrameFuzzer;
 import io.tenure.edge.http.Http2Fuzzer;
 import io.tenure.edge.http.HttpFuzzer;
@@ -33,6 +34,7 @@ enum Target {
   YJS(YjsFuzzer.class, YjsFuzzer::fuzzerTestOneInput),
   ARGUMENTS(ArgumentsFuzzer.class, ArgumentsFuzzer::fuzzerTestOneInput),
   FINGERPRINTS(FingerprintsFuzzer.class, FingerprintsFuzzer::fuzzerTestOneInput),
+  BACKUP(BackupFuzzer.class, BackupFuzzer::fuzzerTestOneInput),
   LINK(LinkFuzzer.class, LinkFuzzer::fuzzerTestOneInput);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(r|n|x\\p{XDigit}{2})");
