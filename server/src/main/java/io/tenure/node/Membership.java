@@ -73,7 +73,11 @@ final class Membership implements Member.Owner {
    * cannot be reached, such as another version of the protocol, is often why its roles are waiting.
    */
   List<String> unreachedSeeds() {
-    return obstacle().isPresent() ? List.of() : seeds.silent().stream().map(seed -> "not reached since this node started: " + seed).toList();
+    return obstacle().isPresent()
+        ? List.of()
+        : seeds.silent().stream()
+            .map(seed -> "not reached since this node started: " + seed)
+            .toList();
   }
 
   @Override

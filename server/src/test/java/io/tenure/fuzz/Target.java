@@ -2,7 +2,6 @@ package io.tenure.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tenure.yjs.YjsFuzzer;
 import io.tenure.backup.BackupFuzzer;
 import io.tenure.edge.http.CallFrameFuzzer;
 import io.tenure.edge.http.Http2Fuzzer;
@@ -13,6 +12,7 @@ import io.tenure.net.LinkFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
 import io.tenure.telemetry.TraceFuzzer;
+import io.tenure.yjs.YjsFuzzer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

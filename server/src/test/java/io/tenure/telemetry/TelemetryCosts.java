@@ -63,7 +63,8 @@ final class TelemetryCosts {
     var tracing = new Tracing(tracer(Sampler.alwaysOn()), 0, Integer.MAX_VALUE, System::nanoTime);
     measure("a call that is not traced", _ -> tracing.startAtEdge(null, null).end());
     Tracer declining = tracer(Sampler.alwaysOff());
-    measure("the same, left to the SDK's sampler", _ -> declining.spanBuilder("").startSpan().end());
+    measure(
+        "the same, left to the SDK's sampler", _ -> declining.spanBuilder("").startSpan().end());
     measure(
         "a traced write's four spans, without their export",
         _ -> {
@@ -78,7 +79,11 @@ final class TelemetryCosts {
 
   private static Tracer tracer(Sampler sampler) {
     var discard = SimpleSpanProcessor.create(SpanExporter.composite());
-    return SdkTracerProvider.builder().setSampler(sampler).addSpanProcessor(discard).build().get("");
+    return SdkTracerProvider.builder()
+        .setSampler(sampler)
+        .addSpanProcessor(discard)
+        .build()
+        .get("");
   }
 
   private static void measure(String what, IntConsumer call) {

@@ -3,11 +3,11 @@ package io.tenure.system.security;
 import static io.tenure.system.Quillroom.add;
 import static io.tenure.system.security.TokensTest.as;
 import static io.tenure.system.security.TokensTest.token;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.tenure.system.Newcomer;
 import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
@@ -153,7 +153,14 @@ class PortTest extends OnSecureCluster {
 
   private double closedAsSlow() {
     String series = "tenure_edge_connections_closed_total{reason=\"slow\"} ";
-    return strict.client().get("/metrics").body().lines().filter(line -> line.startsWith(series)).mapToDouble(line -> Double.parseDouble(line.substring(series.length()))).sum();
+    return strict
+        .client()
+        .get("/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(series))
+        .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+        .sum();
   }
 
   @Test
@@ -170,7 +177,13 @@ class PortTest extends OnSecureCluster {
 
       // This client's own connection, which was there first, is one of the eight.
       Patience.await("five refusals")
-          .until(() -> small.client().get("/metrics").body().contains("closed_total{reason=\"limit\"} 5.0"));
+          .until(
+              () ->
+                  small
+                      .client()
+                      .get("/metrics")
+                      .body()
+                      .contains("closed_total{reason=\"limit\"} 5.0"));
     } finally {
       for (java.net.Socket each : held) {
         each.close();
