@@ -59,7 +59,8 @@ public final class HostLoop implements Loop, Turns, AutoCloseable {
   public HostLoop(String threadName, Duration turnLimit) {
     name = threadName;
     watchdog = new Watchdog(name + "-watchdog", turnLimit, new Watched());
-    lanes = new SideLanes(this, new SideThreads(name + "-side", watchdog, this::endedAside)::run);
+    var sideThreads = new SideThreads(name + "-side", watchdog, this::endedAside);
+    lanes = new SideLanes(this, sideThreads::run, turn -> execute(() -> runSlice(turn)));
     watchdog.start();
     startThread(() -> {});
   }

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
  * <p>A kind of turn that has held up the loop gets a lane. One stall is forgiven, because the cause
  * may have been class loading or a pause, and a method that is called all the time pays dearly for
  * going aside. If another follows soon, the kind takes its lane for a spell. Spells double while it
- * goes on stalling the loop, and the lane goes once it has been quiet.
+ * goes on stalling the loop, and the lane goes once it has been quiet. A busy kind is forgiven at
+ * once if it proves itself with a {@link QuickRun}.
  */
 final class SideLanes {
   static final long FIRST_SPELL_NANOS = Duration.ofMillis(250).toNanos();
@@ -39,6 +40,7 @@ final class SideLanes {
     final Set<TurnExecution> fresh = new HashSet<>();
     final Queue<TurnExecution> waiting = new ArrayDeque<>();
     final Set<TurnExecution> abandoned = new HashSet<>();
+    final QuickRun quickRun = new QuickRun();
 
     /** Abandoned turns included, for they still hold theirs. */
     int threads;
@@ -50,12 +52,14 @@ final class SideLanes {
 
   private final Loop loop;
   private final Consumer<TurnExecution> sideThread;
+  private final Consumer<TurnExecution> loopThread;
   private final Map<String, Lane> lanes = new HashMap<>();
   private int threads;
 
-  SideLanes(Loop loop, Consumer<TurnExecution> sideThread) {
+  SideLanes(Loop loop, Consumer<TurnExecution> sideThread, Consumer<TurnExecution> loopThread) {
     this.loop = loop;
     this.sideThread = sideThread;
+    this.loopThread = loopThread;
   }
 
   /** Takes the turn, unless it should run on the loop. */
@@ -104,7 +108,19 @@ final class SideLanes {
     if (!lane.abandoned.remove(turn)) {
       turn.finish(outcome);
     }
+    boolean hasSlowTurns = lane.threads > lane.fresh.size();
+    if (lane.quickRun.isCompletedBy(turn.ranAsideNanos(), loop.nanoTime()) && !hasSlowTurns) {
+      forgive(lane);
+    }
     advance(lane);
+  }
+
+  private void forgive(Lane lane) {
+    lane.hasStalled = false;
+    lane.spellNanos = 0;
+    lane.spellEndNanos = loop.nanoTime();
+    lane.waiting.forEach(loopThread);
+    lane.waiting.clear();
   }
 
   void foundSlow(TurnExecution turn) {

@@ -31,7 +31,10 @@ final class SideThreads {
     for (TurnExecution turn = first; turn != null; turn = next()) {
       turn.assignToThisThread();
       watchdog.watch(turn);
-      ended.accept(turn, turn.end(turn.runCode()));
+      long startedNanos = System.nanoTime();
+      Outcome outcome = turn.runCode();
+      turn.ranAsideFor(System.nanoTime() - startedNanos);
+      ended.accept(turn, turn.end(outcome));
     }
   }
 

@@ -18,6 +18,9 @@ final class TurnExecution {
   private boolean ended;
   private Outcome stopped;
 
+  /** A turn that was taken off the loop is not timed, but has lasted for a tick at least. */
+  private long ranAsideNanos = Watchdog.TICK_NANOS;
+
   TurnExecution(
       String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
     this.kind = kind;
@@ -50,6 +53,15 @@ final class TurnExecution {
       // The code may have interrupted its own thread, which the next task must not inherit.
       Thread.interrupted();
     }
+  }
+
+  /** For the side thread, before it hands the turn back to the loop. */
+  void ranAsideFor(long nanos) {
+    ranAsideNanos = nanos;
+  }
+
+  long ranAsideNanos() {
+    return ranAsideNanos;
   }
 
   /** The code is back. Returns the outcome that counts: a turn that was stopped has failed. */

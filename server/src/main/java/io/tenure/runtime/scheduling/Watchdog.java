@@ -34,7 +34,7 @@ final class Watchdog {
     void abandon(TurnExecution turn);
   }
 
-  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+  static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
   /**
    * A longer gap between ticks means that the process was frozen, which is not the turn's fault.

@@ -52,7 +52,8 @@ class SideLanesTest {
   private final ManualLoop loop = new ManualLoop();
   private final List<TurnExecution> running = new ArrayList<>();
   private final List<Object> answers = new ArrayList<>();
-  private final SideLanes lanes = new SideLanes(loop, running::add);
+  private final List<TurnExecution> backOnLoop = new ArrayList<>();
+  private final SideLanes lanes = new SideLanes(loop, running::add, backOnLoop::add);
 
   private TurnExecution turn(String kind) {
     return new TurnExecution(kind, () -> DONE, answers::add, () -> answers.add("abandoned"));
@@ -120,6 +121,59 @@ class SideLanesTest {
     stallTwice("slow");
     loop.pass(FIRST_SPELL_NANOS);
     assertThat(goesAside("slow")).isFalse();
+  }
+
+  @Test
+  void busyKindProvesQuick_itReturnsToTheLoopWithItsWaitingTurns_andIsForgiven() {
+    stallTwice("unlucky");
+    for (int i = 0; i < 1000; i++) {
+      lanes.divert(turn("unlucky"));
+    }
+
+    for (int i = 0; i < QuickRun.TURNS; i++) {
+      endOldestAfter(1000);
+    }
+
+    assertThat(backOnLoop).hasSize(1000 - QuickRun.TURNS - running.size());
+    stallOnce("unlucky");
+    assertThat(goesAside("unlucky")).isFalse();
+  }
+
+  @Test
+  void busyKindWhoseTurnsAddUpToAStall_staysAside() {
+    stallTwice("heavy");
+
+    assertStaysAside("heavy", Watchdog.TICK_NANOS / QuickRun.TURNS, 0);
+  }
+
+  @Test
+  void quickKindThatIsSeldomCalled_staysAside() {
+    stallTwice("rare");
+
+    assertStaysAside("rare", 1000, QuickRun.WITHIN_NANOS * 11 / 10 / QuickRun.TURNS);
+  }
+
+  @Test
+  void quickKindWithASlowTurnStillRunning_staysAside() {
+    stallTwice("stuck");
+    lanes.divert(turn("stuck"));
+    lanes.foundSlow(running.removeLast());
+
+    assertStaysAside("stuck", 1000, 0);
+  }
+
+  private void assertStaysAside(String kind, long turnNanos, long pauseNanos) {
+    for (int i = 0; i < 2 * QuickRun.TURNS; i++) {
+      assertThat(lanes.divert(turn(kind))).isTrue();
+      endOldestAfter(turnNanos);
+      loop.pass(pauseNanos);
+    }
+  }
+
+  private void endOldestAfter(long turnNanos) {
+    TurnExecution turn = running.removeFirst();
+    turn.ranAsideFor(turnNanos);
+    lanes.ended(turn, DONE);
   }
 
   @Test
