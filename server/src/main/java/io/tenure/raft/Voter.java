@@ -18,6 +18,7 @@ import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.jraft.Responder;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.wire.RaftMessage.Call;
+import io.tenure.wire.RaftMessage.LogEnd;
 import io.tenure.wire.RaftMessage.Reply;
 import java.io.IOException;
 import java.time.Duration;
@@ -187,8 +188,12 @@ final class Voter {
       Message response = raft.handleRequestVoteRequest(request);
       if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
         electionTimer.contented(now());
+        Position own = engine.raft.standing(engine.term(), List.of()).log();
+        LogEnd.Builder logEnd = LogEnd.newBuilder().setIndex(own.index()).setTerm(own.term());
+        responder.sendResponse(response, Reply.newBuilder().setLogEnd(logEnd));
+      } else {
+        responder.sendResponse(response);
       }
-      responder.sendResponse(response);
     }
   }
 

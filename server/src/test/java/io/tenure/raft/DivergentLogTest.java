@@ -128,6 +128,28 @@ class DivergentLogTest extends GroupTestBase {
   }
 
   @Test
+  void theOnlyVoterIsBehindTheNewLeader_itIsSentEntriesWithoutAProbe() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    group.network.cutOneWay("a", "c");
+    group.write("a", 3);
+    group.stop("a");
+    AtomicInteger probes = new AtomicInteger();
+    group.network.tamper(
+        message -> {
+          AppendEntriesRequest request = request(message);
+          boolean isProbe = request.getEntriesCount() == 0 && request.hasData();
+          probes.addAndGet(isProbe && request.getPeerId().startsWith("c") ? 1 : 0);
+          return message;
+        });
+
+    group.write(group.awaitLeader("b"), 1);
+
+    group.awaitAllSavedOn("c");
+    assertThat(probes).hasValue(0);
+  }
+
+  @Test
   void probeIsDropped_theLeaderDoesNotWaitOutItsTimeLimit() {
     group.write("a", 1);
     group.awaitAllSavedOn("b", "c");
@@ -135,6 +157,10 @@ class DivergentLogTest extends GroupTestBase {
     AtomicInteger heartbeatsUntilNextProbe = new AtomicInteger(-1);
     group.network.tamper(
         message -> {
+          if (message instanceof RaftMessage raft && raft.getReply().hasLogEnd()) {
+            // The new leader would otherwise need no probe.
+            return raft.toBuilder().setReply(raft.getReply().toBuilder().clearLogEnd()).build();
+          }
           AppendEntriesRequest request = request(message);
           if (!request.getPeerId().startsWith("c") || request.getEntriesCount() > 0) {
             return message;

@@ -56,6 +56,10 @@ final class Appends {
     return request.getEntriesCount() == 0 && !request.hasData();
   }
 
+  static boolean isProbe(AppendEntriesRequest request) {
+    return request.getEntriesCount() == 0 && request.hasData();
+  }
+
   synchronized void send(Message request, InvokeCallback done, long timeoutMillis) {
     switch (request) {
       case AppendEntriesRequest append when append.getEntriesCount() > 0 ->

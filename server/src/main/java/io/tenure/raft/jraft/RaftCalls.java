@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,6 +73,7 @@ public final class RaftCalls {
   private final RaftNode raft;
   private final AtomicLong nextId;
   private final ReplicatorWatchdog watchdog;
+  private final FirstProbes firstProbes = new FirstProbes();
   private final Map<String, Appends> appends = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
 
@@ -116,6 +118,13 @@ public final class RaftCalls {
 
   /** One replicator's appends keep their order. */
   void send(String peer, Message request, InvokeCallback done, long timeoutMillis) {
+    if (request instanceof AppendEntriesRequest append && Appends.isProbe(append)) {
+      Optional<AppendEntriesResponse> known = firstProbes.answer(peer, append);
+      if (known.isPresent()) {
+        context.loop().execute(() -> done.complete(known.get(), null));
+        return;
+      }
+    }
     appends
         .computeIfAbsent(peer, _ -> new Appends(peer, this::sendNow, slack, context.loop()))
         .send(request, done, timeoutMillis);
@@ -241,6 +250,9 @@ public final class RaftCalls {
               : call.response.parseFrom(reply.getBody());
       if (reply.hasConflict() && response instanceof AppendEntriesResponse refusal) {
         response = matching.narrow(refusal, reply.getConflict());
+      }
+      if (reply.hasLogEnd() && response instanceof RequestVoteResponse vote) {
+        firstProbes.voted(peer, vote.getTerm(), reply.getLogEnd());
       }
       boolean counts =
           !call.isPreVote

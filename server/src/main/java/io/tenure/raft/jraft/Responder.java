@@ -36,7 +36,7 @@ public record Responder(ReplicaContext seat, FailureLatch fuse, String peer, lon
     seat.send(peer, reply(callId, said));
   }
 
-  /** Answers an append, with what JRaft's own response has no place for. */
+  /** Answers with what JRaft's own response has no place for. */
   public void sendResponse(Message response, Reply.Builder details) {
     Message said = fuse.isBlown() ? refusal("the replica is closing") : response;
     RaftMessage.Builder message = reply(callId, said);
