@@ -1,15 +1,17 @@
 package io.tenure.flow;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 
 /**
  * A congestion window: how many bytes a sender may have unanswered, so that they fill the path
  * without building a long queue on it.
  *
  * <p>A fixed window is too small for a fast, long link, or else holds many seconds of traffic on a
- * slow one. This one is steered by how long answers take, in the manner of LEDBAT (RFC 6817). Well
- * below the target delay a full window doubles with each round trip. It grows more slowly as the
- * delay nears the target, and above the target it shrinks, by at most half in each round trip.
+ * slow one. This one is steered by how long answers take, in the manner of LEDBAT (RFC 6817). Below
+ * the target delay it grows to what the answers have shown the path to carry in that time. A sender
+ * that suddenly has much to send, as in a failover, therefore needs few round trips to open it.
+ * Above the target it shrinks, by at most half in each round trip.
  *
  * <p>It reads no clock, and is for one thread at a time.
  */
@@ -20,9 +22,16 @@ public final class DelayWindow {
    */
   private static final double FAIRNESS = 0.25;
 
+  /** A window at most quadruples in a round trip, since a delay near zero says little. */
+  private static final double MOST_GROWTH = 4;
+
   private final long leastBytes;
   private final long mostBytes;
   private final long targetNanos;
+
+  /** For each unanswered message, how many bytes were unanswered once it had been sent. */
+  private final ArrayDeque<Long> unansweredAtSending = new ArrayDeque<>();
+
   private long limitBytes;
   private long unansweredBytes;
 
@@ -49,20 +58,30 @@ public final class DelayWindow {
 
   public void sent(long bytes) {
     unansweredBytes += bytes;
+    unansweredAtSending.add(unansweredBytes);
   }
 
+  /** Answers are taken to come in the order of sending. One that does not misleads it a little. */
   public void answered(long bytes, long delayNanos) {
+    long carriedBytes = unansweredAtSending.isEmpty() ? 0 : unansweredAtSending.remove();
     double offTarget = (double) (targetNanos - delayNanos) / targetNanos;
-    double gain = Math.clamp(offTarget + FAIRNESS * leastBytes / limitBytes, -0.5, 1);
+    double gain = Math.max(Math.min(offTarget, 0) + FAIRNESS * leastBytes / limitBytes, -0.5);
     // A window that is mostly unused has not shown that the path could carry more.
     if (gain < 0 || 2 * unansweredBytes >= limitBytes) {
-      limitBytes = Math.clamp(limitBytes + (long) (gain * bytes), leastBytes, mostBytes);
+      limitBytes += (long) (gain * bytes);
     }
+    if (offTarget > 0) {
+      // This much would meet the target even if all of the delay were queueing.
+      double growth = Math.min((double) targetNanos / delayNanos, MOST_GROWTH);
+      limitBytes = Math.max(limitBytes, (long) (growth * carriedBytes));
+    }
+    limitBytes = Math.clamp(limitBytes, leastBytes, mostBytes);
     unansweredBytes -= bytes;
   }
 
   /** These bytes will get no answer. The path may have changed, so the window starts afresh. */
   public void lost(long bytes) {
+    unansweredAtSending.clear();
     unansweredBytes -= bytes;
     limitBytes = leastBytes;
   }

@@ -40,6 +40,26 @@ class DelayWindowTest {
   }
 
   @Test
+  void pathIsLongButHasNoQueue_theWindowMoreThanDoublesInEachRoundTrip() {
+    int first = fill();
+    int second = 0;
+    for (int i = 0; i < first; i++) {
+      window.answered(1000, Duration.ofMillis(160).toNanos());
+      second += fill();
+    }
+
+    assertThat(second).isGreaterThan(2 * first);
+  }
+
+  private int fill() {
+    int messages = 0;
+    for (; window.hasRoom(); messages++) {
+      window.sent(1000);
+    }
+    return messages;
+  }
+
+  @Test
   void senderUsesLittleOfIt_itDoesNotGrow() {
     for (int i = 0; i < 1000; i++) {
       window.sent(100);
