@@ -34,6 +34,7 @@ operation. What has gone is the wait for the claim's commit, for all but the fir
 The first design let a leader answer whenever the claimant had the share. The model showed a stale read: a claim that had already been
 settled, and lost, could be answered from a later state. A leader now answers only claims whose batch it has not applied. A host believes an
 answer only if that leader has applied every batch that the host knows to be applied, and every batch in which it gave up a share.
+([The first of these was later relaxed](the-seconds-after-a-loss.md#early-answers-were-thrown-away).)
 `models/check` takes each rule out and demands a counterexample.
 
 The first code also used one hash for a name's shard and for its share, so a shard's names fell into few shares. `RefugesTest` noticed the uneven spread.

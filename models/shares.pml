@@ -37,7 +37,7 @@ Shard now, seen;
 
 chan batches[2] = [MOST_OPERATIONS] of { mtype };
 mtype state[2] = absent;
-byte sent[2], answered[2], claimBatch[2], giveUpBatch[2], epoch[2], value[2];
+byte sent[2], answered[2], answeredAtClaim[2], claimBatch[2], giveUpBatch[2], epoch[2], value[2];
 
 inline send(operation) {
   batches[h]!operation; sent[h]++
@@ -62,7 +62,7 @@ inline activate(s, itsEpoch) {
 #ifdef TRUST_OLD_ANSWER
 #define isFresh true
 #else
-#define isFresh (seen.applied[h] >= answered[h])
+#define isFresh (seen.applied[h] >= answeredAtClaim[h])
 #endif
 #ifdef FORGET_GIVING_UP
 #define knowsOfGiveUp true
@@ -84,7 +84,10 @@ inline activate(s, itsEpoch) {
 
 proctype Host(byte h) {
   do
-  :: d_step { maySend && state[h] == absent -> send(claim); claimBatch[h] = sent[h]; state[h] = claiming }
+  :: d_step {
+       maySend && state[h] == absent ->
+       send(claim); claimBatch[h] = sent[h]; answeredAtClaim[h] = answered[h]; state[h] = claiming
+     }
   :: d_step { maySend && now.heir != h && len(batches[h]) == 0 -> send(claimAnotherOrphan) }
   :: d_step { maySend && now.heir == h -> send(giveUpShare); giveUpBatch[h] = sent[h] }
   :: d_step { maySend && state[h] == running -> value[h]++; send(commit) }

@@ -80,17 +80,21 @@ public final class GroupClient {
     }
   }
 
-  /** Returns whether the leader is a new one. */
+  /**
+   * Returns whether the leader is a new one. Its followers may name it before it serves, so
+   * whatever it has declined is sent again as soon as it says that it does.
+   */
   public boolean heardOf(Leader leader) {
-    if (!leaders.learn(leader)) {
-      return false;
-    }
-    for (Open asked : open.values()) {
-      if (asked.group == leader.getGroup()) {
-        send(asked);
+    boolean isNew = leaders.learn(leader);
+    boolean beginsToServe = leaders.learnThatItServes(leader);
+    if (isNew || beginsToServe) {
+      for (Open asked : open.values()) {
+        if (asked.group == leader.getGroup() && (isNew || asked.wasDeclined)) {
+          send(asked);
+        }
       }
     }
-    return true;
+    return isNew;
   }
 
   public void linkLost(String node) {

@@ -39,6 +39,20 @@ public final class Leaders {
     return true;
   }
 
+  /** Returns whether this is the first word from the known leader that it is serving. */
+  boolean learnThatItServes(Leader leader) {
+    Leader previous = known.get(leader.getGroup());
+    boolean isFirst =
+        leader.getIsServing()
+            && previous != null
+            && !previous.getIsServing()
+            && previous.getTerm() == leader.getTerm();
+    if (isFirst) {
+      known.put(leader.getGroup(), leader);
+    }
+    return isFirst;
+  }
+
   /** Asks every replica who leads. This is for a shard's own few hosts. */
   public void doubt(int group) {
     ask(group, DOUBT_INTERVAL_NANOS);

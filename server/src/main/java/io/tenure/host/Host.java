@@ -229,10 +229,12 @@ public final class Host implements Receiver {
     }
     if (isNews) {
       residenceOf(leader.getGroup()).leaderChanged();
+    } else if (leader.getIsServing()) {
+      residenceOf(leader.getGroup()).leaderServes();
     } else if (shared.asker().leaders().guess(leader.getGroup()).orElse("").equals(from.node())
         && !leader.getNode().equals(from.node())) {
       // The replica that we send to does not lead, or not yet, and so has dropped our batches.
-      residenceOf(leader.getGroup()).suspectLoss();
+      residenceOf(leader.getGroup()).refused();
     }
   }
 

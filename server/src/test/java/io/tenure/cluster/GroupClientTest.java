@@ -39,6 +39,23 @@ class GroupClientTest {
     assertThat(asked).containsExactly("near", "near", "near");
   }
 
+  @Test
+  void aFollowerAnnouncesTheLeaderBeforeItServes_theQuestionGoesAgainAsSoonAsItDoes() {
+    Leader elected = Leader.newBuilder().setNode("near").setTerm(2).build();
+    Leader serving = elected.toBuilder().setIsServing(true).build();
+    client.heardOf(elected);
+    var roster = Question.newBuilder().setRoster(Question.Plain.getDefaultInstance());
+    client.ask(0, roster, () -> true, _ -> {});
+    client.answered(Answer.newBuilder().setId(lastId).setDeclined(elected).build());
+
+    client.ask(0, roster, () -> true, _ -> {});
+    asked.clear();
+
+    client.heardOf(serving);
+
+    assertThat(asked).as("only the one that was declined").containsExactly("near");
+  }
+
   private void lookUp() {
     client.ask(
         0,

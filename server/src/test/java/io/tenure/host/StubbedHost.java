@@ -87,9 +87,20 @@ public final class StubbedHost {
   /** Claims are then answered at once, as an heir's are, and their batches commit as usual. */
   public boolean inheritsEverything;
 
+  /** An early answer says how far the shard had got when the batch came, and takes this long. */
+  public Duration earlyAnswerDelay = Duration.ZERO;
+
+  /** Early answers then come from a deposed leader, which has applied none of our batches. */
+  public boolean answersEarlyFromStaleState;
+
+  /** Batches then get no answer. */
+  public boolean isCutOff;
+
   public Duration slowestBatch = Duration.ZERO;
 
+  private final List<Batch> unanswered = new ArrayList<>();
   private long linkFreeNanos;
+  private long lastAppliedBatch;
   private final Loop loop;
   private final Consumer<Reply> replies;
   private final Host host;
@@ -111,6 +122,28 @@ public final class StubbedHost {
     host.receive(EDGE, call);
   }
 
+  public void hear(Message fromShard) {
+    host.receive(Address.replica(ID, SHARD), fromShard);
+  }
+
+  public void applyFirstUnanswered() {
+    hear(applied(unanswered.removeFirst()));
+  }
+
+  public void endTenancy() {
+    BatchResult.Builder result = BatchResult.newBuilder().setShard(SHARD).setTenancy(TENANCY);
+    hear(result.setVerdict(BatchResult.Verdict.TENANCY_ENDED).build());
+  }
+
+  /** Makes the other host's region the shard's home, which leaves this host a standby. */
+  public void standInFor(String other) {
+    ClusterMap.Builder map = LAYOUT.map().toBuilder().setVersion(2);
+    map.addNodesBuilder().setId(other).setRegion("b");
+    map.addDistancesBuilder().setFromRegion("a").setToRegion("b").setRoundTripMillis(30);
+    map.getGroupsBuilder(0).setHome("b").addHosts(other).addAllWeights(List.of(0, 1));
+    layout = new Layout(map.build());
+  }
+
   /** Gives a neighbour half of the shard. */
   public void shareWith(String other) {
     ClusterMap.Builder map = LAYOUT.map().toBuilder().setVersion(2);
@@ -123,9 +156,11 @@ public final class StubbedHost {
     switch (message) {
       case Reply reply -> replies.accept(reply);
       case ClaimAhead claim -> invited.add(claim.getObject());
+      case Batch batch when isCutOff -> unanswered.add(batch);
       case Batch batch -> {
         if (inheritsEverything) {
-          loop.execute(() -> host.receive(to, inherited(batch)));
+          BatchResult early = inherited(batch);
+          loop.after(earlyAnswerDelay.toNanos(), () -> host.receive(to, early));
         }
         loop.after(commitNanos(batch), () -> host.receive(to, applied(batch)));
       }
@@ -150,14 +185,19 @@ public final class StubbedHost {
   }
 
   private BatchResult inherited(Batch batch) {
-    return applied(batch).toBuilder()
+    return resultOf(batch).toBuilder()
         .setVerdict(BatchResult.Verdict.INHERITED)
-        .setLastAppliedBatch(batch.getNumber() - 1)
+        .setLastAppliedBatch(answersEarlyFromStaleState ? 0 : lastAppliedBatch)
         .build();
   }
 
   private BatchResult applied(Batch batch) {
     saidItIsFull = batch.getHostIsFull();
+    lastAppliedBatch = batch.getNumber();
+    return resultOf(batch);
+  }
+
+  private BatchResult resultOf(Batch batch) {
     BatchResult.Builder result =
         BatchResult.newBuilder()
             .setShard(SHARD)

@@ -11,6 +11,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.Operation;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 
 /**
  * The numbered batches that one tenancy sends to its shard. Many are in flight at once, and each is
@@ -24,7 +25,7 @@ public final class CommitStream {
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
 
-  private record Sent(Batch batch, long firstSentNanos) {}
+  private record Sent(Batch batch, long firstSentNanos, long lastAppliedBefore) {}
 
   private final HostContext shared;
   private final Context context;
@@ -51,6 +52,7 @@ public final class CommitStream {
   private long lastProgressNanos;
   private long lastResentNanos;
   private boolean lossSuspected;
+  private boolean wasRefused;
 
   public CommitStream(HostContext shared, int shard, long tenancy) {
     this.shared = shared;
@@ -102,6 +104,14 @@ public final class CommitStream {
     return open.getNumber() - inFlight.size() - 1;
   }
 
+  /** What {@link #lastApplied} was when this batch was first sent. Empty unless it is in flight. */
+  public OptionalLong lastAppliedBefore(long batch) {
+    return inFlight.stream()
+        .filter(sent -> sent.batch().getNumber() == batch)
+        .mapToLong(Sent::lastAppliedBefore)
+        .findFirst();
+  }
+
   public long unansweredNanos() {
     return inFlight.isEmpty() ? 0 : context.nanoTime() - lastProgressNanos;
   }
@@ -126,6 +136,12 @@ public final class CommitStream {
   /** A batch or its answer has probably gone missing. */
   public void suspectLoss() {
     lossSuspected = true;
+  }
+
+  /** The replica that the batches went to says that it does not lead, or not yet. */
+  public void refused() {
+    lossSuspected = true;
+    wasRefused = true;
   }
 
   public void tick(boolean renew) {
@@ -155,7 +171,15 @@ public final class CommitStream {
     resend();
   }
 
+  /** A new leader drops batches until it serves, and there is no need to wait any longer. */
+  public void leaderServes() {
+    if (wasRefused) {
+      resend();
+    }
+  }
+
   private void resend() {
+    wasRefused = false;
     lossSuspected = false;
     lastResentNanos = context.nanoTime();
     inFlight.forEach(sent -> send(sent.batch()));
@@ -169,6 +193,7 @@ public final class CommitStream {
   }
 
   private void seal() {
+    long lastApplied = lastApplied();
     Batch batch = open.setHostIsFull(shared.isFull()).build();
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
@@ -177,7 +202,7 @@ public final class CommitStream {
     if (inFlight.isEmpty()) {
       lastProgressNanos = lastSealedNanos;
     }
-    inFlight.add(new Sent(batch, lastSealedNanos));
+    inFlight.add(new Sent(batch, lastSealedNanos, lastApplied));
     window.sent(batch.getSerializedSize());
     send(batch);
   }

@@ -7,6 +7,7 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.Shares;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.OptionalLong;
 
 /**
  * A tenancy's side of leases by share. The shard makes it the heir to shares of a lost host's
@@ -36,11 +37,15 @@ final class Inheritance {
 
   /**
    * The answer may come from a deposed leader. It is as good as any if that leader has applied
-   * every batch that we know to be applied, and every one in which we gave up a share.
+   * every batch in which we gave up a share, and every one that we knew to be applied when we sent
+   * these claims. Any earlier claim of the same objects is among those. Batches that have been
+   * applied since do not matter, which is as well: on a busy host one overtakes most early answers.
    */
   boolean accepts(BatchResult early, long nowNanos) {
     usedNanos = nowNanos;
-    return early.getLastAppliedBatch() >= Math.max(stream.lastApplied(), giveUpBatch);
+    OptionalLong appliedBefore = stream.lastAppliedBefore(early.getNumber());
+    return appliedBefore.isPresent()
+        && early.getLastAppliedBatch() >= Math.max(appliedBefore.getAsLong(), giveUpBatch);
   }
 
   /** To be called with the result of each batch. */

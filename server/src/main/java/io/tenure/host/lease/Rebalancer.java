@@ -31,6 +31,9 @@ final class Rebalancer {
   /** Until a standby has handed an object back, each of its calls crosses to another region. */
   private static final int PER_TICK_FROM_AFAR = 250;
 
+  /** The host that they return to may have just started, and its code is slow until compiled. */
+  private static final long RAMP_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Tenancy tenancy;
   private final String self;
   private Crew crew;
@@ -39,6 +42,8 @@ final class Rebalancer {
   private long askedNanos;
   private long answeredNanos;
   private long restUntilNanos;
+  private long rampStartedNanos;
+  private long releasedNanos;
   private boolean needsRound;
   private int partsLeft;
   private int nextPart;
@@ -52,11 +57,16 @@ final class Rebalancer {
     long nowNanos = tenancy.nanoTime();
     // Nothing could go sooner, and in a failover the shard has enough questions to answer.
     this.restUntilNanos = nowNanos + STAY_NANOS;
+    this.releasedNanos = nowNanos - RAMP_NANOS;
     this.askedNanos = nowNanos - ASK_EVERY_NANOS;
     this.answeredNanos = nowNanos - NEWS_LASTS_NANOS;
   }
 
   void expectStrays() {
+    if (!needsRound && partsLeft == 0) {
+      // None could go sooner, and a host that is taking objects over has no time for a search.
+      restUntilNanos = tenancy.nanoTime() + STAY_NANOS;
+    }
     needsRound = true;
   }
 
@@ -93,8 +103,11 @@ final class Rebalancer {
   }
 
   private void goOn(long nowNanos) {
+    if (nowNanos - releasedNanos >= RAMP_NANOS) {
+      rampStartedNanos = nowNanos;
+    }
     // A part is taken whole, and what that overdraws is owed by the next ticks.
-    releasesLeft = Math.min(releasesLeft, 0) + releasesPerTick();
+    releasesLeft = Math.min(releasesLeft, 0) + releasesPerTick(nowNanos);
     for (int looks = 0; partsLeft > 0 && releasesLeft > 0 && looks < LOOKS_PER_TICK; partsLeft--) {
       for (Activation activation : tenancy.activations.copyOfPart(nextPart)) {
         looks++;
@@ -105,10 +118,12 @@ final class Rebalancer {
     restUntilNanos = nowNanos + REST_NANOS;
   }
 
-  private int releasesPerTick() {
-    return crew.isStandby(self)
-        ? PER_TICK_FROM_AFAR
-        : Math.clamp(mostObjects / TICKS_FOR_ALL, LEAST_PER_TICK, PER_TICK_FROM_AFAR);
+  private int releasesPerTick(long nowNanos) {
+    long wanted =
+        crew.isStandby(self)
+            ? PER_TICK_FROM_AFAR * (nowNanos - rampStartedNanos) / RAMP_NANOS
+            : mostObjects / TICKS_FOR_ALL;
+    return Math.clamp(wanted, LEAST_PER_TICK, PER_TICK_FROM_AFAR);
   }
 
   private void visit(Activation activation, long nowNanos) {
@@ -124,6 +139,7 @@ final class Rebalancer {
       needsRound = true;
     } else {
       releasesLeft--;
+      releasedNanos = nowNanos;
       tenancy.shared.handovers().increment();
       activation.retire();
       // Hosts whose maps disagree would otherwise pass an idle object to and fro for ever.

@@ -46,6 +46,13 @@ public final class ShardClient {
 
   private boolean opening;
   private long openingSinceNanos;
+
+  /**
+   * It was out of touch for so long that its objects have gone to other hosts. Until it has a
+   * tenancy again, edges get there sooner if they are turned away than if they wait for a redirect.
+   */
+  private boolean isReturning;
+
   private long lastClaimNanos;
   private long warnedNanos;
   private int callCount;
@@ -149,6 +156,9 @@ public final class ShardClient {
   }
 
   private boolean isUnreachable() {
+    if (isReturning) {
+      return true;
+    }
     return tenancy != null
         ? tenancy.stream.unansweredNanos() > timeouts().shardUnreachableNanos()
         : opening && nanoTime() - openingSinceNanos > timeouts().shardUnreachableNanos();
@@ -192,6 +202,7 @@ public final class ShardClient {
       case INHERITED -> tenancy.inherited(result);
       case APPLIED -> {
         if (result.getNumber() == next) {
+          isReturning = false;
           tenancy.applied(result);
         } else if (result.getNumber() > next) {
           // The answers in between carried the outcomes of claims.
@@ -210,6 +221,11 @@ public final class ShardClient {
     sweep = null;
     rebalancer = null;
     ended.end();
+    boolean reopens = isAtFront() && departure == null;
+    isReturning = reopens && ended.lapsedNanos() > timeouts().shardUnreachableNanos();
+    if (reopens) {
+      open();
+    }
   }
 
   /** If no edge has called the object lately, then perhaps none can, and another host should. */
@@ -243,6 +259,18 @@ public final class ShardClient {
   public void leaderChanged() {
     if (tenancy != null) {
       tenancy.stream.leaderChanged();
+    }
+  }
+
+  public void refused() {
+    if (tenancy != null) {
+      tenancy.stream.refused();
+    }
+  }
+
+  public void leaderServes() {
+    if (tenancy != null) {
+      tenancy.stream.leaderServes();
     }
   }
 

@@ -85,6 +85,11 @@ public final class Tenancy {
     return clock.isValid(nanoTime());
   }
 
+  /** How long ago it ceased to be valid. Negative while it is. */
+  long lapsedNanos() {
+    return clock.lapsedNanos(nanoTime());
+  }
+
   boolean isUnused() {
     return activations.size() == 0 && gate.isEmpty();
   }

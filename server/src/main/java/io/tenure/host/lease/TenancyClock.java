@@ -30,6 +30,10 @@ final class TenancyClock {
   }
 
   boolean isValid(long nowNanos) {
-    return nowNanos - validUntilNanos < 0;
+    return lapsedNanos(nowNanos) < 0;
+  }
+
+  long lapsedNanos(long nowNanos) {
+    return nowNanos - validUntilNanos;
   }
 }

@@ -23,8 +23,8 @@ public final class Leadership {
   }
 
   public void changed(String newLeader, long term) {
-    leader = leader.toBuilder().setNode(newLeader).setTerm(term).build();
     leads = newLeader.equals(node);
+    leader = leader.toBuilder().setNode(newLeader).setTerm(term).setIsServing(leads).build();
     if (!newLeader.isEmpty()) {
       watchers.all().forEach(this::tell);
     }

@@ -294,6 +294,8 @@ public final class Shard implements Machine {
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
+      // The tenancies of hosts that were lost with the last leader are overdue by now.
+      loop.execute(this::tick);
     }
   }
 

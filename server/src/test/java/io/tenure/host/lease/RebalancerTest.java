@@ -49,6 +49,17 @@ class RebalancerTest {
   }
 
   @Test
+  void whenHomeReturns_aStandbyHandsBackSlowlyAtFirstAndThenFast() {
+    host.standInFor("b-1");
+    assertThat(heldAfterSeconds(20)).isEqualTo(OBJECTS.size());
+
+    host.steadyHosts.add("b-1");
+
+    assertThat(heldAfterSeconds(2)).isBetween(17_000, 19_900);
+    assertThat(heldAfterSeconds(8)).isZero();
+  }
+
+  @Test
   void untilTheNewcomerServes_nothingGoes() {
     host.shareWith("a-2");
     assertThat(heldAfterSeconds(30)).isEqualTo(OBJECTS.size());

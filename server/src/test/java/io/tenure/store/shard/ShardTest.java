@@ -235,6 +235,18 @@ class ShardTest {
   }
 
   @Test
+  void aTenancyRanOutDuringAnElection_theNewLeaderProposesItsEndAtOnce() {
+    open();
+    shard.leaderChanged("", 2);
+    loop.runFor(3020);
+
+    shard.leaderChanged("store", 2);
+    loop.runFor(5);
+
+    assertThat(hasProposedAnEnd()).isTrue();
+  }
+
+  @Test
   void whenATenancyRunsOutBetweenTwoTicks_itsEndIsProposedAtOnce() {
     send(open(), 1, claim());
     long renewedNanos = arrivedNanos;
