@@ -167,6 +167,10 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(number).flip());
   }
 
+  static String describeHead(ByteString head) {
+    return hasCount(head) ? "size " + longIn(head) : "size not counted";
+  }
+
   private static boolean hasCount(ByteString head) {
     return head != null && head.size() == Long.BYTES;
   }
