@@ -23,12 +23,19 @@ final class FirstProbes {
 
   private final Map<String, Vote> votes = new HashMap<>();
 
+  /** The latest term in which each peer has been probed. */
+  private final Map<String, Long> probedTerms = new HashMap<>();
+
+  /** A vote that comes after the first probe is ignored, since entries may follow that probe. */
   synchronized void voted(String peer, long term, LogEnd logEnd) {
-    votes.put(peer, new Vote(term, logEnd));
+    if (term > probedTerms.getOrDefault(peer, 0L)) {
+      votes.put(peer, new Vote(term, logEnd));
+    }
   }
 
   /** Empty if the peer itself has to answer. It then has to answer all later probes too. */
   synchronized Optional<AppendEntriesResponse> answer(String peer, AppendEntriesRequest probe) {
+    probedTerms.put(peer, probe.getTerm());
     Vote vote = votes.remove(peer);
     if (vote == null || vote.term() != probe.getTerm()) {
       return Optional.empty();

@@ -38,6 +38,14 @@ class FirstProbesTest {
     assertThat(probe(TERM + 1, 10, 3)).isEmpty();
   }
 
+  @Test
+  void voteComesAfterTheFirstProbe_itDoesNotSendTheLeaderBackMuchLater() {
+    assertThat(probe(TERM + 1, 10, 3)).isEmpty();
+    probes.voted("peer", TERM + 1, LogEnd.newBuilder().setIndex(10).setTerm(3).build());
+
+    assertThat(probe(TERM + 1, 90_000, TERM + 1)).isEmpty();
+  }
+
   private Optional<AppendEntriesResponse> probe(long term, long previousIndex, long previousTerm) {
     return probes.answer(
         "peer",
