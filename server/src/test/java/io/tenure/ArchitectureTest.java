@@ -19,6 +19,7 @@ class ArchitectureTest {
       Map.ofEntries(
           Map.entry("wire", ""),
           Map.entry("loop", ""),
+          Map.entry("stalls", "loop"),
           Map.entry("store.kv", ""),
           Map.entry("security", "wire"),
           Map.entry("dev", "security wire"),

@@ -23,6 +23,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Timer> timers = new PriorityQueue<>();
+  private final Stopwatch working = new Stopwatch();
   private final Thread thread;
   private long timersMade;
   private volatile boolean sleeping;
@@ -85,6 +86,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private void run() {
     while (!closed) {
+      working.start();
       Runnable task;
       for (int i = 0; i < TASKS_PER_PASS && !closed && (task = tasks.poll()) != null; i++) {
         perform(task);
@@ -93,6 +95,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
       while (!closed && !timers.isEmpty() && timers.peek().dueNanos - now < 0) {
         perform(timers.remove().task);
       }
+      working.stop();
       sleep();
     }
     tasks.clear();

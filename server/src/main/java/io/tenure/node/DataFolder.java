@@ -74,6 +74,10 @@ final class DataFolder {
     return path.resolve("groups");
   }
 
+  Path stallLog() {
+    return path.resolve("stalls.log");
+  }
+
   /** The last map that this node saw. Without a sound one it simply asks the seeds. */
   ClusterMap savedMap() {
     Path file = path.resolve("map");

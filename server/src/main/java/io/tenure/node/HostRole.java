@@ -54,6 +54,7 @@ final class HostRole {
     for (int i = 0; i < threads; i++) {
       int number = i;
       var loop = new HostLoop("host-" + number);
+      wiring.stalls.watch(loop);
       var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
       Host host =
           wiring.build(

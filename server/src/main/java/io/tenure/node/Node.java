@@ -17,6 +17,7 @@ import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;
+import io.tenure.stalls.StallRecorder;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.net.InetSocketAddress;
@@ -70,7 +71,9 @@ final class Node implements NodeControls {
       transport.forbidDetours();
     }
     sockets.allowPauses(links, transport::patienceNanos);
-    wiring = new Wiring(self, transport, meters);
+    var stalls = StallRecorder.start(folder.stallLog(), meters);
+    sockets.all().forEach(stalls::watch);
+    wiring = new Wiring(self, transport, meters, stalls);
     membership =
         new Membership(
             wiring,

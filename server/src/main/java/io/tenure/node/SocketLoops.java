@@ -4,7 +4,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.net.Sockets;
 import io.tenure.wire.Role;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -27,6 +29,12 @@ final class SocketLoops {
     boolean isSmallEdge = httpThreads == 1 && options.roles.stream().allMatch(Role.EDGE::equals);
     links =
         (isSmallEdge ? http : Sockets.newNappingLoops("links", 1, this::patienceNanosOf)).next();
+  }
+
+  Set<Executor> all() {
+    Set<Executor> all = new HashSet<>(Set.of(links));
+    http.forEach(all::add);
+    return all;
   }
 
   /** Says how long a busy loop may leave its sockets unread. The last word counts. */

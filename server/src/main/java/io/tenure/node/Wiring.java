@@ -9,6 +9,7 @@ import io.tenure.loop.Loop;
 import io.tenure.net.GatheringOutbox;
 import io.tenure.net.Mailbox;
 import io.tenure.net.Transport;
+import io.tenure.stalls.StallRecorder;
 import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Receiver;
@@ -22,14 +23,16 @@ final class Wiring {
   final NodeInfo self;
   final Transport transport;
   final MeterRegistry meters;
+  final StallRecorder stalls;
 
   private final ByteBudget mailboxes = Mailbox.newBudget();
   private volatile Layout layout = Layout.NONE;
 
-  Wiring(NodeInfo self, Transport transport, MeterRegistry meters) {
+  Wiring(NodeInfo self, Transport transport, MeterRegistry meters, StallRecorder stalls) {
     this.self = self;
     this.transport = transport;
     this.meters = meters;
+    this.stalls = stalls;
   }
 
   Layout layout() {

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import io.tenure.loop.Stopwatch;
 import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.jraft.RaftNode;
 import io.tenure.raft.jraft.Tuning;

@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import com.google.protobuf.Message;
 import io.tenure.loop.Loop;
+import io.tenure.loop.Stopwatch;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.kv.DiskException;

@@ -2,8 +2,8 @@ package io.tenure.raft.log;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tenure.loop.Stopwatch;
 import io.tenure.raft.FailureLatch;
-import io.tenure.raft.Stopwatch;
 import io.tenure.store.kv.DiskException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,0 +1,80 @@
+package io.tenure.loop;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+
+/**
+ * Lets any thread see that another has been at one piece of work for too long. One thread at a time
+ * may start and stop it. The stall recorder watches every stopwatch of the process.
+ */
+public final class Stopwatch {
+  public static final long STUCK_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A thread, and the folder in which Linux describes it. Only the thread itself can find that. */
+  public record Worker(Thread thread, Optional<Path> procFolder) {
+    private static final ThreadLocal<Worker> CURRENT = ThreadLocal.withInitial(Worker::find);
+
+    public static Worker current() {
+      return CURRENT.get();
+    }
+
+    private static Worker find() {
+      try {
+        Path folder =
+            Path.of("/proc").resolve(Files.readSymbolicLink(Path.of("/proc/thread-self")));
+        return new Worker(Thread.currentThread(), Optional.of(folder));
+      } catch (IOException | UnsupportedOperationException _) {
+        return new Worker(Thread.currentThread(), Optional.empty());
+      }
+    }
+  }
+
+  /** A piece of work that has begun. */
+  public record Lap(Worker worker, long startedNanos) {}
+
+  private static final Set<Stopwatch> ALL = Collections.newSetFromMap(new WeakHashMap<>());
+
+  private volatile Lap lap;
+
+  public Stopwatch() {
+    synchronized (ALL) {
+      ALL.add(this);
+    }
+  }
+
+  public static List<Stopwatch> all() {
+    synchronized (ALL) {
+      return List.copyOf(ALL);
+    }
+  }
+
+  public void start() {
+    startFor(Worker.current());
+  }
+
+  /** Times a piece of work that another thread is expected to do. */
+  public void startFor(Worker worker) {
+    lap = new Lap(worker, System.nanoTime());
+  }
+
+  public void stop() {
+    lap = null;
+  }
+
+  /** Empty between two pieces of work. */
+  public Optional<Lap> lap() {
+    return Optional.ofNullable(lap);
+  }
+
+  public boolean isStuck() {
+    Lap current = lap;
+    return current != null && System.nanoTime() - current.startedNanos > STUCK_NANOS;
+  }
+}
