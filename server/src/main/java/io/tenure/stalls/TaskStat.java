@@ -2,7 +2,7 @@ package io.tenure.stalls;
 
 import java.nio.file.Path;
 
-/** What the kernel's {@code stat} file says of a thread, or of a whole process. */
+/** What the kernel's status line says of a thread, or of a whole process. */
 record TaskStat(State state, long minorFaults, long majorFaults) {
   enum State {
     /** On a core, or waiting for one. */
