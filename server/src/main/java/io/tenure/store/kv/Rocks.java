@@ -4,14 +4,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -38,7 +44,9 @@ public final class Rocks implements AutoCloseable {
   private final WriteBufferManager writeBuffers;
   private final BloomFilter bloomFilter;
   private final SstFileManager deletions;
-  private final Options forTables;
+  private final DBOptions forDatabases;
+  private final ColumnFamilyOptions forLasting;
+  private final ColumnFamilyOptions forExpiring;
 
   /**
    * @param scratch a folder in which the native library may lie for a moment
@@ -57,7 +65,10 @@ public final class Rocks implements AutoCloseable {
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
     bloomFilter = new BloomFilter(10);
     deletions = gentleDeletions();
-    forTables = options(Math.clamp(cacheBytes / 8, 2 * MIB, 128 * MIB));
+    long memtableBytes = Math.clamp(cacheBytes / 8, 2 * MIB, 128 * MIB);
+    forDatabases = databaseOptions();
+    forLasting = lastingOptions(memtableBytes);
+    forExpiring = expiringOptions(memtableBytes);
   }
 
   /** For a table's {@link WriteBehind}, which has two buffers of this size on the heap. */
@@ -78,12 +89,23 @@ public final class Rocks implements AutoCloseable {
     return writers;
   }
 
-  RocksDB openTable(Path folder) {
-    return open(forTables, folder);
+  Database openTable(Path folder) {
+    try {
+      Folders.create(folder);
+      if (!Files.exists(folder.resolve("CURRENT"))
+          && Folders.list(folder).stream().anyMatch(Rocks::holdsData)) {
+        throw DiskException.damaged(folder + " has data but no CURRENT file");
+      }
+      return open(folder, RocksDB::open);
+    } catch (IOException e) {
+      throw DiskException.of(e);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
   }
 
-  RocksDB openTableToRead(Path folder) throws RocksDBException {
-    return RocksDB.openReadOnly(forTables, folder.toString());
+  Database openTableToRead(Path folder) throws RocksDBException {
+    return open(folder, RocksDB::openReadOnly);
   }
 
   /** Call this only after closing every database. */
@@ -91,7 +113,9 @@ public final class Rocks implements AutoCloseable {
   public void close() {
     readers.shutdown();
     writers.shutdown();
-    forTables.close();
+    forExpiring.close();
+    forLasting.close();
+    forDatabases.close();
     deletions.close();
     bloomFilter.close();
     writeBuffers.close();
@@ -118,28 +142,17 @@ public final class Rocks implements AutoCloseable {
     }
   }
 
-  private Options options(long memtableBytes) {
-    return new Options()
+  private DBOptions databaseOptions() {
+    return new DBOptions()
         .setSstFileManager(deletions)
         .setWriteBufferManager(writeBuffers)
-        .setWriteBufferSize(memtableBytes)
-        // Most rows are never changed, and levels would write each of them many times over.
-        .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0FileNumCompactionTrigger(12)
-        .setLevel0SlowdownWritesTrigger(32)
-        .setLevel0StopWritesTrigger(48)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setTableFormatConfig(blocks())
-        .useFixedLengthPrefixExtractor(Table.TELLING_BYTES)
         .setCreateIfMissing(true)
-        .setMaxWriteBufferNumber(4)
-        // Reads slow down with each deleted range that has not been flushed.
-        .setMemtableMaxRangeDeletions(1_000)
+        // There is no write-ahead log, so only this keeps the column families at the same commit.
+        .setAtomicFlush(true)
         .setMaxBackgroundJobs(2)
         // Each database has one writer, which can then start from where its last row went.
         .setAllowConcurrentMemtableWrite(false)
         // The defaults cost megabytes of memory and disk for each idle database.
-        .setArenaBlockSize(128 * KIB)
         .setManifestPreallocationSize(64 * KIB)
         .setMaxManifestFileSize(4 * MIB)
         .setMaxFileOpeningThreads(1)
@@ -151,6 +164,35 @@ public final class Rocks implements AutoCloseable {
         .setStatsPersistPeriodSec(0);
   }
 
+  private ColumnFamilyOptions lastingOptions(long memtableBytes) {
+    return familyOptions(memtableBytes)
+        // Most rows are never changed, and levels would write each of them many times over.
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(12)
+        .setLevel0SlowdownWritesTrigger(32)
+        .setLevel0StopWritesTrigger(48)
+        .setTableFormatConfig(blocks().setPinL0FilterAndIndexBlocksInCache(true))
+        .useFixedLengthPrefixExtractor(Table.TELLING_BYTES);
+  }
+
+  /** All of such a family's files stay in level 0, and their filters are too large to pin. */
+  private ColumnFamilyOptions expiringOptions(long memtableBytes) {
+    return familyOptions(memtableBytes)
+        .setDisableAutoCompactions(true)
+        .setTableFormatConfig(blocks());
+  }
+
+  private static ColumnFamilyOptions familyOptions(long memtableBytes) {
+    return new ColumnFamilyOptions()
+        .setWriteBufferSize(memtableBytes)
+        .setMaxWriteBufferNumber(4)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Reads slow down with each deleted range that has not been flushed.
+        .setMemtableMaxRangeDeletions(1_000)
+        // The default costs megabytes for each idle family.
+        .setArenaBlockSize(128 * KIB);
+  }
+
   private BlockBasedTableConfig blocks() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
@@ -160,23 +202,30 @@ public final class Rocks implements AutoCloseable {
         .setCacheIndexAndFilterBlocks(true)
         // A whole file's filter may not fit into the cache, and would then be read for every key.
         .setIndexType(IndexType.kTwoLevelIndexSearch)
-        .setPartitionFilters(true)
-        .setPinL0FilterAndIndexBlocksInCache(true);
+        .setPartitionFilters(true);
   }
 
-  private static RocksDB open(Options options, Path folder) {
-    try {
-      Folders.create(folder);
-      if (!Files.exists(folder.resolve("CURRENT"))
-          && Folders.list(folder).stream().anyMatch(Rocks::holdsData)) {
-        throw DiskException.damaged(folder + " has data but no CURRENT file");
-      }
-      return RocksDB.open(options, folder.toString());
-    } catch (IOException e) {
-      throw DiskException.of(e);
-    } catch (RocksDBException e) {
-      throw DiskException.of(e);
+  /** One of RocksDB's ways to open a database. It adds a handle for each family, in their order. */
+  private interface Opener {
+    RocksDB open(
+        DBOptions options,
+        String folder,
+        List<ColumnFamilyDescriptor> families,
+        List<ColumnFamilyHandle> handles)
+        throws RocksDBException;
+  }
+
+  private Database open(Path folder, Opener opener) throws RocksDBException {
+    List<ColumnFamilyDescriptor> families = new ArrayList<>();
+    families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, forLasting));
+    try (Options defaults = new Options()) {
+      RocksDB.listColumnFamilies(defaults, folder.toString()).stream()
+          .filter(ExpiringFamilies::isNameOfOne)
+          .forEach(name -> families.add(new ColumnFamilyDescriptor(name, forExpiring)));
     }
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    RocksDB db = opener.open(forDatabases, folder.toString(), families, handles);
+    return new Database(db, forExpiring, handles.subList(1, handles.size()));
   }
 
   private static boolean holdsData(Path file) {

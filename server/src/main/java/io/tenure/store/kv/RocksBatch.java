@@ -11,12 +11,16 @@ import org.rocksdb.WriteBatch;
  * takes one native call instead of one for each row.
  */
 final class RocksBatch {
+  static final int DEFAULT_FAMILY = 0;
+
   private static final int COUNT_AT = Long.BYTES;
   private static final int HEADER_BYTES = COUNT_AT + Integer.BYTES;
-  private static final int MOST_ROW_OVERHEAD_BYTES = 11;
-  private static final byte DELETE = 0;
-  private static final byte PUT = 1;
-  private static final byte DELETE_RANGE = 15;
+  private static final int MOST_ROW_OVERHEAD_BYTES = 16;
+
+  // These are the kinds that are followed by a column family's id.
+  private static final byte DELETE = 4;
+  private static final byte PUT = 5;
+  private static final byte DELETE_RANGE = 14;
 
   private ByteBuffer out;
   private int count;
@@ -26,19 +30,19 @@ final class RocksBatch {
   }
 
   /** The value follows the key. */
-  void put(byte[] bytes, int keyStart, int keyEnd, int valueEnd) {
-    begin(PUT, valueEnd - keyStart);
+  void put(int family, byte[] bytes, int keyStart, int keyEnd, int valueEnd) {
+    begin(PUT, family, valueEnd - keyStart);
     field(bytes, keyStart, keyEnd);
     field(bytes, keyEnd, valueEnd);
   }
 
-  void delete(byte[] bytes, int keyStart, int keyEnd) {
-    begin(DELETE, keyEnd - keyStart);
+  void delete(int family, byte[] bytes, int keyStart, int keyEnd) {
+    begin(DELETE, family, keyEnd - keyStart);
     field(bytes, keyStart, keyEnd);
   }
 
-  void deleteRange(byte[] from, byte[] to) {
-    begin(DELETE_RANGE, from.length + to.length);
+  void deleteRange(int family, byte[] from, byte[] to) {
+    begin(DELETE_RANGE, family, from.length + to.length);
     field(from, 0, from.length);
     field(to, 0, to.length);
   }
@@ -48,20 +52,26 @@ final class RocksBatch {
     return new WriteBatch(Arrays.copyOf(out.array(), out.position()));
   }
 
-  private void begin(byte kind, int bytes) {
+  private void begin(byte kind, int family, int bytes) {
     if (out.remaining() < bytes + MOST_ROW_OVERHEAD_BYTES) {
       out = ByteBuffer.allocate(2 * out.position() + bytes).put(out.flip());
     }
     out.put(kind);
+    varint(family);
     count++;
   }
 
-  /** Its length comes first, seven bits at a time. */
   private void field(byte[] bytes, int start, int end) {
-    int length = end - start;
-    for (; length >= 0x80; length >>>= 7) {
-      out.put((byte) (length | 0x80));
+    varint(end - start);
+    out.put(bytes, start, end - start);
+  }
+
+  /** Seven bits at a time. */
+  private void varint(int number) {
+    int left = number;
+    for (; left >= 0x80; left >>>= 7) {
+      out.put((byte) (left | 0x80));
     }
-    out.put((byte) length).put(bytes, start, end - start);
+    out.put((byte) left);
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -36,7 +35,7 @@ public final class RocksTable implements Table, AutoCloseable {
   private volatile boolean closed;
 
   private RocksTable(Rocks rocks, Path folder) {
-    this.database = new Database(rocks.openTable(folder));
+    this.database = rocks.openTable(folder);
     this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBytes());
     this.asides = new Asides(rocks.readers());
   }
@@ -55,9 +54,9 @@ public final class RocksTable implements Table, AutoCloseable {
 
   /** Checks every block of a checkpoint against its checksum, and returns its applied index. */
   public static long verify(Rocks rocks, Path checkpoint) {
-    try (RocksDB db = rocks.openTableToRead(checkpoint)) {
-      db.verifyChecksum();
-      return number(db.get(APPLIED_KEY));
+    try (Database database = rocks.openTableToRead(checkpoint)) {
+      database.db().verifyChecksum();
+      return number(database.get(APPLIED_KEY));
     } catch (RocksDBException e) {
       throw DiskException.of(e);
     }
@@ -72,6 +71,12 @@ public final class RocksTable implements Table, AutoCloseable {
   @Override
   public void put(byte[] key, byte[] value) {
     putIn(key, ALONE, value);
+  }
+
+  @Override
+  public void putExpiring(byte[] key, byte[] value) {
+    requireUnreserved(key);
+    staged.add(buffer -> buffer.addExpiring(key, value));
   }
 
   @Override

@@ -20,6 +20,13 @@ public interface Table {
 
   void put(byte[] key, byte[] value);
 
+  /**
+   * Has exactly the effect of {@link #put}, but is much cheaper for rows that come in about the
+   * order of their keys, and that {@link #deleteRange} will remove in that order. A row that is far
+   * out of order would make reads slower, and keep its neighbours on disk for as long as it lives.
+   */
+  void putExpiring(byte[] key, byte[] value);
+
   /** Deletes from {@code from} up to but not including {@code to}, where there is no series. */
   void deleteRange(byte[] from, byte[] to);
 

@@ -61,7 +61,7 @@ final class WriteBehind {
       sealed = full;
       seals++;
     }
-    written = CompletableFuture.runAsync(() -> database.write(full.sorted()), writers);
+    written = CompletableFuture.runAsync(() -> database.write(full), writers);
   }
 
   static void await(CompletableFuture<Void> write) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.stream.IntStream;
+import org.rocksdb.RocksDBException;
 
 /**
  * Rows that RocksDB has not been given yet, in the order written.
@@ -20,13 +21,19 @@ import java.util.stream.IntStream;
  */
 final class WriteBuffer {
   private static final byte[] DELETED = {};
+  private static final byte[] NOTHING = {};
 
   // A row is these fields, then its key, then its value.
   private static final int PREVIOUS = 0;
   private static final int KEY_BYTES = 4;
   private static final int VALUE_BYTES = 8;
-  private static final int IS_DELETED = 12;
+  private static final int KIND = 12;
   private static final int KEY = 13;
+
+  // The kinds of row.
+  private static final byte ORDINARY = 0;
+  private static final byte DELETION = 1;
+  private static final byte EXPIRING = 2;
 
   /** No row starts here, so it ends a chain. */
   private static final int NONE = 0;
@@ -40,6 +47,17 @@ final class WriteBuffer {
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(key, from) >= 0 && Arrays.compareUnsigned(key, to) < 0;
     }
+  }
+
+  /** Takes a buffer's contents. A row's value follows its key in {@code bytes}. */
+  interface Changes {
+    void deleteRange(byte[] from, byte[] to);
+
+    void delete(byte[] bytes, int keyStart, int keyEnd) throws RocksDBException;
+
+    void put(byte[] bytes, int keyStart, int keyEnd, int valueEnd) throws RocksDBException;
+
+    void putExpiring(byte[] bytes, int keyStart, int keyEnd, int valueEnd) throws RocksDBException;
   }
 
   private final int fullBytes;
@@ -71,12 +89,20 @@ final class WriteBuffer {
 
   /** A null value deletes the row. */
   void add(byte[] series, byte[] key, byte[] value) {
-    byte[] stored = value == null ? DELETED : value;
+    append(value == null ? DELETION : ORDINARY, series, key, value == null ? DELETED : value);
+  }
+
+  /** The row stands alone. */
+  void addExpiring(byte[] key, byte[] value) {
+    append(EXPIRING, key, NOTHING, value);
+  }
+
+  private void append(byte kind, byte[] series, byte[] key, byte[] stored) {
     makeRoom(KEY + series.length + key.length + stored.length);
     int chain = chainOf(series);
     int row = rows.position();
     rows.putInt(newestByHash[chain]).putInt(series.length + key.length).putInt(stored.length);
-    rows.put((byte) (value == null ? 1 : 0)).put(series).put(key).put(stored);
+    rows.put(kind).put(series).put(key).put(stored);
     newestByHash[chain] = row;
   }
 
@@ -85,7 +111,7 @@ final class WriteBuffer {
     deletedRanges.add(new Range(from, to));
     for (int row = FIRST_ROW; row < rows.position(); row = endOf(row)) {
       if (compare(row, 0, from) >= 0 && compare(row, 0, to) < 0) {
-        rows.put(row + IS_DELETED, (byte) 1);
+        rows.put(row + KIND, DELETION);
       }
     }
   }
@@ -99,7 +125,7 @@ final class WriteBuffer {
     ranges.add(new Range(from, to));
     for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
       if (isWithin(row, series, from, to)) {
-        rows.put(row + IS_DELETED, (byte) 1);
+        rows.put(row + KIND, DELETION);
       }
     }
   }
@@ -155,30 +181,35 @@ final class WriteBuffer {
         && compare(row, series.length, to) < 0;
   }
 
-  /** Only reads, so another thread may do this once nothing more is added. */
-  RocksBatch sorted() {
-    var batch = new RocksBatch(rows.position());
-    deletedRanges.forEach(range -> batch.deleteRange(range.from(), range.to()));
+  /**
+   * Gives the deleted ranges, and then each key's last change, in the order of the keys. It only
+   * reads, so another thread may do this once nothing more is added.
+   */
+  void replayInOrder(Changes changes) throws RocksDBException {
+    deletedRanges.forEach(range -> changes.deleteRange(range.from(), range.to()));
     deletedInSeries.forEach(
         (series, ranges) ->
             ranges.forEach(
                 range ->
-                    batch.deleteRange(
+                    changes.deleteRange(
                         Cursor.join(series.toByteArray(), range.from()),
                         Cursor.join(series.toByteArray(), range.to()))));
     int[] all = IntStream.iterate(FIRST_ROW, row -> row < rows.position(), this::endOf).toArray();
     int[] keyStarts = Arrays.stream(all).map(row -> row + KEY).toArray();
     int[] keyEnds = Arrays.stream(all).map(this::keyEnd).toArray();
-    new KeyOrder(rows.array(), keyStarts, keyEnds)
-        .forEachDistinct(
-            i -> {
-              if (isDeleted(all[i])) {
-                batch.delete(rows.array(), keyStarts[i], keyEnds[i]);
-              } else {
-                batch.put(rows.array(), keyStarts[i], keyEnds[i], endOf(all[i]));
-              }
-            });
-    return batch;
+    IntStream.Builder order = IntStream.builder();
+    new KeyOrder(rows.array(), keyStarts, keyEnds).forEachDistinct(order);
+    for (int i : order.build().toArray()) {
+      switch (rows.get(all[i] + KIND)) {
+        case DELETION -> changes.delete(rows.array(), keyStarts[i], keyEnds[i]);
+        case EXPIRING -> changes.putExpiring(rows.array(), keyStarts[i], keyEnds[i], endOf(all[i]));
+        default -> changes.put(rows.array(), keyStarts[i], keyEnds[i], endOf(all[i]));
+      }
+    }
+  }
+
+  int sizeBytes() {
+    return rows.position();
   }
 
   void clear() {
@@ -213,7 +244,7 @@ final class WriteBuffer {
   }
 
   private boolean isDeleted(int row) {
-    return rows.get(row + IS_DELETED) != 0;
+    return rows.get(row + KIND) == DELETION;
   }
 
   private int keyEnd(int row) {

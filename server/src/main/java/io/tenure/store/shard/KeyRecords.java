@@ -9,6 +9,7 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
 
 /**
  * What each idempotency key got. Results are filed by time, and dropped as the horizon passes them.
@@ -25,6 +26,12 @@ import java.nio.ByteBuffer;
  * <p>No key is refused for being early, since nobody can tell whose clock is wrong.
  */
 final class KeyRecords {
+  /**
+   * Keys that are this close to their host's clock arrive in about the order of their times, as
+   * {@link Table#putExpiring} wants. The key clock would not do, since it may lag for good.
+   */
+  private static final long IN_ORDER_MILLIS = 60_000;
+
   private final Table table;
   private KeyClock clock;
 
@@ -57,16 +64,25 @@ final class KeyRecords {
       lease.setHasOpaqueKeys(true);
       byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(presentMillis).array();
       table.put(Rows.keyMark(object, key), mark);
-      file(Rows.markedKeyResult(presentMillis, object, key), presentMillis, record);
+      file(
+          Rows.markedKeyResult(presentMillis, object, key),
+          presentMillis,
+          record,
+          table::putExpiring);
       return;
     }
     lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), keyMillis));
     byte[] row = Rows.keyResult(keyMillis, object, key);
     if (keyMillis > presentMillis + KeyClockKeeper.windowMillis(clock)) {
       table.put(row, KeyRecord.newBuilder().setFiledMillis(presentMillis).build().toByteArray());
-      file(Rows.markedKeyResult(presentMillis, object, key), presentMillis, record);
+      file(
+          Rows.markedKeyResult(presentMillis, object, key),
+          presentMillis,
+          record,
+          table::putExpiring);
     } else {
-      file(row, keyMillis, record);
+      boolean isInOrder = Math.abs(keyMillis - record.getRecordedMillis()) <= IN_ORDER_MILLIS;
+      file(row, keyMillis, record, isInOrder ? table::putExpiring : table::put);
     }
   }
 
@@ -86,12 +102,12 @@ final class KeyRecords {
     }
   }
 
-  private void file(byte[] row, long millis, KeyRecord record) {
+  private void file(byte[] row, long millis, KeyRecord record, BiConsumer<byte[], byte[]> put) {
     if (clock.getFirstKeyMillis() == 0 || millis + 1 < clock.getFirstKeyMillis()) {
       save(clock.toBuilder().setFirstKeyMillis(millis + 1));
     }
     if (millis >= clock.getHorizonMillis()) {
-      table.put(row, record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray());
+      put.accept(row, record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray());
     }
   }
 

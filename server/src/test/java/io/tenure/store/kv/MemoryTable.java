@@ -52,6 +52,11 @@ public final class MemoryTable implements Table {
   }
 
   @Override
+  public void putExpiring(byte[] key, byte[] value) {
+    put(key, value);
+  }
+
+  @Override
   public void putIn(byte[] series, byte[] key, byte[] value) {
     staged.add(() -> rows.compute(join(series, key), (_, _) -> value));
   }

@@ -46,6 +46,9 @@ class RocksTableModelTest {
       log.getLast().forEach(write -> write.accept(model));
       model.commit(log.size());
       compareSomething(table, model);
+      if (i % 100 == 99) {
+        table.checkpoint(folder.resolve("checkpoint-" + i)); // It begins and drops families.
+      }
     }
   }
 
@@ -151,6 +154,9 @@ class RocksTableModelTest {
     byte[] otherKey = key();
     if (kind < 3 && Arrays.compareUnsigned(key, otherKey) < 0) {
       return target -> target.deleteRangeIn(series, key, otherKey);
+    }
+    if (kind < 25) {
+      return target -> target.putExpiring(lone, value);
     }
     return kind < 40
         ? target -> target.put(lone, value)

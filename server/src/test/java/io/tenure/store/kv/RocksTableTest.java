@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** The keys a, b, c and d stand alone, and are in a series too, all committed at index 1. */
@@ -134,8 +133,8 @@ class RocksTableTest {
   @Test
   void formatIsUnknown_theTableIsRefused_butNotCalledDamaged() throws RocksDBException {
     table.close();
-    try (RocksDB db = rocks.openTable(folder.resolve("table"))) {
-      db.put(RocksTable.FORMAT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(99).array());
+    try (Database database = rocks.openTable(folder.resolve("table"))) {
+      database.db().put(RocksTable.FORMAT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(99).array());
     }
 
     assertThatExceptionOfType(DiskException.class)

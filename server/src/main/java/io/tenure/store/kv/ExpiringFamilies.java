@@ -1,0 +1,131 @@
+package io.tenure.store.kv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Where a database keeps the rows of {@link Table#putExpiring}, so that each is written to disk
+ * once and never compacted.
+ *
+ * <p>New rows go into the newest of a few column families, and now and then another is begun. A
+ * deletion goes into every family that may have the row. So nothing here decides what has expired,
+ * or reads a clock: a family is dropped only when deletions from the log have emptied it, and no
+ * reader can tell. Replicas may begin and drop their families at different moments.
+ *
+ * <p>If a key is in several places, the newest family has its value, and the database's default
+ * family comes last. One thread at a time may change things, and any may {@link #get}.
+ */
+final class ExpiringFamilies implements AutoCloseable {
+  private static final String NAME_PREFIX = "expiring-";
+
+  /**
+   * The newest family is full once it has this share of all families' bytes. Under a steady load
+   * there are then about so many, and one's worth of expired rows waits to be dropped.
+   */
+  private static final int FAMILIES = 8;
+
+  private final RocksDB db;
+  private final ColumnFamilyOptions options;
+  private volatile List<Family> newestFirst;
+  private long lastNumber;
+
+  /** The family that takes new rows, or null if the next row is to begin one. */
+  private Family filling;
+
+  ExpiringFamilies(RocksDB db, ColumnFamilyOptions options, List<ColumnFamilyHandle> handles)
+      throws RocksDBException {
+    this.db = db;
+    this.options = options;
+    List<Family> found = new ArrayList<>();
+    for (ColumnFamilyHandle handle : handles) {
+      String name = new String(handle.getName(), UTF_8);
+      found.add(new Family(db, handle, Long.parseLong(name.substring(NAME_PREFIX.length()))));
+    }
+    found.sort(Comparator.comparingLong(family -> -family.number));
+    newestFirst = List.copyOf(found);
+    filling = found.isEmpty() ? null : found.getFirst();
+    lastNumber = found.isEmpty() ? 0 : filling.number;
+  }
+
+  static boolean isNameOfOne(byte[] name) {
+    return new String(name, UTF_8).matches(NAME_PREFIX + "[0-9]{1,18}");
+  }
+
+  /** Returns null if no family has the row. */
+  byte[] get(byte[] key) throws RocksDBException {
+    for (Family family : newestFirst) {
+      byte[] value = family.mayHold(key, 0, key.length) ? family.get(key) : null;
+      if (value != null) {
+        return value;
+      }
+    }
+    return null;
+  }
+
+  void put(RocksBatch batch, byte[] bytes, int keyStart, int keyEnd, int valueEnd)
+      throws RocksDBException {
+    if (filling == null) {
+      begin();
+    }
+    filling.extendTo(Arrays.copyOfRange(bytes, keyStart, keyEnd));
+    batch.put(filling.id, bytes, keyStart, keyEnd, valueEnd);
+  }
+
+  /** It looks first, since a deletion would add a file to a family that has stopped growing. */
+  void delete(RocksBatch batch, byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
+    for (Family family : newestFirst) {
+      if (family.mayHold(bytes, keyStart, keyEnd)
+          && family.get(Arrays.copyOfRange(bytes, keyStart, keyEnd)) != null) {
+        batch.delete(family.id, bytes, keyStart, keyEnd);
+      }
+    }
+  }
+
+  void deleteRange(RocksBatch batch, byte[] from, byte[] to) {
+    for (Family family : newestFirst) {
+      if (family.mayHoldAnyOf(from, to)) {
+        batch.deleteRange(family.id, from, to);
+      }
+    }
+  }
+
+  /** The families that take no more rows. Once one of these is empty, it stays so. */
+  List<Family> full() {
+    return newestFirst.stream().filter(family -> !family.equals(filling)).toList();
+  }
+
+  /** Takes these out of use. The caller then drops and closes them. */
+  void remove(List<Family> emptied) {
+    newestFirst = newestFirst.stream().filter(family -> !emptied.contains(family)).toList();
+  }
+
+  /** To be called after a flush, since only files count. */
+  void stopFillingIfFull() {
+    long allBytes = newestFirst.stream().mapToLong(Family::fileBytes).sum();
+    if (filling != null && filling.fileBytes() * FAMILIES >= allBytes) {
+      filling = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    newestFirst.forEach(Family::close);
+  }
+
+  private void begin() throws RocksDBException {
+    byte[] name = (NAME_PREFIX + ++lastNumber).getBytes(UTF_8);
+    var handle = db.createColumnFamily(new ColumnFamilyDescriptor(name, options));
+    filling = new Family(db, handle, lastNumber);
+    newestFirst = Stream.concat(Stream.of(filling), newestFirst.stream()).toList();
+  }
+}
