@@ -94,9 +94,14 @@ public record Disk(Path folder) {
     return folder.resolveSibling("backup");
   }
 
+  /** Damage to the record of stalls would test nothing, and take the place of damage that does. */
   private List<Path> files() throws IOException {
     try (Stream<Path> paths = Files.walk(folder)) {
-      return paths.filter(Files::isRegularFile).sorted().toList();
+      return paths
+          .filter(Files::isRegularFile)
+          .filter(path -> !path.getFileName().toString().startsWith("stalls.log"))
+          .sorted()
+          .toList();
     }
   }
 
