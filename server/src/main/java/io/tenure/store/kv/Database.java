@@ -18,8 +18,6 @@ import org.rocksdb.WriteOptions;
  * <p>Its column families are always flushed together, so its files hold whole writes.
  */
 final class Database implements AutoCloseable {
-  int eventsFamily;
-
   private final RocksDB db;
 
   /** Its lock is held to change it, and for all of a write, which must find every family there. */
@@ -131,29 +129,20 @@ final class Database implements AutoCloseable {
     @Override
     public void delete(byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
       expiring.delete(batch, bytes, keyStart, keyEnd);
-      batch.delete(familyOf(bytes, keyStart), bytes, keyStart, keyEnd);
+      batch.delete(RocksBatch.DEFAULT_FAMILY, bytes, keyStart, keyEnd);
     }
 
     @Override
     public void put(byte[] bytes, int keyStart, int keyEnd, int valueEnd) throws RocksDBException {
       // An older value in an expiring family would hide this one.
       expiring.delete(batch, bytes, keyStart, keyEnd);
-      batch.put(familyOf(bytes, keyStart), bytes, keyStart, keyEnd, valueEnd);
+      batch.put(RocksBatch.DEFAULT_FAMILY, bytes, keyStart, keyEnd, valueEnd);
     }
 
     @Override
     public void putExpiring(byte[] bytes, int keyStart, int keyEnd, int valueEnd)
         throws RocksDBException {
-      if (Rocks.tries("onefamily")) {
-        put(bytes, keyStart, keyEnd, valueEnd);
-      } else {
-        expiring.put(batch, bytes, keyStart, keyEnd, valueEnd);
-      }
-    }
-
-    private int familyOf(byte[] bytes, int keyStart) {
-      boolean isEvent = bytes[keyStart] == 'o' && bytes[keyStart + 7 + bytes[keyStart + 6]] == 'e';
-      return isEvent ? eventsFamily : RocksBatch.DEFAULT_FAMILY;
+      expiring.put(batch, bytes, keyStart, keyEnd, valueEnd);
     }
   }
 }

@@ -164,34 +164,7 @@ public final class Rocks implements AutoCloseable {
         .setStatsPersistPeriodSec(0);
   }
 
-  /** An experiment: see journal/expiring-rows.md. */
-  static boolean tries(String option) {
-    return System.getProperty("tenure.experiment", "").contains(option);
-  }
-
   private ColumnFamilyOptions lastingOptions(long memtableBytes) {
-    ColumnFamilyOptions options = usualLastingOptions(memtableBytes);
-    if (tries("blobs")) {
-      options.setEnableBlobFiles(true).setMinBlobSize(512).setEnableBlobGarbageCollection(true);
-    }
-    if (tries("runs20")) {
-      options.setLevel0FileNumCompactionTrigger(20);
-    }
-    if (tries("zstd")) {
-      options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
-    }
-    if (tries("amp50")) {
-      options.setCompactionOptionsUniversal(
-          new org.rocksdb.CompactionOptionsUniversal().setMaxSizeAmplificationPercent(50));
-    }
-    if (tries("width")) {
-      options.setCompactionOptionsUniversal(
-          new org.rocksdb.CompactionOptionsUniversal().setSizeRatio(20).setMinMergeWidth(4));
-    }
-    return options;
-  }
-
-  private ColumnFamilyOptions usualLastingOptions(long memtableBytes) {
     return familyOptions(memtableBytes)
         // Most rows are never changed, and levels would write each of them many times over.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
@@ -252,15 +225,7 @@ public final class Rocks implements AutoCloseable {
     }
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     RocksDB db = opener.open(forDatabases, folder.toString(), families, handles);
-    var database = new Database(db, forExpiring, handles.subList(1, handles.size()));
-    if (tries("events")) {
-      // Written only, to count bytes: nothing reads this family or opens it again.
-      var options =
-          usualLastingOptions(64 * MIB).setLevel0FileNumCompactionTrigger(tries("lazy") ? 30 : 12);
-      database.eventsFamily =
-          db.createColumnFamily(new ColumnFamilyDescriptor(new byte[] {'e'}, options)).getID();
-    }
-    return database;
+    return new Database(db, forExpiring, handles.subList(1, handles.size()));
   }
 
   private static boolean holdsData(Path file) {

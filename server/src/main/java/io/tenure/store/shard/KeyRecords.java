@@ -30,7 +30,7 @@ final class KeyRecords {
    * Keys that are this close to their host's clock arrive in about the order of their times, as
    * {@link Table#putExpiring} wants. The key clock would not do, since it may lag for good.
    */
-  private static final long IN_ORDER_MILLIS = Long.getLong("tenure.inOrderMillis", 60_000);
+  private static final long IN_ORDER_MILLIS = 60_000;
 
   private final Table table;
   private KeyClock clock;
