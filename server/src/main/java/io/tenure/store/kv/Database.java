@@ -30,14 +30,19 @@ final class Database implements AutoCloseable {
     this.expiring = new ExpiringFamilies(db, forExpiring, handles);
   }
 
-  RocksDB db() {
-    return db;
-  }
-
   byte[] get(byte[] key) {
     try {
       byte[] value = expiring.get(key);
       return value != null ? value : db.get(key);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /** Checks every block of every family. */
+  void verifyChecksums() {
+    try {
+      db.verifyChecksum();
     } catch (RocksDBException e) {
       throw DiskException.of(e);
     }

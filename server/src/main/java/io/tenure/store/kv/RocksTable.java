@@ -55,7 +55,7 @@ public final class RocksTable implements Table, AutoCloseable {
   /** Checks every block of a checkpoint against its checksum, and returns its applied index. */
   public static long verify(Rocks rocks, Path checkpoint) {
     try (Database database = rocks.openTableToRead(checkpoint)) {
-      database.db().verifyChecksum();
+      database.verifyChecksums();
       return number(database.get(APPLIED_KEY));
     } catch (RocksDBException e) {
       throw DiskException.of(e);

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDBException;
 
 /** The keys a, b, c and d stand alone, and are in a series too, all committed at index 1. */
 class RocksTableTest {
@@ -131,10 +130,13 @@ class RocksTableTest {
   }
 
   @Test
-  void formatIsUnknown_theTableIsRefused_butNotCalledDamaged() throws RocksDBException {
+  void formatIsUnknown_theTableIsRefused_butNotCalledDamaged() {
     table.close();
     try (Database database = rocks.openTable(folder.resolve("table"))) {
-      database.db().put(RocksTable.FORMAT_KEY, ByteBuffer.allocate(Long.BYTES).putLong(99).array());
+      var rows = new WriteBuffer(1 << 10);
+      rows.add(
+          RocksTable.FORMAT_KEY, new byte[0], ByteBuffer.allocate(Long.BYTES).putLong(99).array());
+      database.write(rows);
     }
 
     assertThatExceptionOfType(DiskException.class)
