@@ -39,11 +39,13 @@ record JvmPauses(long safepointMillis, long collectorMillis) {
           Class.forName("sun.management.ManagementFactoryHelper")
               .getMethod("getHotspotRuntimeMBean")
               .invoke(null);
-      Method total =
-          Class.forName("sun.management.HotspotRuntimeMBean").getMethod("getTotalSafepointTime");
+      Class<?> type = Class.forName("sun.management.HotspotRuntimeMBean");
+      // Despite its name, the total leaves out the wait for threads to arrive.
+      Method arriving = type.getMethod("getSafepointSyncTime");
+      Method stopped = type.getMethod("getTotalSafepointTime");
       return () -> {
         try {
-          return (Long) total.invoke(bean);
+          return (Long) arriving.invoke(bean) + (Long) stopped.invoke(bean);
         } catch (ReflectiveOperationException _) {
           return 0;
         }
