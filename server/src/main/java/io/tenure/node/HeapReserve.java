@@ -27,15 +27,11 @@ final class HeapReserve {
     return Math.clamp(wantedMib, 0, mostMib) << 20;
   }
 
-  static void fill(long bytes) {
-    filler = new long[(int) (bytes / Long.BYTES)];
-    filler = null;
-  }
-
   /** Only for a heap that is nearly empty: the collector gives out used memory first. */
   static void touch(long bytes) {
     if (bytes > 0) {
-      fill(bytes);
+      filler = new long[(int) (bytes / Long.BYTES)];
+      filler = null;
       // A collection that ran meanwhile has counted it as alive.
       System.gc();
     }

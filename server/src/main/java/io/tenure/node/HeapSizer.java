@@ -55,40 +55,8 @@ final class HeapSizer {
               threads.getTotalThreadAllocatedBytes() - allocatedBefore,
               refusedCalls.getAsLong() > refusedBefore);
       long goalBytes = goal.after(second, heap.liveBytes(), Runtime.getRuntime().totalMemory());
-      if (Boolean.getBoolean("tenure.growAside")) {
-        growTowards(goalBytes);
-      } else if (Boolean.getBoolean("tenure.growGradually")) {
-        long leastBytes = heap.liveBytes() * 3 / 2 + 2 * second.allocatedBytes();
-        long stepBytes =
-            bytesOf(SOFT_LIMIT) == Runtime.getRuntime().maxMemory()
-                ? 256 << 20
-                : bytesOf(SOFT_LIMIT) + second.allocatedBytes() / 8;
-        long roomyBytes = heap.liveBytes() * 2 + 10 * second.allocatedBytes();
-        long nextBytes = Math.max(leastBytes, Math.min(stepBytes, Math.max(roomyBytes, goalBytes)));
-        limitTo(Math.clamp(nextBytes, 256 << 20, HeapMonitor.CROWDED_BYTES));
-      } else {
-        limitTo(goalBytes);
-      }
+      jvm.setVMOption(SOFT_LIMIT, Long.toString(goalBytes));
     }
-  }
-
-  private void growTowards(long goalBytes) {
-    Runtime runtime = Runtime.getRuntime();
-    limitTo(Math.min(goalBytes, Math.max(256 << 20, runtime.totalMemory())));
-    for (int look = 0; look < 20 && goalBytes - runtime.totalMemory() > (32 << 20); look++) {
-      long missingBytes = goalBytes - runtime.totalMemory();
-      long bytes = Math.max(runtime.freeMemory() + (4 << 20), 64 << 20);
-      if (bytes <= missingBytes) {
-        limitTo(runtime.totalMemory() + bytes);
-        HeapReserve.fill(bytes);
-        return;
-      }
-      LockSupport.parkNanos(Duration.ofMillis(25).toNanos());
-    }
-  }
-
-  private void limitTo(long bytes) {
-    jvm.setVMOption(SOFT_LIMIT, Long.toString(bytes));
   }
 
   private long bytesOf(String option) {
