@@ -136,8 +136,17 @@ public final class Layout {
       shards = openShards.get(nearest);
     }
     long hash = Hashes.of(object);
-    return Collections.max(shards, comparingLong(shard -> Hashes.mix(hash + shard.getId())))
-        .getId();
+    return Collections.max(shards, comparingLong(shard -> rank(hash, shard.getId()))).getId();
+  }
+
+  /** The one of a region's shards that {@link #shardForNew} would choose. */
+  public static int shardAmong(List<Integer> shards, String object) {
+    long hash = Hashes.of(object);
+    return Collections.max(shards, comparingLong(shard -> rank(hash, shard)));
+  }
+
+  private static long rank(long hashOfName, int shard) {
+    return Hashes.mix(hashOfName + shard);
   }
 
   /** A name that nobody has used, and whose home is in this region or the nearest with a shard. */

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
+import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.Reachability;
 import io.tenure.edge.admission.Budgets;
@@ -18,6 +19,10 @@ import io.tenure.net.Transport;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.stalls.StallRecorder;
+import io.tenure.telemetry.JsonLogs;
+import io.tenure.telemetry.MetricCatalog;
+import io.tenure.telemetry.TraceExport;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.net.InetSocketAddress;
@@ -45,12 +50,14 @@ final class Node implements NodeControls {
   private final NodeSecurity security;
   private final DataFolder folder;
   private final SocketLoops sockets;
+  private final Optional<TraceExport> traceExport;
   private final Wiring wiring;
   private final Membership membership;
   private volatile Optional<EdgeRole> edge = Optional.empty();
   private volatile Optional<HostRole> host = Optional.empty();
   private volatile Optional<ReplicaRoles> replicas = Optional.empty();
   private volatile Optional<ClusterControls> cluster = Optional.empty();
+  private volatile Optional<BackupRelay> backupRelay = Optional.empty();
   private volatile boolean isStopping;
 
   Node(NodeOptions options) {
@@ -59,6 +66,8 @@ final class Node implements NodeControls {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
     NodeInfo self = options.self();
+    JsonLogs.identify(self.getId(), self.getRegion());
+    meters.config().meterFilter(new MetricCatalog());
     security = new NodeSecurity(options, self, meters);
     reloader = new AppReloader(options.host.app);
     application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
@@ -73,14 +82,24 @@ final class Node implements NodeControls {
     sockets.allowPauses(links, transport::patienceNanos);
     var stalls = StallRecorder.start(folder.stallLog(), meters);
     sockets.all().forEach(stalls::watch);
-    wiring = new Wiring(self, transport, meters, stalls);
+    TelemetryOptions telemetry = options.telemetry;
+    traceExport = telemetry.traceExport(self);
+    Tracing tracing =
+        traceExport
+            .map(export -> export.tracing(telemetry.traceRatio, telemetry.tracesPerSecond))
+            .orElse(Tracing.OFF);
+    wiring = new Wiring(self, transport, meters, tracing, stalls);
     membership =
         new Membership(
             wiring,
             folder,
             new Seeds(options.seeds, transport, links),
             new VitalsMeter(
-                meters, this::troubles, () -> application.map(Application::digest).orElse("")));
+                meters,
+                new TrafficMeter(
+                    meters, () -> host.map(HostRole::hottestObjects).orElse(List.of())),
+                this::troubles,
+                () -> application.map(Application::digest).orElse("")));
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -98,6 +117,10 @@ final class Node implements NodeControls {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
     CompletableFuture<String> refusal = membership.join(replicas, host);
+    // Peers would refuse the relay's questions from any other node with a certificate.
+    if (replicas.isPresent() || options.security.tlsFolder == null) {
+      backupRelay = Optional.of(membership.startBackupRelay());
+    }
     cluster = Optional.of(membership.startEnvoy());
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
@@ -111,6 +134,7 @@ final class Node implements NodeControls {
   void handOver() {
     isStopping = true;
     new HandOver().take(edge, options.edge.stopNotice, host, replicas);
+    traceExport.ifPresent(TraceExport::flush);
   }
 
   /** Without an edge, the port is only for health and metrics. */
@@ -183,6 +207,11 @@ final class Node implements NodeControls {
   }
 
   @Override
+  public boolean mayReadStoredState() {
+    return options.has(Role.HOST) || options.security.tlsFolder == null;
+  }
+
+  @Override
   public String metrics() {
     return meters.scrape();
   }
@@ -190,6 +219,11 @@ final class Node implements NodeControls {
   @Override
   public Optional<ClusterControls> cluster() {
     return cluster;
+  }
+
+  @Override
+  public Optional<BackupRelay> backupRelay() {
+    return backupRelay;
   }
 
   @Override

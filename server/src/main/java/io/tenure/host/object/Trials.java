@@ -7,6 +7,7 @@ import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Status;
 
@@ -21,7 +22,7 @@ public record Trials(Turns turns, Outbox outbox) {
   public void run(Request request) {
     String method = request.call.getMethod();
     Runnable abandoned = () -> request.reply(Replies.of(UNSTOPPABLE));
-    if (method.isEmpty()) {
+    if (method.isEmpty() || Methods.isOperators(method)) {
       request.reply(Status.NEEDS_HOME);
     } else if (request.readOnly && !request.isKeyed()) {
       ObjectType.Instance instance = request.type.newInstance(request.call.getObject());

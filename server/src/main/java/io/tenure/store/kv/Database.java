@@ -3,6 +3,7 @@ package io.tenure.store.kv;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -22,6 +23,8 @@ final class Database implements AutoCloseable {
 
   /** Its lock is held to change it, and for all of a write, which must find every family there. */
   private final ExpiringFamilies expiring;
+
+  private final AtomicInteger frozenViews = new AtomicInteger();
 
   /** {@code handles} are those of all families but the default one. */
   Database(RocksDB db, ColumnFamilyOptions forExpiring, List<ColumnFamilyHandle> handles)
@@ -53,6 +56,14 @@ final class Database implements AutoCloseable {
     return new Cursor(db, series, from, to, downwards);
   }
 
+  /** No family is dropped while this is open, since one that is empty now may have rows in it. */
+  FrozenRows freeze() {
+    synchronized (expiring) {
+      frozenViews.incrementAndGet();
+      return new FrozenRows(db, expiring.newestFirst(), frozenViews::decrementAndGet);
+    }
+  }
+
   /** All of the buffer or none of it, with no write-ahead log. */
   void write(WriteBuffer buffer) {
     var batch = new RocksBatch(buffer.sizeBytes());
@@ -78,6 +89,9 @@ final class Database implements AutoCloseable {
       List<Family> emptied = findEmptied();
       checkpoint.createCheckpoint(folder.toString());
       synchronized (expiring) {
+        if (frozenViews.get() > 0) {
+          emptied.clear();
+        }
         expiring.remove(emptied);
         expiring.stopFillingIfFull();
       }

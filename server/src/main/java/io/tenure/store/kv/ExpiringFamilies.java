@@ -99,6 +99,10 @@ final class ExpiringFamilies implements AutoCloseable {
     }
   }
 
+  List<Family> newestFirst() {
+    return newestFirst;
+  }
+
   /** The families that take no more rows. Once one of these is empty, it stays so. */
   List<Family> full() {
     return newestFirst.stream().filter(family -> !family.equals(filling)).toList();

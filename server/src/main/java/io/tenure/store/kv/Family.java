@@ -1,6 +1,7 @@
 package io.tenure.store.kv;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.rocksdb.ColumnFamilyHandle;
@@ -12,8 +13,8 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileMetaData;
 
 /**
- * One of the {@link ExpiringFamilies}. One thread at a time changes it, and any may read it, even
- * after it has been dropped, when it is empty.
+ * One of the {@link ExpiringFamilies}. One thread at a time changes it, and any may {@link #get},
+ * even after it has been closed, when it is empty.
  */
 final class Family implements AutoCloseable {
   /** No key of the family lies outside these two. */
@@ -74,6 +75,20 @@ final class Family implements AutoCloseable {
         && Arrays.compareUnsigned(to, now.lowest) > 0;
   }
 
+  /** Empty if all of the family's keys are lower. */
+  Optional<byte[]> firstPossibleKeyFrom(byte[] from) {
+    Bounds now = bounds;
+    if (now == null || Arrays.compareUnsigned(from, now.highest) > 0) {
+      return Optional.empty();
+    }
+    return Optional.of(Arrays.compareUnsigned(from, now.lowest) > 0 ? from : now.lowest);
+  }
+
+  /** The caller must see to it that the family stays open for as long as the iterator does. */
+  RocksIterator newIterator(ReadOptions options) {
+    return db.newIterator(handle, options);
+  }
+
   /** Returns null if the family has no such row. */
   byte[] get(byte[] key) throws RocksDBException {
     lifetime.readLock().lock();
@@ -90,7 +105,7 @@ final class Family implements AutoCloseable {
 
   boolean isEmpty() throws RocksDBException {
     try (ReadOptions options = new ReadOptions();
-        RocksIterator rows = db.newIterator(handle, options.setFillCache(false))) {
+        RocksIterator rows = newIterator(options.setFillCache(false))) {
       rows.seekToFirst();
       rows.status();
       return !rows.isValid();

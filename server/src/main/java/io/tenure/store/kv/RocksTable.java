@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
@@ -19,7 +21,7 @@ import org.rocksdb.RocksDBException;
 public final class RocksTable implements Table, AutoCloseable {
   static final byte[] FORMAT_KEY = {0, 'f'};
   private static final byte[] APPLIED_KEY = {0, 'i'};
-  private static final byte[] FIRST_UNRESERVED_KEY = {1};
+  static final byte[] FIRST_UNRESERVED_KEY = {1};
   private static final byte[] ALONE = {};
   private static final long FORMAT = 3;
 
@@ -27,6 +29,7 @@ public final class RocksTable implements Table, AutoCloseable {
   private final WriteBehind rows;
   private final Asides asides;
   private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
+  private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
   /** Held throughout a checkpoint, which holds the table's own lock only for a moment. */
   private final Object checkpointing = new Object();
@@ -135,6 +138,16 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
+  public synchronized Snapshot snapshot() {
+    requireOpen();
+    rows.seal();
+    var snapshot = new RocksSnapshot(database, openSnapshots::remove);
+    openSnapshots.add(snapshot);
+    snapshot.awaits(rows.afterWriting(snapshot::take));
+    return snapshot;
+  }
+
+  @Override
   public long appliedIndex() {
     return appliedIndex;
   }
@@ -159,6 +172,7 @@ public final class RocksTable implements Table, AutoCloseable {
       synchronized (this) {
         closed = true;
         rows.written().exceptionally(_ -> null).join();
+        openSnapshots.forEach(Snapshot::close);
         database.close();
       }
     }

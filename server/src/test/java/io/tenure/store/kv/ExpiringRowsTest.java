@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -95,6 +96,33 @@ class ExpiringRowsTest {
         assertHoldsExactlyItsWindow(survivor);
       }
     }
+  }
+
+  @Test
+  void aSnapshotOutlivesItsRows_itStillHasThem_andTheirFilesGoOnceItIsClosed() throws IOException {
+    for (int step = 1; step <= WINDOW_STEPS; step++) {
+      commitStep();
+      checkpoint();
+    }
+    List<byte[]> keys = new ArrayList<>();
+    try (Snapshot snapshot = table.snapshot()) {
+      for (int step = 1; step <= WINDOW_STEPS + 2; step++) {
+        commitStep();
+        checkpoint();
+      }
+      snapshot.scan(new byte[0], (key, _) -> keys.add(key));
+    }
+
+    assertThat(keys)
+        .containsExactlyElementsOf(
+            IntStream.range(0, WINDOW_STEPS * ROWS_PER_STEP)
+                .mapToObj(i -> key(1 + i / ROWS_PER_STEP, i % ROWS_PER_STEP))
+                .toList());
+    commitStep();
+    checkpoint();
+    commitStep();
+    assertThat(dataFilesIn(checkpoint()).stream().mapToLong(file -> file.toFile().length()).sum())
+        .isLessThan(WINDOW_STEPS * STEP_BYTES * 3L / 2);
   }
 
   @Test
