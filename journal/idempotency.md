@@ -39,7 +39,7 @@ so they say nothing of that, nor of an hour's keys on disk. Batching the lookups
 
 ## Forgetting
 
-Results are stored in order of time, so one range deletion expires them for a whole shard. A UUIDv7 older than
+Results are stored in order of time, so one range deletion expires them for a whole shard. ([Their files are dropped whole](expiring-rows.md).) A UUIDv7 older than
 the shard's *horizon* is then refused by its time alone. Any other key leaves an 8-byte mark for good, by which
 it is refused.
 

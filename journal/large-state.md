@@ -123,4 +123,4 @@ Now it takes the oldest of the next eight rows, wherever they lie. In all four r
 - Key lookups, the directory's lookups, and a follower's read of a dormant object's lease still wait for the disk under their group's lock.
 - An object that is called less than once a minute is released once before its host learns to keep it. We suppose that this is why, in some
   short runs, a second's p99 sat at 38 ms, one round trip, from the second minute on.
-- Key results and events in a column family of their own, compacted seldom, should save a third of compaction. Not built.
+- Key results and events in a column family of their own, compacted seldom, should save a third of compaction. [Since built](expiring-rows.md): that was right for key results, and wrong for events.
