@@ -3,41 +3,30 @@ package io.tenure.edge;
 import java.time.Duration;
 
 /**
- * One connection, as admission sees it. A client that is refused again and again gives way to those
- * that seldom are, and is heard less often. It belongs to its lane's loop.
+ * One connection, as admission sees it. Under overload, light clients are served before heavy ones.
+ * A client is light if it has lately had a call outstanding for less than half of the time, which
+ * no client that retries at once, or that sends many calls at a time, can achieve. It belongs to
+ * its lane's loop.
  */
 public final class Client {
-  /** Each refusal scores 1, and is forgotten in this time. */
-  private static final double FORGETTING_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long HEAVY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final double PUSHY_SCORE = 2.5;
-  private static final double HIGHEST_SCORE = 4;
+  /** The time that its calls have taken, added up, less the time for which it had none. */
+  private long busyNanos;
 
-  private double score;
-  private long scoredNanos;
-  private boolean hasRested;
-  private long restEndNanos;
+  private long countedNanos;
 
-  public void refused(long nowNanos) {
-    score = Math.min(HIGHEST_SCORE, scoreAt(nowNanos) + 1);
-    scoredNanos = nowNanos;
+  /** Counts the time for which a call was waiting or open, once that is over. */
+  public void wasBusySince(long startedNanos, long nowNanos) {
+    busyNanos = Math.min(2 * HEAVY_NANOS, busyNanosAt(startedNanos) + nowNanos - startedNanos);
+    countedNanos = nowNanos;
   }
 
-  /** It has been refused several times lately, and keeps coming. */
-  public boolean isPushy(long nowNanos) {
-    return scoreAt(nowNanos) > PUSHY_SCORE;
+  public boolean isLight(long nowNanos) {
+    return busyNanosAt(nowNanos) < HEAVY_NANOS;
   }
 
-  public void restUntil(long endNanos) {
-    hasRested = true;
-    restEndNanos = endNanos;
-  }
-
-  public long restLeftNanos(long nowNanos) {
-    return hasRested ? Math.max(0, restEndNanos - nowNanos) : 0;
-  }
-
-  private double scoreAt(long nowNanos) {
-    return score == 0 ? 0 : Math.max(0, score - (nowNanos - scoredNanos) / FORGETTING_NANOS);
+  private long busyNanosAt(long nanos) {
+    return busyNanos == 0 ? 0 : Math.max(0, busyNanos - Math.max(0, nanos - countedNanos));
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Homes;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.routing.Hint;
@@ -64,7 +65,9 @@ public final class Lane implements Receiver {
   public void call(Client client, Invocation invocation, Consumer<Result> then) {
     Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
     if (admitted == null) {
-      refuse(client, then);
+      calls.admission.addWaiting(
+          calls.admission.beginWait(client, invocation.object(), () -> {}),
+          WaitingCall.of(invocation.arguments().size(), () -> call(client, invocation, then), then));
     } else if (invocation.fromQuery() && invocation.key().isEmpty()) {
       gets.add(invocation, admitted);
     } else {
@@ -76,20 +79,6 @@ public final class Lane implements Receiver {
     boolean isAlive =
         hint != null && hint.namesHost() && !rosters.hasEnded(hint) && !hosts.isDown(hint.host());
     return isAlive ? hint : null;
-  }
-
-  /**
-   * A connection carries one call at a time, so it rests by waiting for its next refusal. The rest
-   * counts from the last one, and so includes however long this call lay unread.
-   */
-  private void refuse(Client client, Consumer<Result> then) {
-    long leftNanos = client.restLeftNanos(context.nanoTime());
-    if (leftNanos > 0) {
-      context.loop().after(leftNanos, () -> refuse(client, then));
-    } else {
-      calls.admission.beginRest(client);
-      then.accept(Result.SHED);
-    }
   }
 
   private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {

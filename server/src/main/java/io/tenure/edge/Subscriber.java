@@ -46,9 +46,4 @@ public interface Subscriber {
   }
 
   default void view(View view) {}
-
-  /**
-   * Its calls keep being refused. It may refuse those that have come, and reads none for so long.
-   */
-  default void rest(long nanos) {}
 }

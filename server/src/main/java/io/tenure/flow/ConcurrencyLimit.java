@@ -14,17 +14,13 @@ import java.time.Duration;
 public final class ConcurrencyLimit {
   private static final double SECOND_NANOS = 1e9;
 
-  /** Light clients may go beyond the limit by half, and by a few calls if it is tiny. */
-  private static final double ROOM_FOR_LIGHT_CLIENTS = 1.5;
-
-  private static final int SPARE_CALLS = 4;
-
   /** It is dropped once it has had no pressure and refused nothing for this long. */
   private static final long LINGER_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final int FALL = Integer.getInteger("x.fall", 1);
   private final int leastSize;
   private final long createdNanos;
-  private double size;
+  public double size;
   private int open;
   private long adjustedNanos;
   private long refusedNanos;
@@ -40,8 +36,8 @@ public final class ConcurrencyLimit {
     this.pressedNanos = nowNanos;
   }
 
-  public boolean hasRoom(boolean isLightClient, long nowNanos) {
-    boolean hasRoom = open < (isLightClient ? ROOM_FOR_LIGHT_CLIENTS * size + SPARE_CALLS : size);
+  public boolean hasRoom(long nowNanos) {
+    boolean hasRoom = open < size;
     refusedNanos = hasRoom ? refusedNanos : nowNanos;
     return hasRoom;
   }
@@ -64,7 +60,7 @@ public final class ConcurrencyLimit {
 
   public void adjust(int pressure, long nowNanos) {
     double seconds = Math.min(1, (nowNanos - adjustedNanos) / SECOND_NANOS);
-    double doublingsPerSecond = Math.max(-1, 2 - 2.0 * pressure / OverloadDetector.ON_TARGET);
+    double doublingsPerSecond = Math.max(-FALL, 2 - 2.0 * pressure / OverloadDetector.ON_TARGET);
     // A limit that is not being reached has no evidence that a larger one would do.
     if (doublingsPerSecond < 0 || nowNanos - refusedNanos < LINGER_NANOS) {
       size = Math.max(leastSize, size * Math.pow(2, doublingsPerSecond * seconds));

@@ -37,6 +37,7 @@ public final class OverloadDetector {
   private static final long NEW_WORK_LIMIT_NANOS = Duration.ofMillis(600).toNanos();
   private static final long RECOVERY_LIMIT_NANOS = Duration.ofMillis(1500).toNanos();
 
+  private static final boolean LIFTED = Boolean.getBoolean("x.lifted");
   private final long targetNanos;
   private long sliceStartNanos;
   private int lengthAtSliceStart;
@@ -105,7 +106,7 @@ public final class OverloadDetector {
    * well before that, so this is for calls that were already on their way.
    */
   public boolean refuses(Priority priority, long delayNanos) {
-    return isOverloaded
+    return isOverloaded && !LIFTED
         && delayNanos
             > (priority == Priority.RECOVERY ? RECOVERY_LIMIT_NANOS : NEW_WORK_LIMIT_NANOS);
   }

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
 import io.tenure.loop.ManualLoop;
@@ -101,22 +102,41 @@ class LaneTest {
   }
 
   @Test
-  void aConnectionThatRetriesAtOnce_getsItsFirstRefusalAtOnceAndWaitsForTheNext() {
+  void anObjectIsOverloaded_aCallWaitsAtTheEdgeUntilAnotherIsAnswered() {
+    overloadTheObjectAndFillItsLimit();
+    int sentBefore = calls().size();
+
+    write();
+    loop.runFor(100);
+    assertThat(calls()).hasSize(sentBefore);
+
+    reply(calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK));
+    assertThat(calls()).hasSize(sentBefore + 1);
+    assertThat(results).map(Result::code).containsOnly(Code.OK);
+  }
+
+  @Test
+  void aSocketLeavesWhileItsCallWaits_theCallIsStillMade() {
+    overloadTheObjectAndFillItsLimit();
+    long open = calls().getLast().getId();
+    RoomMember member = lane.join(OBJECT, "", OptionalLong.empty(), new Silent());
+    loop.runFor(1);
+    reply(
+        calls().getLast().getId(),
+        Reply.newBuilder().setStatus(Status.OK).setSubscribed(true).setTenancy(1).setEpoch(1));
+
+    member.call("farewell", ByteString.EMPTY, "", results::add);
+    member.leave();
+    reply(open, Reply.newBuilder().setStatus(Status.OK));
+
+    assertThat(calls().getLast().getMethod()).isEqualTo("farewell");
+  }
+
+  private void overloadTheObjectAndFillItsLimit() {
     write();
     reply(
         calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(900));
-    results.clear();
-    var client = new Client();
-    var post = new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false);
-    while (results.isEmpty()) {
-      lane.call(client, post, results::add);
-    }
-
-    lane.call(client, post, results::add);
-
-    assertThat(results).containsExactly(Result.SHED);
-    loop.runFor(2);
-    assertThat(results).containsExactly(Result.SHED, Result.SHED);
+    write();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tenure.edge.admission;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
+import io.micrometer.core.instrument.Gauge;
 import io.tenure.edge.Client;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
@@ -9,12 +10,15 @@ import io.tenure.edge.routing.Hint;
 import io.tenure.flow.ConcurrencyLimit;
 import io.tenure.flow.Lag;
 import io.tenure.flow.OverloadDetector;
-import io.tenure.wire.Priority;
+import io.tenure.flow.Limiter;
+import io.tenure.edge.admission.WaitingClient.Rank;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -24,18 +28,21 @@ import java.util.function.Function;
  * Decides which calls a lane takes on. A call passes three queues: this lane, a host's loop and its
  * object. For each of those that is overloaded there is a {@link ConcurrencyLimit}, and a call
  * needs room in all that apply to it. While nothing is overloaded there are none.
+ *
+ * <p>A call that finds no room waits in that limit's {@link AdmissionQueue}, until it gets a place
+ * or the {@link RefusalPacer} has it refused.
  */
 public final class AdmissionController {
-  private static final Duration LANE_TARGET = Duration.ofMillis(100);
+  private static final Duration LANE_TARGET = Duration.ofMillis(Long.getLong("x.target", 50));
 
-  /** Calls that bring an object back are limited only if the lane is this many times as late. */
-  private static final int RECOVERY_TOLERANCE = 5;
-
-  /** If a lane is late with so few calls open, then it is the refusals that keep it busy. */
-  private static final int LEAST_FOR_LANE = 1000;
+  /** If a lane is late with so few calls open, then something other than calls keeps it busy. */
+  private static final int LEAST_FOR_LANE = Integer.getInteger("x.least", 256);
 
   private static final int LEAST_FOR_HOST = 16;
   private static final int LEAST_FOR_OBJECT = 1;
+
+  /** The key of the lane's own limit. */
+  private static final Object LANE = new Object();
 
   /** A host may have several loops, each with tenancies and a pressure of its own. */
   private record HostLoop(String host, long tenancy) {}
@@ -44,23 +51,34 @@ public final class AdmissionController {
 
   private final Context context;
   private final Function<String, Hint> owners;
-  private final RetryPacer retryPacer;
+  private final RefusalPacer refusalPacer;
+  private final Limiter waitingCalls;
   private final Counter refusals;
   private final OverloadDetector lane;
 
-  /** By an object's name, by {@link HostLoop}, or for the lane itself by {@link Priority}. */
-  private final Map<Object, ConcurrencyLimit> limits = new HashMap<>();
+  /** By an object's name, by {@link HostLoop}, or by {@link #LANE}. */
+  private final Map<Object, AdmissionQueue> queues = new LinkedHashMap<>();
+
+  /** Those in which a place has become free. They are served after the replies that have come. */
+  private final SequencedSet<AdmissionQueue> freed = new LinkedHashSet<>();
+
+  /** The client whose waiting calls are proceeding just now, or null. */
+  private Client inTurn;
 
   private long nextTickNanos;
   private long lagNanos;
 
   /** {@code owners} gives an object's hint, or null unless that names an owner that seems alive. */
-  public AdmissionController(Context context, Function<String, Hint> owners) {
+  public AdmissionController(Context context, Function<String, Hint> owners, Limiter waitingCalls) {
+ this.waitingCalls = waitingCalls;
     this.context = context;
     this.owners = owners;
     this.refusals = context.meters().counter(Lane.SHED_METER);
     this.nextTickNanos = context.nanoTime();
-    this.retryPacer = new RetryPacer(context.random(), context.nanoTime());
+    this.refusalPacer = new RefusalPacer(context.loop(), this::refuse);
+    Gauge.builder("tenure.edge.limit", () -> queues.containsKey(LANE) ? queues.get(LANE).limit.size : 0).register(context.meters());
+    Gauge.builder("tenure.edge.pressure", () -> lateness()*100).register(context.meters());
+    Gauge.builder("tenure.edge.calls.waiting", waitingCalls::calls).register(context.meters());
     this.lag = new Lag(context);
     this.lane = new OverloadDetector(LANE_TARGET, 0, context.nanoTime());
   }
@@ -78,7 +96,8 @@ public final class AdmissionController {
   }
 
   /**
-   * Returns what is to be given the call's result in place of {@code then}, or null to refuse it.
+   * Returns what is to be given the call's result in place of {@code then}. If there is no room it
+   * returns null, and the caller is to {@link #beginWait wait}.
    */
   public Consumer<Result> admit(
       Client client, String object, int callsOpen, Consumer<Result> then) {
@@ -86,48 +105,129 @@ public final class AdmissionController {
       // One pass over the sockets can take in seconds of work before the next tick.
       observeLane(callsOpen);
     }
-    if (limits.isEmpty()) {
+    if (queues.isEmpty()) {
       return then;
     }
-    long nowNanos = context.nanoTime();
-    List<ConcurrencyLimit> applicable = limitsOn(object);
-    for (ConcurrencyLimit limit : applicable) {
-      if (!limit.hasRoom(!client.isPushy(nowNanos), nowNanos)) {
-        countRefusal();
-        client.refused(nowNanos);
-        return null;
-      }
+    List<AdmissionQueue> applicable = queuesFor(object);
+    if (!client.equals(inTurn) && firstWithoutRoom(applicable, null) != null) {
+      return null;
     }
-    applicable.forEach(ConcurrencyLimit::acquire);
+    long admittedNanos = context.nanoTime();
+    applicable.forEach(queue -> queue.limit.acquire());
     return result -> {
-      applicable.forEach(ConcurrencyLimit::release);
+      applicable.forEach(this::release);
+      client.wasBusySince(admittedNanos, context.nanoTime());
       then.accept(result);
     };
   }
 
-  private List<ConcurrencyLimit> limitsOn(String object) {
+  /**
+   * For a call that {@link #admit} has just turned down. {@code whenDone} is run once the last of
+   * the client's waiting calls has proceeded or been refused.
+   */
+  public WaitingClient beginWait(Client client, String object, Runnable whenDone) {
+    long nowNanos = context.nanoTime();
+    Rank rank =
+        owners.apply(object) == null
+            ? Rank.RECOVERY
+            : client.isLight(nowNanos) ? Rank.LIGHT : Rank.HEAVY;
+    var waiting = new WaitingClient(client, object, rank, nowNanos, whenDone);
+    // Another lane may have changed the object's hint since the call was turned down.
+    AdmissionQueue full = firstWithoutRoom(queuesFor(object), null);
+    (full != null ? full : queues.values().iterator().next()).add(waiting);
+    refusalPacer.add(waiting);
+    return waiting;
+  }
+
+  /** The call is refused at once if there is not even room for it to wait. */
+  public void addWaiting(WaitingClient waiting, WaitingCall call) {
+    if (waitingCalls.tryAcquire(call.bytes())) {
+      waiting.calls.add(call);
+    } else {
+      refusals.increment();
+      call.refuse();
+    }
+  }
+
+  /** The narrowest comes first, so that the calls of a flooded object wait among themselves. */
+  private List<AdmissionQueue> queuesFor(String object) {
     Hint owner = owners.apply(object);
-    List<ConcurrencyLimit> found = new ArrayList<>(3);
-    found.add(limits.get(object));
-    found.add(limits.get(owner == null ? Priority.RECOVERY : Priority.NEW_WORK));
-    found.add(owner == null ? null : limits.get(new HostLoop(owner.host(), owner.tenancy())));
-    found.removeIf(limit -> limit == null);
+    List<AdmissionQueue> found = new ArrayList<>(3);
+    found.add(queues.get(object));
+    found.add(owner == null ? null : queues.get(new HostLoop(owner.host(), owner.tenancy())));
+    found.add(queues.get(LANE));
+    found.removeIf(queue -> queue == null);
     return found;
   }
 
-  public void countRefusal() {
-    refusals.increment();
+  /** A free place belongs to those who wait for it, unless the call has come from among them. */
+  private AdmissionQueue firstWithoutRoom(List<AdmissionQueue> applicable, AdmissionQueue from) {
+    for (AdmissionQueue queue : applicable) {
+      if (!queue.limit.hasRoom(context.nanoTime()) || (from == null && !queue.isEmpty())) {
+        return queue;
+      }
+    }
+    return null;
   }
 
-  /** How long to hear nothing from a client that has just been refused. */
-  public long beginRest(Client client) {
-    return retryPacer.begin(client, context.nanoTime());
+  private void release(AdmissionQueue queue) {
+    queue.limit.release();
+    serveSoon(queue);
+  }
+
+  private void serveSoon(AdmissionQueue queue) {
+    if (!queue.isEmpty() && freed.add(queue) && freed.size() == 1) {
+      context.loop().execute(this::serveFreed);
+    }
+  }
+
+  private void serveFreed() {
+    while (!freed.isEmpty()) {
+      AdmissionQueue queue = freed.removeFirst();
+      while (!queue.isEmpty() && queue.limit.hasRoom(context.nanoTime())) {
+        giveTurn(queue.takeNext(), queue);
+      }
+    }
+  }
+
+  private void giveTurn(WaitingClient waiting, AdmissionQueue from) {
+    while (!waiting.calls.isEmpty()) {
+      AdmissionQueue full = firstWithoutRoom(queuesFor(waiting.object), from);
+      if (full != null) {
+        full.add(waiting);
+        return;
+      }
+      inTurn = waiting.client;
+      takeFirstCall(waiting).proceed();
+      inTurn = null;
+    }
+    endWait(waiting);
+  }
+
+  private void refuse(WaitingClient waiting) {
+    waiting.queue.remove(waiting);
+    refusals.increment(waiting.calls.size());
+    while (!waiting.calls.isEmpty()) {
+      takeFirstCall(waiting).refuse();
+    }
+    endWait(waiting);
+  }
+
+  private WaitingCall takeFirstCall(WaitingClient waiting) {
+    WaitingCall call = waiting.calls.remove();
+    waitingCalls.release(call.bytes());
+    return call;
+  }
+
+  private void endWait(WaitingClient waiting) {
+    waiting.client.wasBusySince(waiting.sinceNanos, context.nanoTime());
+    waiting.whenDone.run();
   }
 
   /** To be told of every answer that a host gives. */
   public void answered(String object, long startedNanos, String host, Reply reply) {
     lane.served();
-    if (limits.isEmpty() && reply.getObjectPressure() == 0 && reply.getHostPressure() == 0) {
+    if (queues.isEmpty() && reply.getObjectPressure() == 0 && reply.getHostPressure() == 0) {
       return;
     }
     var loop = new HostLoop(host, reply.getTenancy());
@@ -136,32 +236,29 @@ public final class AdmissionController {
       adjust(loop, reply.getHostPressure(), LEAST_FOR_HOST);
     }
     if (reply.getStatus() != Status.OVERLOADED) {
-      for (Object queue : List.of(object, loop, Priority.NEW_WORK, Priority.RECOVERY)) {
-        ConcurrencyLimit limit = limits.get(queue);
-        if (limit != null) {
-          limit.served(startedNanos);
+      for (Object key : List.of(object, loop, LANE)) {
+        AdmissionQueue queue = queues.get(key);
+        if (queue != null) {
+          queue.limit.served(startedNanos);
         }
       }
     }
   }
 
-  private void adjust(Object queue, int pressure, int leastSize) {
-    ConcurrencyLimit limit = limits.get(queue);
-    if (limit != null) {
-      limit.adjust(pressure, context.nanoTime());
-    } else if (pressure > OverloadDetector.ON_TARGET) {
-      limits.put(queue, new ConcurrencyLimit(leastSize, context.nanoTime()));
+  private void adjust(Object key, int pressure, int leastSize) {
+    AdmissionQueue queue = queues.get(key);
+    if (queue != null) {
+      queue.limit.adjust(pressure, context.nanoTime());
+    } else if (pressure > OverloadDetector.ON_TARGET && !LIFTED) {
+      queues.put(key, new AdmissionQueue(new ConcurrencyLimit(leastSize, context.nanoTime())));
     }
   }
+  private static final boolean LIFTED = Boolean.getBoolean("x.lifted");
 
   private void observeLane(int callsOpen) {
     long nowNanos = context.nanoTime();
     lane.observe(callsOpen, delayNanos(nowNanos), nowNanos);
-    int pressure = lane.pressure(delayNanos(nowNanos));
-    if (pressure > 0 || !limits.isEmpty()) {
-      adjust(Priority.NEW_WORK, pressure, LEAST_FOR_LANE);
-      adjust(Priority.RECOVERY, pressure / RECOVERY_TOLERANCE, OverloadDetector.BURST_CALLS);
-    }
+    adjust(LANE, lane.pressure(delayNanos(nowNanos)), LEAST_FOR_LANE);
   }
 
   /** A late tick means that one pass over the sockets takes that long. */
@@ -170,6 +267,7 @@ public final class AdmissionController {
     lagNanos = Math.max(nowNanos - nextTickNanos, lag.sampleNanos());
     nextTickNanos = nowNanos + interval.toNanos();
     observeLane(callsOpen);
-    limits.values().removeIf(limit -> !limit.isNeeded(nowNanos));
+    queues.values().removeIf(queue -> queue.isEmpty() && !queue.limit.isNeeded(nowNanos));
+    queues.values().forEach(this::serveSoon);
   }
 }

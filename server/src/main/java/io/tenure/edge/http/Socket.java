@@ -38,6 +38,7 @@ import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
+import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
@@ -89,8 +90,11 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private Result expulsion;
 
   private int unanswered;
-  private long restNanos;
-  private boolean isResting;
+
+  /** Whether calls were waiting for admission when the last read ended, and the one before it. */
+  private boolean wasWaiting;
+
+  private boolean isPaused;
 
   /**
    * Null until the client has to go to another edge. From then on calls are ignored, so all that go
@@ -282,7 +286,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
       case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
       case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
-      case TextWebSocketFrame _ when restNanos > 0 && refuseUnread(frame.content()) -> {}
+      case TextWebSocketFrame _ when seat.isWaiting() && waitUnparsed(frame.content()) -> {}
       case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()));
       case PingWebSocketFrame _ -> {
         if (channel.isWritable()) {
@@ -298,14 +302,41 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
   }
 
-  /** Under a flood most frames end here, and parsing them would be most of what they cost. */
-  private boolean refuseUnread(ByteBuf text) {
+  /** Under a flood most frames are refused, and parsing them would be most of what they cost. */
+  private boolean waitUnparsed(ByteBuf text) {
     String id = CallFrame.leadingId(text);
     if (id != null) {
-      seat.countRefusal();
-      answer(id, Result.SHED);
+      countUnanswered(1);
+      seat.addWaiting(new UnparsedCall(id, ByteBufUtil.getBytes(text)));
     }
     return id != null;
+  }
+
+  private final class UnparsedCall implements WaitingCall {
+    private final String id;
+    private final byte[] text;
+
+    UnparsedCall(String id, byte[] text) {
+      this.id = id;
+      this.text = text;
+    }
+
+    @Override
+    public int bytes() {
+      return text.length;
+    }
+
+    @Override
+    public void proceed() {
+      receive(text);
+      countUnanswered(-1);
+    }
+
+    @Override
+    public void refuse() {
+      answer(id, Result.SHED);
+      countUnanswered(-1);
+    }
   }
 
   void receive(byte[] text) {
@@ -400,30 +431,20 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   /**
-   * What gathers meanwhile then costs one read and one write, and not one of each for each call.
+   * A socket that goes on sending while its calls wait is left unread until they are done, so that
+   * what gathers meanwhile costs one read, and not one for each call.
    */
   @Override
-  public void rest(long nanos) {
-    restNanos = nanos;
-  }
-
-  @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (restNanos > 0) {
-      channel.eventLoop().schedule(() -> setResting(false), restNanos, NANOSECONDS);
-      restNanos = 0;
-      setResting(true);
-      writer.flush();
-    }
-  }
-
-  private void setResting(boolean resting) {
-    isResting = resting;
+    isPaused = wasWaiting;
+    wasWaiting = seat.isWaiting();
     readIfAllowed();
   }
 
   private void readIfAllowed() {
-    channel.config().setAutoRead(!isResting && unanswered < MAX_UNANSWERED);
+    wasWaiting &= seat.isWaiting();
+    isPaused &= wasWaiting;
+    channel.config().setAutoRead(!isPaused && unanswered < MAX_UNANSWERED);
   }
 
   private void answer(String id, Result result) {

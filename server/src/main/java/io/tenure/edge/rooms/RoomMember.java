@@ -2,6 +2,8 @@ package io.tenure.edge.rooms;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Client;
+import io.tenure.edge.admission.WaitingCall;
+import io.tenure.edge.admission.WaitingClient;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
@@ -25,6 +27,9 @@ public final class RoomMember {
 
   /** Its read that is waiting to share a call, or null. */
   Invocation gatheringRead;
+
+  /** Its calls that wait for admission, or null. */
+  WaitingClient waiting;
 
   private final Room room;
   final long id;
@@ -58,9 +63,14 @@ public final class RoomMember {
         this, new Invocation(room.object, method, arguments, false, key, "", false, caller), then);
   }
 
-  /** The subscriber, which is about to {@link Subscriber#rest rest}, refused a call by itself. */
-  public void countRefusal() {
-    room.calls.countRefusal();
+  /** Whether some of its calls wait for admission. Any later ones will wait behind them. */
+  public boolean isWaiting() {
+    return waiting != null && waiting.isWaiting();
+  }
+
+  /** While it {@link #isWaiting is waiting}, a call may join the others before it is parsed. */
+  public void addWaiting(WaitingCall call) {
+    room.calls.addWaiting(this, call);
   }
 
   /** The subscriber has become {@link Subscriber#isReady ready} again. */

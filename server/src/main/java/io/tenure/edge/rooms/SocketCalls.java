@@ -3,6 +3,7 @@ package io.tenure.edge.rooms;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
+import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.PendingCall;
@@ -30,6 +31,7 @@ final class SocketCalls {
   private List<String> readOnlyMethods = List.of();
   private long lastOrder;
   private long callCount;
+  private int waitingMembers;
 
   /** The host ended the latest subscription because it was overloaded. */
   private boolean wasShed;
@@ -45,7 +47,7 @@ final class SocketCalls {
   }
 
   boolean isEmpty() {
-    return unanswered.isEmpty();
+    return unanswered.isEmpty() && waitingMembers == 0;
   }
 
   void subscribed(Hosts.Sent subscription, List<String> readOnlyMethods) {
@@ -66,14 +68,12 @@ final class SocketCalls {
   }
 
   void call(RoomMember seat, Invocation invocation, Consumer<Result> then) {
-    Consumer<Result> admitted = router.calls.letIn(seat.client, room.object, then);
+    Consumer<Result> admitted =
+        seat.isWaiting() ? null : router.calls.letIn(seat.client, room.object, then);
     if (admitted == null) {
-      then.accept(Result.SHED);
-      boolean isPushy = seat.client.isPushy(router.context.nanoTime());
-      long restNanos = isPushy ? router.calls.admission.beginRest(seat.client) : 0;
-      if (restNanos > 0) {
-        seat.subscriber.rest(restNanos);
-      }
+      addWaiting(
+          seat,
+          WaitingCall.of(invocation.arguments().size(), () -> call(seat, invocation, then), then));
       return;
     }
     var call = new SocketCall(seat, invocation, admitted);
@@ -85,8 +85,17 @@ final class SocketCalls {
     }
   }
 
-  void countRefusal() {
-    router.calls.admission.countRefusal();
+  void addWaiting(RoomMember seat, WaitingCall call) {
+    if (!seat.isWaiting()) {
+      waitingMembers++;
+      seat.waiting = router.calls.admission.beginWait(seat.client, room.object, this::waitEnded);
+    }
+    router.calls.admission.addWaiting(seat.waiting, call);
+  }
+
+  private void waitEnded() {
+    waitingMembers--;
+    room.proceed();
   }
 
   private final class SocketCall extends PendingCall implements Hosts.Listener {

@@ -45,7 +45,7 @@ public final class OpenCalls {
 
   public OpenCalls(Context context, Function<String, Hint> owners, ByteBudget budget) {
     this.limiter = budget.newLimiter(MAX_CALLS);
-    this.admission = new AdmissionController(context, owners);
+    this.admission = new AdmissionController(context, owners, budget.newLimiter(MAX_CALLS));
     this.context = context;
     this.clockId = Long.hashCode(context.nanoTime());
     this.keys = new KeyMaker(context);

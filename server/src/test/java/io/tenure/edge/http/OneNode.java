@@ -32,6 +32,8 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
+import io.tenure.wire.Reply;
+import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +64,12 @@ final class OneNode implements NodeControls {
   final ManualLoop loop = new ManualLoop();
   final Lane lane;
   OriginPolicy origins = new OriginPolicy(List.of(), HostNames.LOOPBACK);
+
+  /** What the host's replies are made to say of their objects. */
+  int objectPressure;
+
+  /** While this is not null, the host's replies are put here instead of being delivered. */
+  List<Runnable> heldReplies;
 
   private final Map<Address, Receiver> receivers = new HashMap<>();
 
@@ -98,7 +106,16 @@ final class OneNode implements NodeControls {
       assertThat(Records.parse(message.getParserForType(), message.toByteString()))
           .as("a message after its way over a link")
           .isEqualTo(message);
-      loop.execute(() -> receivers.get(to).receive(from, message));
+      Message sent =
+          message instanceof Reply reply && objectPressure > 0
+              ? reply.toBuilder().setObjectPressure(objectPressure).build()
+              : message;
+      Runnable delivery = () -> receivers.get(to).receive(from, sent);
+      if (heldReplies != null && message instanceof Reply) {
+        heldReplies.add(delivery);
+      } else {
+        loop.execute(delivery);
+      }
     };
   }
 
