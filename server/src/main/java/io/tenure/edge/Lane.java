@@ -69,7 +69,7 @@ public final class Lane implements Receiver {
     Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
     if (admitted == null) {
       calls.admission.addWaiting(
-          calls.admission.beginWait(client, invocation.object(), () -> {}),
+          calls.admission.beginWait(client, invocation.object(), invocation.mayWrite(), () -> {}),
           WaitingCall.of(invocation.arguments().size(), () -> call(client, invocation, then), then));
     } else if (invocation.fromQuery() && invocation.key().isEmpty()) {
       gets.add(invocation, admitted);

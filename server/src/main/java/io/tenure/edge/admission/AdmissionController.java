@@ -65,6 +65,9 @@ public final class AdmissionController {
   /** The client whose waiting calls are proceeding just now, or null. */
   private Client inTurn;
 
+  /** The queue that had no room for the latest call. */
+  private AdmissionQueue full;
+
   private long nextTickNanos;
   private long lagNanos;
 
@@ -109,7 +112,8 @@ public final class AdmissionController {
       return then;
     }
     List<AdmissionQueue> applicable = queuesFor(object);
-    if (!client.equals(inTurn) && firstWithoutRoom(applicable, null) != null) {
+    full = client.equals(inTurn) ? null : firstWithoutRoom(applicable, /* mayOvertake= */ false);
+    if (full != null) {
       return null;
     }
     long admittedNanos = context.nanoTime();
@@ -125,16 +129,15 @@ public final class AdmissionController {
    * For a call that {@link #admit} has just turned down. {@code whenDone} is run once the last of
    * the client's waiting calls has proceeded or been refused.
    */
-  public WaitingClient beginWait(Client client, String object, Runnable whenDone) {
+  public WaitingClient beginWait(Client client, String object, boolean isHttpWrite, Runnable whenDone) {
     long nowNanos = context.nanoTime();
+    Hint owner = owners.apply(object);
     Rank rank =
-        owners.apply(object) == null
+ owner == null || (isHttpWrite && !owner.hasTakenWrite())
             ? Rank.RECOVERY
             : client.isLight(nowNanos) ? Rank.LIGHT : Rank.HEAVY;
     var waiting = new WaitingClient(client, object, rank, nowNanos, whenDone);
-    // Another lane may have changed the object's hint since the call was turned down.
-    AdmissionQueue full = firstWithoutRoom(queuesFor(object), null);
-    (full != null ? full : queues.values().iterator().next()).add(waiting);
+    full.add(waiting);
     refusalPacer.add(waiting);
     return waiting;
   }
@@ -161,9 +164,9 @@ public final class AdmissionController {
   }
 
   /** A free place belongs to those who wait for it, unless the call has come from among them. */
-  private AdmissionQueue firstWithoutRoom(List<AdmissionQueue> applicable, AdmissionQueue from) {
+  private AdmissionQueue firstWithoutRoom(List<AdmissionQueue> applicable, boolean mayOvertake) {
     for (AdmissionQueue queue : applicable) {
-      if (!queue.limit.hasRoom(context.nanoTime()) || (from == null && !queue.isEmpty())) {
+      if (!queue.limit.hasRoom(context.nanoTime()) || !(mayOvertake || queue.isEmpty())) {
         return queue;
       }
     }
@@ -185,16 +188,16 @@ public final class AdmissionController {
     while (!freed.isEmpty()) {
       AdmissionQueue queue = freed.removeFirst();
       while (!queue.isEmpty() && queue.limit.hasRoom(context.nanoTime())) {
-        giveTurn(queue.takeNext(), queue);
+        giveTurn(queue.takeNext());
       }
     }
   }
 
-  private void giveTurn(WaitingClient waiting, AdmissionQueue from) {
+  private void giveTurn(WaitingClient waiting) {
     while (!waiting.calls.isEmpty()) {
-      AdmissionQueue full = firstWithoutRoom(queuesFor(waiting.object), from);
-      if (full != null) {
-        full.add(waiting);
+      AdmissionQueue next = firstWithoutRoom(queuesFor(waiting.object), /* mayOvertake= */ true);
+      if (next != null) {
+        next.add(waiting);
         return;
       }
       inTurn = waiting.client;

@@ -88,7 +88,7 @@ final class SocketCalls {
   void addWaiting(RoomMember seat, WaitingCall call) {
     if (!seat.isWaiting()) {
       waitingMembers++;
-      seat.waiting = router.calls.admission.beginWait(seat.client, room.object, this::waitEnded);
+      seat.waiting = router.calls.admission.beginWait(seat.client, room.object, /* isHttpWrite= */ false, this::waitEnded);
     }
     router.calls.admission.addWaiting(seat.waiting, call);
   }

@@ -32,6 +32,6 @@ public final class Hints {
 
   /** Keeps the shard, and keeps any hint that has arrived since. */
   public void evict(String object, Hint stale) {
-    cache.asMap().replace(object, stale, Hint.homeOnly(stale.shard()));
+    cache.asMap().computeIfPresent(object, (_, old) -> old.isSameRoute(stale) ? Hint.homeOnly(old.shard()) : old);
   }
 }

@@ -191,9 +191,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     if (renewKey(reply)) {
       retry();
     } else if (code != null) {
-      if (reply.getEpoch() != 0 && reply.getEpoch() != route.epoch()) {
+      boolean isWrite = code == Code.OK && invocation.mayWrite();
+      boolean isNews = reply.getEpoch() != route.epoch() || (isWrite && !route.hasTakenWrite());
+      if (reply.getEpoch() != 0 && isNews) {
         router.hints.learn(
-            object(), new Hint(shard, route.host(), reply.getTenancy(), reply.getEpoch()));
+            object(), new Hint(shard, route.host(), reply.getTenancy(), reply.getEpoch(), isWrite));
       }
       finish(code, reply, route.host());
     } else {

@@ -8,6 +8,8 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.Client;
 import io.tenure.edge.Result;
 import io.tenure.edge.routing.Hint;
+import io.tenure.flow.ByteBudget;
+import io.tenure.flow.Limiter;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Echo;
@@ -28,12 +30,24 @@ class AdmissionControllerTest {
   private static final String OBJECT = "counter/x";
   private static final String ON_ANOTHER_LOOP = "counter/calm";
   private static final String WITHOUT_OWNER = "counter/moved";
+  private static final String ONLY_READ = "counter/read";
   private static final Map<String, Hint> OWNERS =
-      Map.of(OBJECT, new Hint(2, "host", 7, 1), ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1));
+      Map.of(
+          OBJECT, new Hint(2, "host", 7, 1, true),
+          ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1, true),
+          ONLY_READ, new Hint(2, "host", 8, 1, false));
 
   private final ManualLoop loop = new ManualLoop();
-  private final AdmissionController admission = new AdmissionController(context(), OWNERS::get);
+  private final Limiter waitingCalls = new ByteBudget(0, 64 << 20, 64 << 20).newLimiter();
+  private final AdmissionController admission =
+      new AdmissionController(context(), OWNERS::get, waitingCalls);
   private final Client hog = new Client();
+
+  /** What ends each call that has been admitted and is still open, oldest first. */
+  private final Queue<Consumer<Result>> open = new ArrayDeque<>();
+
+  private final List<String> admitted = new ArrayList<>();
+  private final List<String> refused = new ArrayList<>();
 
   @Test
   void howeverSlowTheLane_aBurstIsLetIn() {
@@ -50,29 +64,103 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void onePassTakesInMoreAndMore_itRefusesBeforeAnyTick() {
-    int open = 0;
-    while (open < 100_000 && admission.admit(hog, OBJECT, open, _ -> {}) != null) {
-      loop.runFor(++open % 100 == 0 ? 1 : 0);
+  void onePassTakesInMoreAndMore_itSetsALimitBeforeAnyTick() {
+    int taken = 0;
+    while (taken < 100_000 && admission.admit(hog, OBJECT, taken, _ -> {}) != null) {
+      loop.runFor(++taken % 100 == 0 ? 1 : 0);
     }
 
-    assertThat(open).isBetween(10_000, 30_000);
+    assertThat(taken).isBetween(10_000, 30_000);
   }
 
   @Test
-  void theLaneIsOverloaded_callsThatBringAnObjectBackStillGetIn() {
-    passes(6, 300, 5000, 5000);
+  void placesBecomeFree_theyGoToRecoveryThenToLightClientsThenToTheNewest() {
+    overloadTheLane();
+    hog.wasBusySince(loop.nanoTime() - Duration.ofSeconds(5).toNanos(), loop.nanoTime());
+    call("first write", new Client(), ONLY_READ);
+    call("no owner", hog, WITHOUT_OWNER);
+    call("light", new Client(), OBJECT);
+    call("old", hog, OBJECT);
+    call("new", hog, OBJECT);
 
-    assertThat(admittedOf(5000, OBJECT)).isLessThan(1600);
-    assertThat(admittedOf(5000, ON_ANOTHER_LOOP)).isZero();
-    assertThat(admittedOf(5000, WITHOUT_OWNER)).isEqualTo(5000);
+    endOpenCalls(4);
+
+    assertThat(admitted).containsExactly("no owner", "first write", "light", "new");
   }
 
   @Test
-  void theLaneIsFarBehind_callsWithoutAnOwnerAreLimitedToo() {
-    passes(6, 1000, 5000, 5000);
+  void aPlaceIsFreeAndOthersWait_aCallThatComesJustThenDoesNotTakeIt() {
+    overloadTheLane();
+    call("no owner", hog, WITHOUT_OWNER);
 
-    assertThat(admittedOf(10_000, WITHOUT_OWNER)).isLessThan(5000);
+    open.remove().accept(null);
+    call("latecomer", hog, OBJECT);
+    loop.runFor(1);
+
+    assertThat(admitted).containsExactly("no owner");
+  }
+
+  @Test
+  void newNamesFloodTheLane_otherCallsStillGetSomePlaces() {
+    overloadTheLane();
+    for (int i = 0; i < 100; i++) {
+      call("ordinary", new Client(), OBJECT);
+      call("no owner", new Client(), WITHOUT_OWNER);
+    }
+
+    endOpenCalls(80);
+
+    assertThat(admitted).hasSize(80).filteredOn("ordinary"::equals).hasSize(10);
+  }
+
+  @Test
+  void noPlaceBecomesFree_newWorkIsRefusedSoonAndRecoveryLater() {
+    overloadTheLane();
+    call("no owner", hog, WITHOUT_OWNER);
+    call("ordinary", hog, OBJECT);
+
+    loop.runFor(400);
+    assertThat(refused).containsExactly("ordinary");
+
+    loop.runFor(5000);
+    assertThat(refused).containsExactly("ordinary", "no owner");
+    assertThat(admitted).isEmpty();
+    assertThat(waitingCalls.bytes()).isZero();
+  }
+
+  @Test
+  void aHugeCrowdWaits_itIsRefusedAtABoundedRateAndOldestFirst() {
+    overloadTheLane();
+    for (int i = 0; i < 20_000; i++) {
+      loop.runFor(i % 1000 == 0 ? 1 : 0);
+      call("crowd " + i / 1000, new Client(), OBJECT);
+    }
+
+    loop.runFor(1000);
+    assertThat(refused).hasSizeBetween(1000, 8000).startsWith("crowd 0");
+
+    loop.runFor(9000);
+    assertThat(refused).hasSize(20_000).endsWith("crowd 19");
+  }
+
+  @Test
+  void thereIsNoMemoryForACallToWait_itIsRefusedAtOnce() {
+    overloadTheLane();
+    waitingCalls.addBytes(65 << 20);
+
+    call("ordinary", hog, OBJECT);
+
+    assertThat(refused).containsExactly("ordinary");
+  }
+
+  @Test
+  void theLimitGrowsWhileNoCallEnds_thoseWhoWaitAreAdmitted() {
+    overloadTheLane();
+    call("ordinary", hog, OBJECT);
+
+    passes(4, 50, 10, 0);
+
+    assertThat(admitted).containsExactly("ordinary");
   }
 
   @Test
@@ -94,45 +182,73 @@ class AdmissionControllerTest {
 
   /** The object serves a call a millisecond, aims at 200 waiting, and is 80 ms away. */
   @Test
-  void anObjectIsFlooded_itsQueueSettlesAtTheTargetAndALightClientIsServed() {
-    record Open(long startedNanos, Consumer<Result> then) {}
-    Queue<Open> waiting = new ArrayDeque<>();
+  void anObjectIsFlooded_itsQueueSettlesAtTheTargetAndLightClientsAreServed() {
     List<Integer> lengths = new ArrayList<>();
-    var light = new Client();
-    int lightRefusals = 0;
+    Queue<Long> startedNanos = new ArrayDeque<>();
     for (int millis = 0; millis < 20_000; millis++) {
       loop.runFor(1);
-      boolean isLight = millis > 10_000 && millis % 100 == 0;
-      for (Client client : List.of(hog, hog, hog, hog, isLight ? light : hog)) {
-        Consumer<Result> then = admission.admit(client, OBJECT, 0, _ -> {});
-        if (then != null) {
-          waiting.add(new Open(loop.nanoTime(), then));
-        } else if (client.equals(light)) {
-          lightRefusals++;
-        }
+      for (int i = 0; i < 5; i++) {
+        call("hog", hog, OBJECT);
       }
-      Open served = waiting.remove();
+      if (millis > 10_000 && millis % 100 == 0) {
+        call("light", new Client(), OBJECT);
+      }
+      while (startedNanos.size() < open.size()) {
+        startedNanos.add(loop.nanoTime());
+      }
+      Consumer<Result> end = open.remove();
+      long servedStartNanos = startedNanos.remove();
       Reply reply =
-          Reply.newBuilder().setObjectPressure(millis < 800 ? 0 : 1 + waiting.size() / 2).build();
+          Reply.newBuilder().setObjectPressure(millis < 800 ? 0 : 1 + open.size() / 2).build();
       loop.after(
           Duration.ofMillis(80).toNanos(),
           () -> {
-            admission.answered(OBJECT, served.startedNanos(), "host", reply);
-            served.then().accept(null);
+            admission.answered(OBJECT, servedStartNanos, "host", reply);
+            end.accept(null);
           });
-      lengths.add(waiting.size());
+      lengths.add(open.size());
     }
 
     assertThat(lengths.subList(8000, 20_000)).allMatch(length -> length > 150 && length < 250);
-    assertThat(lightRefusals).isZero();
+    assertThat(refused).containsOnly("hog");
+  }
+
+  /** Leaves the lane with a limit that is full. */
+  private void overloadTheLane() {
+    passes(6, 300, 5000, 5000);
+    Consumer<Result> end;
+    while ((end = admission.admit(new Client(), OBJECT, 0, _ -> {})) != null) {
+      open.add(end);
+      assertThat(open).hasSizeLessThan(1000);
+    }
+  }
+
+  /** Makes a write, as a lane does for an HTTP request. */
+  private void call(String label, Client client, String object) {
+    Consumer<Result> end = admission.admit(client, object, 0, _ -> {});
+    if (end != null) {
+      admitted.add(label);
+      open.add(end);
+    } else {
+      admission.addWaiting(
+          admission.beginWait(client, object, true, () -> {}),
+          WaitingCall.of(100, () -> call(label, client, object), _ -> refused.add(label)));
+    }
+  }
+
+  private void endOpenCalls(int count) {
+    for (int i = 0; i < count; i++) {
+      open.remove().accept(null);
+    }
+    loop.runFor(1);
   }
 
   private int admittedOf(int calls, String object) {
-    int admitted = 0;
+    int count = 0;
     for (int i = 0; i < calls; i++) {
-      admitted += admission.admit(hog, object, 0, _ -> {}) == null ? 0 : 1;
+      count += admission.admit(hog, object, 0, _ -> {}) == null ? 0 : 1;
     }
-    return admitted;
+    return count;
   }
 
   private void passes(int count, int millisEach, int firstOpen, int growthEach) {
