@@ -10,6 +10,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.edge.routing.CallSpans;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.routing.Hosts;
@@ -18,9 +19,11 @@ import io.tenure.edge.routing.Rosters;
 import io.tenure.edge.routing.RoutedCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Roster;
@@ -55,7 +58,7 @@ public final class Lane implements Receiver {
     groupClient = new GroupClient(context);
     rosters = new Rosters(context, groupClient, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new OpenCalls(context, object -> ifOwnerSeemsAlive(hints.of(object)), budgets.calls());
+    calls = new OpenCalls(context, object -> ifOwnerSeemsAlive(hints.of(object)), budgets);
     var homes = new Homes(context, groupClient, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
@@ -64,13 +67,19 @@ public final class Lane implements Receiver {
     context.loop().every(TICK, this::tick);
   }
 
-  /** Answers exactly once, within the time that a failover may take. */
-  public void call(Client client, Invocation invocation, Consumer<Result> then) {
-    Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
+  /** Answers exactly once, after any wait for admission and the time that a failover may take. */
+  public void call(Client client, Invocation invocation, Consumer<Result> answer) {
+    admit(client, invocation, CallSpans.endingAfter(invocation, answer));
+  }
+
+  private void admit(Client client, Invocation invocation, Consumer<Result> then) {
+    Consumer<Result> admitted =
+        calls.letIn(client, invocation.object(), invocation.mayWrite(), then);
     if (admitted == null) {
       calls.admission.addWaiting(
           calls.admission.beginWait(client, invocation.object(), invocation.mayWrite(), () -> {}),
-          WaitingCall.of(invocation.arguments().size(), () -> call(client, invocation, then), then));
+          WaitingCall.of(
+              invocation.arguments().size(), () -> admit(client, invocation, then), then));
     } else if (invocation.fromQuery() && invocation.key().isEmpty()) {
       gets.add(invocation, admitted);
     } else {
@@ -85,7 +94,6 @@ public final class Lane implements Receiver {
   }
 
   private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {
-
     send(
         read,
         result -> {
@@ -110,6 +118,17 @@ public final class Lane implements Receiver {
         .join(subscriber, home, after);
   }
 
+  /** Which history this cluster's event numbers belong to. It is 0 unless it was restored. */
+  public long generation() {
+    return context.layout().map().getGeneration();
+  }
+
+  /** Whether a socket that resumes, and names this generation or none, has to reload. */
+  public boolean isAnotherHistory(OptionalLong generation) {
+    return Generations.isAnotherHistory(
+        context.layout().map(), generation, context.loop().wallMillis());
+  }
+
   /** How long a request may be left unread, for the sake of reading several at once. */
   public long patienceNanos() {
     return calls.patience.nanos();
@@ -130,6 +149,10 @@ public final class Lane implements Receiver {
 
   public ObjectLister lister() {
     return new ObjectLister(context, groupClient);
+  }
+
+  public Tracing tracing() {
+    return context.tracing();
   }
 
   public Inspector inspector() {

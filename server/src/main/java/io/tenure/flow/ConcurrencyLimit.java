@@ -17,10 +17,9 @@ public final class ConcurrencyLimit {
   /** It is dropped once it has had no pressure and refused nothing for this long. */
   private static final long LINGER_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final int FALL = Integer.getInteger("x.fall", 1);
   private final int leastSize;
   private final long createdNanos;
-  public double size;
+  private double size;
   private int open;
   private long adjustedNanos;
   private long refusedNanos;
@@ -60,7 +59,7 @@ public final class ConcurrencyLimit {
 
   public void adjust(int pressure, long nowNanos) {
     double seconds = Math.min(1, (nowNanos - adjustedNanos) / SECOND_NANOS);
-    double doublingsPerSecond = Math.max(-FALL, 2 - 2.0 * pressure / OverloadDetector.ON_TARGET);
+    double doublingsPerSecond = Math.max(-1, 2 - 2.0 * pressure / OverloadDetector.ON_TARGET);
     // A limit that is not being reached has no evidence that a larger one would do.
     if (doublingsPerSecond < 0 || nowNanos - refusedNanos < LINGER_NANOS) {
       size = Math.max(leastSize, size * Math.pow(2, doublingsPerSecond * seconds));

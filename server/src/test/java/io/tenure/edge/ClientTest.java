@@ -37,7 +37,23 @@ class ClientTest {
   void aHeavyClientPauses_itIsSoonLightAgain() {
     calls(100, 3000, 1);
 
-    assertThat(client.isLight(nowNanos + 1100 * MILLI)).isTrue();
+    assertThat(client.isLight(nowNanos + 2100 * MILLI)).isTrue();
+  }
+
+  @Test
+  void itIsRefusedAgainAndAgain_itStaysLightOnlyIfItHonoursRetryAfter() {
+    refusals(1500);
+    assertThat(client.isLight(nowNanos)).isTrue();
+
+    refusals(500);
+    assertThat(client.isLight(nowNanos)).isFalse();
+  }
+
+  private void refusals(int idleMillis) {
+    for (int i = 0; i < 10; i++) {
+      client.wasRefusedAfterWaitingSince(nowNanos, nowNanos + 250 * MILLI);
+      nowNanos += (250 + idleMillis) * MILLI;
+    }
   }
 
   private void calls(int count, int busyMillis, int idleMillis) {

@@ -132,6 +132,24 @@ class LaneTest {
     assertThat(calls().getLast().getMethod()).isEqualTo("farewell");
   }
 
+  @Test
+  void aNewOwnerAnswers_onlyItsFirstFewWritesCountAsRecovery() {
+    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    Reply.Builder answer = Reply.newBuilder().setStatus(Status.OK).setTenancy(1).setEpoch(1);
+    List<Boolean> wasAmongFirst = new ArrayList<>();
+    for (boolean isRead : List.of(true, true, false, false, false, false)) {
+      wasAmongFirst.add(hints.of(OBJECT).awaitsFirstWrites());
+      var call = new Invocation(OBJECT, "any", ByteString.EMPTY, isRead, "", "", false);
+      lane.call(new Client(), call, results::add);
+      loop.runFor(100);
+      reply(calls().getLast().getId(), answer);
+    }
+
+    assertThat(wasAmongFirst).containsExactly(true, true, true, true, true, false);
+    hints.evict(OBJECT, new Hint(SHARD, "one", 1, 1));
+    assertThat(hints.of(OBJECT).namesHost()).isFalse();
+  }
+
   private void overloadTheObjectAndFillItsLimit() {
     write();
     reply(
@@ -140,14 +158,19 @@ class LaneTest {
   }
 
   @Test
-  void aCallIsLongUnanswered_itIsSentAgainOnlyOnceItsHostIsNoLongerBehind() {
-    write();
+  void aCallIsLongUnanswered_itIsSentAgainOnlyOnceItsHostHasStoppedAnsweringOlderOnes() {
+    for (int i = 0; i <= 80; i++) {
+      write();
+    }
 
-    hearOtherRepliesFor(8000, Reply.newBuilder().setHostPressure(900));
-    assertThat(calls()).hasSize(1);
+    for (Call older : calls().subList(0, 80)) {
+      reply(older.getId(), Reply.newBuilder().setStatus(Status.OK));
+      loop.runFor(99);
+    }
+    assertThat(calls()).hasSize(81);
 
-    hearOtherRepliesFor(200, Reply.newBuilder());
-    assertThat(calls()).hasSize(2);
+    hearOtherRepliesFor(1000, Reply.newBuilder());
+    assertThat(calls()).hasSize(82);
   }
 
   @Test

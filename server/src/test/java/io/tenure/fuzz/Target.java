@@ -2,6 +2,7 @@ package io.tenure.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tenure.backup.BackupFuzzer;
 import io.tenure.edge.http.CallFrameFuzzer;
 import io.tenure.edge.http.Http2Fuzzer;
 import io.tenure.edge.http.HttpFuzzer;
@@ -10,6 +11,7 @@ import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
+import io.tenure.telemetry.TraceFuzzer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,10 +27,12 @@ enum Target {
   HTTP(HttpFuzzer.class, HttpFuzzer::fuzzerTestOneInput),
   HTTP2(Http2Fuzzer.class, Http2Fuzzer::fuzzerTestOneInput),
   TOKEN(TokenFuzzer.class, TokenFuzzer::fuzzerTestOneInput),
+  TRACE(TraceFuzzer.class, TraceFuzzer::fuzzerTestOneInput),
   SOCKET(SocketFuzzer.class, SocketFuzzer::fuzzerTestOneInput),
   FRAME(CallFrameFuzzer.class, CallFrameFuzzer::fuzzerTestOneInput),
   ARGUMENTS(ArgumentsFuzzer.class, ArgumentsFuzzer::fuzzerTestOneInput),
   FINGERPRINTS(FingerprintsFuzzer.class, FingerprintsFuzzer::fuzzerTestOneInput),
+  BACKUP(BackupFuzzer.class, BackupFuzzer::fuzzerTestOneInput),
   LINK(LinkFuzzer.class, LinkFuzzer::fuzzerTestOneInput);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(r|n|x\\p{XDigit}{2})");

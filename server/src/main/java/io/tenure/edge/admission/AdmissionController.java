@@ -2,27 +2,27 @@ package io.tenure.edge.admission;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
-import io.micrometer.core.instrument.Gauge;
 import io.tenure.edge.Client;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.routing.Hint;
 import io.tenure.flow.ConcurrencyLimit;
 import io.tenure.flow.Lag;
-import io.tenure.flow.OverloadDetector;
 import io.tenure.flow.Limiter;
-import io.tenure.edge.admission.WaitingClient.Rank;
+import io.tenure.flow.OverloadDetector;
+import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Decides which calls a lane takes on. A call passes three queues: this lane, a host's loop and its
@@ -33,16 +33,18 @@ import java.util.function.Function;
  * or the {@link RefusalPacer} has it refused.
  */
 public final class AdmissionController {
-  private static final Duration LANE_TARGET = Duration.ofMillis(Long.getLong("x.target", 50));
+  private static final Duration LANE_TARGET = Duration.ofMillis(100);
 
   /** If a lane is late with so few calls open, then something other than calls keeps it busy. */
-  private static final int LEAST_FOR_LANE = Integer.getInteger("x.least", 256);
+  private static final int LEAST_FOR_LANE = 1000;
 
   private static final int LEAST_FOR_HOST = 16;
   private static final int LEAST_FOR_OBJECT = 1;
 
-  /** The key of the lane's own limit. */
-  private static final Object LANE = new Object();
+  /** Calls that bring an object back are limited only if the lane is this many times as late. */
+  private static final int RECOVERY_TOLERANCE = 5;
+
+  private static final int LEAST_FOR_RECOVERY = 5000;
 
   /** A host may have several loops, each with tenancies and a pressure of its own. */
   private record HostLoop(String host, long tenancy) {}
@@ -51,12 +53,18 @@ public final class AdmissionController {
 
   private final Context context;
   private final Function<String, Hint> owners;
-  private final RefusalPacer refusalPacer;
+
+  /** Calls that wait for an object, and those that wait for a host or the lane. */
+  private final RefusalPacer objectRefusals;
+
+  private final RefusalPacer sharedRefusals;
+
   private final Limiter waitingCalls;
+  private final Patience patience = new Patience();
   private final Counter refusals;
   private final OverloadDetector lane;
 
-  /** By an object's name, by {@link HostLoop}, or by {@link #LANE}. */
+  /** By an object's name, by {@link HostLoop}, or for the lane itself by {@link Priority}. */
   private final Map<Object, AdmissionQueue> queues = new LinkedHashMap<>();
 
   /** Those in which a place has become free. They are served after the replies that have come. */
@@ -73,15 +81,13 @@ public final class AdmissionController {
 
   /** {@code owners} gives an object's hint, or null unless that names an owner that seems alive. */
   public AdmissionController(Context context, Function<String, Hint> owners, Limiter waitingCalls) {
- this.waitingCalls = waitingCalls;
+    this.waitingCalls = waitingCalls;
     this.context = context;
     this.owners = owners;
     this.refusals = context.meters().counter(Lane.SHED_METER);
     this.nextTickNanos = context.nanoTime();
-    this.refusalPacer = new RefusalPacer(context.loop(), this::refuse);
-    Gauge.builder("tenure.edge.limit", () -> queues.containsKey(LANE) ? queues.get(LANE).limit.size : 0).register(context.meters());
-    Gauge.builder("tenure.edge.pressure", () -> lateness()*100).register(context.meters());
-    Gauge.builder("tenure.edge.calls.waiting", waitingCalls::calls).register(context.meters());
+    this.objectRefusals = new RefusalPacer(context.loop(), this::refuse);
+    this.sharedRefusals = new RefusalPacer(context.loop(), this::refuse);
     this.lag = new Lag(context);
     this.lane = new OverloadDetector(LANE_TARGET, 0, context.nanoTime());
   }
@@ -103,7 +109,7 @@ public final class AdmissionController {
    * returns null, and the caller is to {@link #beginWait wait}.
    */
   public Consumer<Result> admit(
-      Client client, String object, int callsOpen, Consumer<Result> then) {
+      Client client, String object, boolean isHttpWrite, int callsOpen, Consumer<Result> then) {
     if (callsOpen > OverloadDetector.BURST_CALLS && !lane.isOverloaded()) {
       // One pass over the sockets can take in seconds of work before the next tick.
       observeLane(callsOpen);
@@ -111,11 +117,12 @@ public final class AdmissionController {
     if (queues.isEmpty()) {
       return then;
     }
-    List<AdmissionQueue> applicable = queuesFor(object);
+    List<AdmissionQueue> applicable = queuesFor(object, isHttpWrite);
     full = client.equals(inTurn) ? null : firstWithoutRoom(applicable, /* mayOvertake= */ false);
     if (full != null) {
       return null;
     }
+    patience.admitted(priorityOf(owners.apply(object), isHttpWrite));
     long admittedNanos = context.nanoTime();
     applicable.forEach(queue -> queue.limit.acquire());
     return result -> {
@@ -129,16 +136,15 @@ public final class AdmissionController {
    * For a call that {@link #admit} has just turned down. {@code whenDone} is run once the last of
    * the client's waiting calls has proceeded or been refused.
    */
-  public WaitingClient beginWait(Client client, String object, boolean isHttpWrite, Runnable whenDone) {
+  public WaitingClient beginWait(
+      Client client, String object, boolean isHttpWrite, Runnable whenDone) {
     long nowNanos = context.nanoTime();
-    Hint owner = owners.apply(object);
-    Rank rank =
- owner == null || (isHttpWrite && !owner.hasTakenWrite())
-            ? Rank.RECOVERY
-            : client.isLight(nowNanos) ? Rank.LIGHT : Rank.HEAVY;
-    var waiting = new WaitingClient(client, object, rank, nowNanos, whenDone);
+    // The recovery of other objects takes no places in an object's own queue.
+    boolean isForObject = full.equals(queues.get(object));
+    LongSupplier patienceNanos = isForObject ? () -> Patience.LEAST_NANOS : patience::nanos;
+    var waiting = new WaitingClient(client, object, isHttpWrite, nowNanos, patienceNanos, whenDone);
     full.add(waiting);
-    refusalPacer.add(waiting);
+    (isForObject ? objectRefusals : sharedRefusals).add(waiting);
     return waiting;
   }
 
@@ -153,14 +159,24 @@ public final class AdmissionController {
   }
 
   /** The narrowest comes first, so that the calls of a flooded object wait among themselves. */
-  private List<AdmissionQueue> queuesFor(String object) {
+  private List<AdmissionQueue> queuesFor(String object, boolean isHttpWrite) {
     Hint owner = owners.apply(object);
+    Priority priority = priorityOf(owner, isHttpWrite);
     List<AdmissionQueue> found = new ArrayList<>(3);
     found.add(queues.get(object));
-    found.add(owner == null ? null : queues.get(new HostLoop(owner.host(), owner.tenancy())));
-    found.add(queues.get(LANE));
+    if (priority == Priority.NEW_WORK) {
+      found.add(queues.get(new HostLoop(owner.host(), owner.tenancy())));
+    }
+    found.add(queues.get(priority));
     found.removeIf(queue -> queue == null);
     return found;
+  }
+
+  /** An object is not back until it takes writes, though a read may have found its owner. */
+  private static Priority priorityOf(Hint owner, boolean isHttpWrite) {
+    return owner == null || (isHttpWrite && owner.awaitsFirstWrites())
+        ? Priority.RECOVERY
+        : Priority.NEW_WORK;
   }
 
   /** A free place belongs to those who wait for it, unless the call has come from among them. */
@@ -188,43 +204,51 @@ public final class AdmissionController {
     while (!freed.isEmpty()) {
       AdmissionQueue queue = freed.removeFirst();
       while (!queue.isEmpty() && queue.limit.hasRoom(context.nanoTime())) {
-        giveTurn(queue.takeNext());
+        giveTurn(queue.next(context.nanoTime()), queue);
       }
     }
   }
 
-  private void giveTurn(WaitingClient waiting) {
-    while (!waiting.calls.isEmpty()) {
-      AdmissionQueue next = firstWithoutRoom(queuesFor(waiting.object), /* mayOvertake= */ true);
-      if (next != null) {
-        next.add(waiting);
-        return;
+  /**
+   * Lets the client's calls proceed for as long as there is room. It keeps its place if any stay.
+   */
+  private void giveTurn(WaitingClient waiting, AdmissionQueue from) {
+    waiting.queue = null;
+    AdmissionQueue next = null;
+    while (next == null && !waiting.calls.isEmpty()) {
+      next =
+          firstWithoutRoom(queuesFor(waiting.object, waiting.isHttpWrite), /* mayOvertake= */ true);
+      if (next == null) {
+        inTurn = waiting.client;
+        takeFirstCall(waiting).proceed();
+        inTurn = null;
       }
-      inTurn = waiting.client;
-      takeFirstCall(waiting).proceed();
-      inTurn = null;
     }
-    endWait(waiting);
+    if (!from.equals(next)) {
+      from.remove(waiting);
+    }
+    if (next != null) {
+      next.add(waiting);
+    } else {
+      waiting.client.wasBusySince(waiting.sinceNanos, context.nanoTime());
+      waiting.whenDone.run();
+    }
   }
 
   private void refuse(WaitingClient waiting) {
     waiting.queue.remove(waiting);
+    waiting.client.wasRefusedAfterWaitingSince(waiting.sinceNanos, context.nanoTime());
     refusals.increment(waiting.calls.size());
     while (!waiting.calls.isEmpty()) {
       takeFirstCall(waiting).refuse();
     }
-    endWait(waiting);
+    waiting.whenDone.run();
   }
 
   private WaitingCall takeFirstCall(WaitingClient waiting) {
     WaitingCall call = waiting.calls.remove();
     waitingCalls.release(call.bytes());
     return call;
-  }
-
-  private void endWait(WaitingClient waiting) {
-    waiting.client.wasBusySince(waiting.sinceNanos, context.nanoTime());
-    waiting.whenDone.run();
   }
 
   /** To be told of every answer that a host gives. */
@@ -239,7 +263,7 @@ public final class AdmissionController {
       adjust(loop, reply.getHostPressure(), LEAST_FOR_HOST);
     }
     if (reply.getStatus() != Status.OVERLOADED) {
-      for (Object key : List.of(object, loop, LANE)) {
+      for (Object key : List.of(object, loop, Priority.NEW_WORK, Priority.RECOVERY)) {
         AdmissionQueue queue = queues.get(key);
         if (queue != null) {
           queue.limit.served(startedNanos);
@@ -252,16 +276,17 @@ public final class AdmissionController {
     AdmissionQueue queue = queues.get(key);
     if (queue != null) {
       queue.limit.adjust(pressure, context.nanoTime());
-    } else if (pressure > OverloadDetector.ON_TARGET && !LIFTED) {
+    } else if (pressure > OverloadDetector.ON_TARGET) {
       queues.put(key, new AdmissionQueue(new ConcurrencyLimit(leastSize, context.nanoTime())));
     }
   }
-  private static final boolean LIFTED = Boolean.getBoolean("x.lifted");
 
   private void observeLane(int callsOpen) {
     long nowNanos = context.nanoTime();
     lane.observe(callsOpen, delayNanos(nowNanos), nowNanos);
-    adjust(LANE, lane.pressure(delayNanos(nowNanos)), LEAST_FOR_LANE);
+    int pressure = lane.pressure(delayNanos(nowNanos));
+    adjust(Priority.NEW_WORK, pressure, LEAST_FOR_LANE);
+    adjust(Priority.RECOVERY, pressure / RECOVERY_TOLERANCE, LEAST_FOR_RECOVERY);
   }
 
   /** A late tick means that one pass over the sockets takes that long. */
@@ -270,6 +295,7 @@ public final class AdmissionController {
     lagNanos = Math.max(nowNanos - nextTickNanos, lag.sampleNanos());
     nextTickNanos = nowNanos + interval.toNanos();
     observeLane(callsOpen);
+    patience.timePassed(interval);
     queues.values().removeIf(queue -> queue.isEmpty() && !queue.limit.isNeeded(nowNanos));
     queues.values().forEach(this::serveSoon);
   }

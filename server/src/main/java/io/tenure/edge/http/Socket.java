@@ -4,7 +4,6 @@ import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -35,6 +34,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.tenure.edge.Code;
 import io.tenure.edge.Event;
+import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
@@ -42,6 +42,7 @@ import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -85,15 +86,18 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private SocketSession session;
   private RoomMember seat;
   private ByteString parameters;
+  private Lane lane;
+  private OptionalLong generation;
 
   /** Null unless the object has refused or closed this socket. */
   private Result expulsion;
 
   private int unanswered;
 
-  /** Whether calls were waiting for admission when the last read ended, and the one before it. */
+  /** Whether calls were waiting for admission when the last read ended. */
   private boolean wasWaiting;
 
+  /** Whether they were when the read before it ended, too. */
   private boolean isPaused;
 
   /**
@@ -166,7 +170,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   void greet(long lastEvent) {
-    write(wantsViews ? Frames.hello(lastEvent, seat.id()) : Frames.hello(lastEvent));
+    write(Frames.hello(lastEvent, lane.generation(), wantsViews ? seat.id() : ""));
   }
 
   /** The client has read enough to be {@link #isReady ready} again. */
@@ -204,6 +208,17 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     } else if (!writer.write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
+  }
+
+  /** The generation is the one that the client says its last event is from. */
+  void setHistory(Lane lane, OptionalLong generation) {
+    this.lane = lane;
+    this.generation = generation;
+  }
+
+  @Override
+  public boolean resumesAnotherHistory() {
+    return lane.isAnotherHistory(generation);
   }
 
   void setParameters(ByteString json) {
@@ -375,6 +390,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
         frame.arguments,
         AccessControl.keyFor(session.caller(), frame.key),
         session.caller(),
+        frame.traceparent,
         result -> {
           answer(id, result);
 

@@ -1,12 +1,13 @@
 package io.tenure.edge.rooms;
 
 import com.google.protobuf.ByteString;
+import io.opentelemetry.api.trace.Span;
 import io.tenure.edge.Client;
-import io.tenure.edge.admission.WaitingCall;
-import io.tenure.edge.admission.WaitingClient;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
+import io.tenure.edge.admission.WaitingCall;
+import io.tenure.edge.admission.WaitingClient;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.SocketIds;
 import java.util.OptionalLong;
@@ -59,8 +60,22 @@ public final class RoomMember {
 
   public void call(
       String method, ByteString arguments, String key, CallerInfo caller, Consumer<Result> then) {
+    call(method, arguments, key, caller, /* traceparent= */ null, then);
+  }
+
+  /** The W3C {@code traceparent} is null if the client gave none. */
+  public void call(
+      String method,
+      ByteString arguments,
+      String key,
+      CallerInfo caller,
+      String traceparent,
+      Consumer<Result> then) {
+    Span span = room.calls.tracing().startAtEdge(traceparent, null);
     room.calls.call(
-        this, new Invocation(room.object, method, arguments, false, key, "", false, caller), then);
+        this,
+        new Invocation(room.object, method, arguments, false, key, "", false, caller, span),
+        then);
   }
 
   /** Whether some of its calls wait for admission. Any later ones will wait behind them. */

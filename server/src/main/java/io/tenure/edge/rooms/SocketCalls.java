@@ -4,11 +4,13 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.WaitingCall;
+import io.tenure.edge.routing.CallSpans;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.PendingCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Order;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
@@ -46,6 +48,10 @@ final class SocketCalls {
             (_, readers, ended) -> readers.getFirst().sendFor(readers, ended));
   }
 
+  Tracing tracing() {
+    return router.context.tracing();
+  }
+
   boolean isEmpty() {
     return unanswered.isEmpty() && waitingMembers == 0;
   }
@@ -67,13 +73,19 @@ final class SocketCalls {
     unanswered.forEach(PendingCall::giveUpAttempt);
   }
 
-  void call(RoomMember seat, Invocation invocation, Consumer<Result> then) {
+  void call(RoomMember seat, Invocation invocation, Consumer<Result> answer) {
+    admit(seat, invocation, CallSpans.endingAfter(invocation, answer));
+  }
+
+  private void admit(RoomMember seat, Invocation invocation, Consumer<Result> then) {
     Consumer<Result> admitted =
-        seat.isWaiting() ? null : router.calls.letIn(seat.client, room.object, then);
+        seat.isWaiting()
+            ? null
+            : router.calls.letIn(seat.client, room.object, /* isHttpWrite= */ false, then);
     if (admitted == null) {
       addWaiting(
           seat,
-          WaitingCall.of(invocation.arguments().size(), () -> call(seat, invocation, then), then));
+          WaitingCall.of(invocation.arguments().size(), () -> admit(seat, invocation, then), then));
       return;
     }
     var call = new SocketCall(seat, invocation, admitted);
@@ -88,7 +100,9 @@ final class SocketCalls {
   void addWaiting(RoomMember seat, WaitingCall call) {
     if (!seat.isWaiting()) {
       waitingMembers++;
-      seat.waiting = router.calls.admission.beginWait(seat.client, room.object, /* isHttpWrite= */ false, this::waitEnded);
+      seat.waiting =
+          router.calls.admission.beginWait(
+              seat.client, room.object, /* isHttpWrite= */ false, this::waitEnded);
     }
     router.calls.admission.addWaiting(seat.waiting, call);
   }

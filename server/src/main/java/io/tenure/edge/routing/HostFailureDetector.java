@@ -37,12 +37,13 @@ final class HostFailureDetector {
   private boolean down;
   private boolean doubted;
   private boolean stopping;
-  private boolean crowded;
+  private long behindUntilNanos;
 
   HostFailureDetector(Supplier<Timeouts> timeouts, long nowNanos) {
     this.timeouts = timeouts;
     heardNanos = nowNanos - DOUBT_AGAIN_NANOS;
     pingedNanos = heardNanos;
+    behindUntilNanos = nowNanos;
     quietSinceNanos = nowNanos;
     lastTickNanos = nowNanos;
   }
@@ -84,13 +85,14 @@ final class HostFailureDetector {
     stopping = isStopping;
   }
 
-  void saidCrowded(boolean isCrowded) {
-    crowded = isCrowded;
+  /** It has just answered a call that had waited for seconds. */
+  void answeredLate(long nowNanos) {
+    behindUntilNanos = nowNanos + timeouts.get().quietNanos();
   }
 
   /** It is working through a queue, so a call that it has not answered is late rather than lost. */
   boolean isBehind(long nowNanos) {
-    return crowded && nowNanos - heardNanos < timeouts.get().quietNanos();
+    return nowNanos - behindUntilNanos < 0;
   }
 
   /** The next tick pings it, unless it has just been heard or has lately been pinged. */

@@ -9,9 +9,10 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.AdmissionController;
+import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.admission.ReadDelayLimit;
-import io.tenure.flow.ByteBudget;
 import io.tenure.flow.Limiter;
+import io.tenure.telemetry.MetricCatalog;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** All of a lane's unanswered calls. It bounds how many there are, and how long each may take. */
 public final class OpenCalls {
@@ -43,19 +43,17 @@ public final class OpenCalls {
   private final Timer waits;
   private final Limiter limiter;
 
-  public OpenCalls(Context context, Function<String, Hint> owners, ByteBudget budget) {
-    this.limiter = budget.newLimiter(MAX_CALLS);
-    this.admission = new AdmissionController(context, owners, budget.newLimiter(MAX_CALLS));
+  public OpenCalls(Context context, Function<String, Hint> owners, Budgets budgets) {
+    this.limiter = budgets.calls().newLimiter(MAX_CALLS);
+    this.admission =
+        new AdmissionController(context, owners, budgets.queued().newLimiter(MAX_CALLS));
     this.context = context;
     this.clockId = Long.hashCode(context.nanoTime());
     this.keys = new KeyMaker(context);
     this.taken = context.meters().counter("tenure.edge.calls");
     this.waits =
         Timer.builder("tenure.edge.wait")
-            .serviceLevelObjectives(
-                IntStream.range(0, 14)
-                    .mapToObj(i -> Duration.ofMillis(1L << i))
-                    .toArray(Duration[]::new))
+            .serviceLevelObjectives(MetricCatalog.WAIT_BUCKETS.toArray(Duration[]::new))
             .register(context.meters());
     for (Code code : Code.values()) {
       answers.put(code, context.meters().counter("tenure.edge.answers", "code", code.word));
@@ -67,8 +65,9 @@ public final class OpenCalls {
   }
 
   /** See {@link AdmissionController#admit}. */
-  public Consumer<Result> letIn(Client client, String object, Consumer<Result> then) {
-    return admission.admit(client, object, open.size(), then);
+  public Consumer<Result> letIn(
+      Client client, String object, boolean isHttpWrite, Consumer<Result> then) {
+    return admission.admit(client, object, isHttpWrite, open.size(), then);
   }
 
   /** If there is no room, the call has been answered when this returns false. */

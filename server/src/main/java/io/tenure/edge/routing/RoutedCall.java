@@ -191,15 +191,20 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     if (renewKey(reply)) {
       retry();
     } else if (code != null) {
-      boolean isWrite = code == Code.OK && invocation.mayWrite();
-      boolean isNews = reply.getEpoch() != route.epoch() || (isWrite && !route.hasTakenWrite());
-      if (reply.getEpoch() != 0 && isNews) {
-        router.hints.learn(
-            object(), new Hint(shard, route.host(), reply.getTenancy(), reply.getEpoch(), isWrite));
-      }
+      learnOwner(route, reply, code == Code.OK && invocation.mayWrite());
       finish(code, reply, route.host());
     } else {
       turnedAway(route, reply);
+    }
+  }
+
+  private void learnOwner(Hint route, Reply reply, boolean isWrite) {
+    long epoch = reply.getEpoch();
+    boolean isKnown = epoch == route.epoch();
+    if (epoch != 0 && (!isKnown || (isWrite && route.awaitsFirstWrites()))) {
+      int writes = (isKnown ? route.writesTaken() : 0) + (isWrite ? 1 : 0);
+      router.hints.learn(
+          object(), new Hint(shard, route.host(), reply.getTenancy(), epoch, writes));
     }
   }
 

@@ -33,9 +33,9 @@ class AdmissionControllerTest {
   private static final String ONLY_READ = "counter/read";
   private static final Map<String, Hint> OWNERS =
       Map.of(
-          OBJECT, new Hint(2, "host", 7, 1, true),
-          ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1, true),
-          ONLY_READ, new Hint(2, "host", 8, 1, false));
+          OBJECT, new Hint(2, "host", 7, 1, 3),
+          ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1, 3),
+          ONLY_READ, new Hint(2, "host", 8, 1, 0));
 
   private final ManualLoop loop = new ManualLoop();
   private final Limiter waitingCalls = new ByteBudget(0, 64 << 20, 64 << 20).newLimiter();
@@ -66,7 +66,7 @@ class AdmissionControllerTest {
   @Test
   void onePassTakesInMoreAndMore_itSetsALimitBeforeAnyTick() {
     int taken = 0;
-    while (taken < 100_000 && admission.admit(hog, OBJECT, taken, _ -> {}) != null) {
+    while (taken < 100_000 && admission.admit(hog, OBJECT, true, taken, _ -> {}) != null) {
       loop.runFor(++taken % 100 == 0 ? 1 : 0);
     }
 
@@ -74,58 +74,110 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void placesBecomeFree_theyGoToRecoveryThenToLightClientsThenToTheNewest() {
+  void theLaneIsOverloaded_callsThatBringAnObjectBackStillGetIn() {
+    overloadTheLane();
+
+    assertThat(admittedOf(100, ON_ANOTHER_LOOP)).isZero();
+    assertThat(admittedOf(10_000, WITHOUT_OWNER)).isEqualTo(10_000);
+  }
+
+  @Test
+  void aReadHasFoundTheNewOwner_theFirstWriteStillCountsAsRecovery() {
+    overloadTheLane();
+
+    assertThat(admission.admit(hog, ONLY_READ, false, 0, _ -> {})).isNull();
+    assertThat(admission.admit(hog, ONLY_READ, true, 0, _ -> {})).isNotNull();
+  }
+
+  @Test
+  void placesBecomeFree_theyGoToLightClientsFirstAndOtherwiseInOrder() {
     overloadTheLane();
     hog.wasBusySince(loop.nanoTime() - Duration.ofSeconds(5).toNanos(), loop.nanoTime());
-    call("first write", new Client(), ONLY_READ);
-    call("no owner", hog, WITHOUT_OWNER);
-    call("light", new Client(), OBJECT);
     call("old", hog, OBJECT);
+    call("light", new Client(), OBJECT);
     call("new", hog, OBJECT);
 
-    endOpenCalls(4);
+    endOpenCalls(2);
 
-    assertThat(admitted).containsExactly("no owner", "first write", "light", "new");
+    assertThat(admitted).containsExactly("light", "old");
+  }
+
+  @Test
+  void theOldestAreOverdue_aPlaceGoesToTheNewest() {
+    overloadTheLane();
+    for (int i = 0; i < 5000; i++) {
+      call("overdue", new Client(), OBJECT);
+    }
+    loop.runFor(300);
+    call("fresh", new Client(), OBJECT);
+
+    endOpenCalls(1);
+
+    assertThat(admitted).containsExactly("fresh");
+  }
+
+  @Test
+  void recoveryHasTakenManyPlaces_otherCallsWaitLongerBeforeTheyAreRefused() {
+    overloadTheLane();
+    call("ordinary", hog, OBJECT);
+    admittedOf(1000, WITHOUT_OWNER);
+
+    loop.runFor(3000);
+    assertThat(refused).isEmpty();
+
+    loop.runFor(2000);
+    assertThat(refused).containsExactly("ordinary");
+    assertThat(waitingCalls.bytes()).isZero();
+  }
+
+  @Test
+  void recoveryIsLongOver_callsAreRefusedQuicklyAgain() {
+    overloadTheLane();
+    admittedOf(1000, WITHOUT_OWNER);
+    for (int tick = 0; tick < 600; tick++) {
+      passes(1, 200, 5000, 0);
+      endOpenCalls(100);
+      for (int i = 0; i < 100; i++) {
+        call("ordinary", new Client(), OBJECT);
+      }
+    }
+
+    call("last", new Client(), OBJECT);
+    loop.runFor(400);
+
+    assertThat(refused).containsExactly("last");
+  }
+
+  @Test
+  void oneObjectIsFloodedDuringAFailover_itsCallsAreStillRefusedQuickly() {
+    admission.answered(OBJECT, 0, "host", Reply.newBuilder().setObjectPressure(900).build());
+    admittedOf(1000, WITHOUT_OWNER);
+
+    call("first", hog, OBJECT);
+    call("second", hog, OBJECT);
+    loop.runFor(400);
+
+    assertThat(refused).containsExactly("second");
   }
 
   @Test
   void aPlaceIsFreeAndOthersWait_aCallThatComesJustThenDoesNotTakeIt() {
     overloadTheLane();
-    call("no owner", hog, WITHOUT_OWNER);
+    call("waiter", new Client(), OBJECT);
 
+    hog.wasBusySince(loop.nanoTime() - Duration.ofSeconds(5).toNanos(), loop.nanoTime());
     open.remove().accept(null);
     call("latecomer", hog, OBJECT);
     loop.runFor(1);
 
-    assertThat(admitted).containsExactly("no owner");
+    assertThat(admitted).containsExactly("waiter");
   }
 
   @Test
-  void newNamesFloodTheLane_otherCallsStillGetSomePlaces() {
-    overloadTheLane();
-    for (int i = 0; i < 100; i++) {
-      call("ordinary", new Client(), OBJECT);
-      call("no owner", new Client(), WITHOUT_OWNER);
-    }
+  void theLaneIsFarBehind_recoveryIsLimitedToo() {
+    passes(6, 1000, 5000, 5000);
 
-    endOpenCalls(80);
-
-    assertThat(admitted).hasSize(80).filteredOn("ordinary"::equals).hasSize(10);
-  }
-
-  @Test
-  void noPlaceBecomesFree_newWorkIsRefusedSoonAndRecoveryLater() {
-    overloadTheLane();
-    call("no owner", hog, WITHOUT_OWNER);
-    call("ordinary", hog, OBJECT);
-
-    loop.runFor(400);
-    assertThat(refused).containsExactly("ordinary");
-
-    loop.runFor(5000);
-    assertThat(refused).containsExactly("ordinary", "no owner");
-    assertThat(admitted).isEmpty();
-    assertThat(waitingCalls.bytes()).isZero();
+    assertThat(admittedOf(10_000, WITHOUT_OWNER)).isLessThan(10_000);
   }
 
   @Test
@@ -196,6 +248,10 @@ class AdmissionControllerTest {
       while (startedNanos.size() < open.size()) {
         startedNanos.add(loop.nanoTime());
       }
+      lengths.add(open.size());
+      if (open.isEmpty()) {
+        continue;
+      }
       Consumer<Result> end = open.remove();
       long servedStartNanos = startedNanos.remove();
       Reply reply =
@@ -206,7 +262,6 @@ class AdmissionControllerTest {
             admission.answered(OBJECT, servedStartNanos, "host", reply);
             end.accept(null);
           });
-      lengths.add(open.size());
     }
 
     assertThat(lengths.subList(8000, 20_000)).allMatch(length -> length > 150 && length < 250);
@@ -217,15 +272,15 @@ class AdmissionControllerTest {
   private void overloadTheLane() {
     passes(6, 300, 5000, 5000);
     Consumer<Result> end;
-    while ((end = admission.admit(new Client(), OBJECT, 0, _ -> {})) != null) {
+    while ((end = admission.admit(new Client(), OBJECT, true, 0, _ -> {})) != null) {
       open.add(end);
-      assertThat(open).hasSizeLessThan(1000);
+      assertThat(open).hasSizeLessThan(2000);
     }
   }
 
   /** Makes a write, as a lane does for an HTTP request. */
   private void call(String label, Client client, String object) {
-    Consumer<Result> end = admission.admit(client, object, 0, _ -> {});
+    Consumer<Result> end = admission.admit(client, object, true, 0, _ -> {});
     if (end != null) {
       admitted.add(label);
       open.add(end);
@@ -246,7 +301,7 @@ class AdmissionControllerTest {
   private int admittedOf(int calls, String object) {
     int count = 0;
     for (int i = 0; i < calls; i++) {
-      count += admission.admit(hog, object, 0, _ -> {}) == null ? 0 : 1;
+      count += admission.admit(hog, object, true, 0, _ -> {}) == null ? 0 : 1;
     }
     return count;
   }

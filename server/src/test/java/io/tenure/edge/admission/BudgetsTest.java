@@ -15,7 +15,8 @@ class BudgetsTest {
   void thirtyTwoLanesFillEveryBuffer_theHeapStillHasRoom() {
     Budgets all = Budgets.of(HEAP_BYTES);
     long heldBytes = 0;
-    for (ByteBudget kind : List.of(all.calls(), all.events(), all.fetches(), all.connections())) {
+    for (ByteBudget kind :
+        List.of(all.queued(), all.calls(), all.events(), all.fetches(), all.connections())) {
       for (Limiter lane : Stream.generate(kind::newLimiter).limit(32).toList()) {
         while (lane.tryAcquire(Limiter.SMALL_BYTES)) {}
         heldBytes += lane.bytes();

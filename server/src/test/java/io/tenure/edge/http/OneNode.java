@@ -3,6 +3,7 @@ package io.tenure.edge.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tenure.admin.ClusterControls;
 import io.tenure.cluster.Context;
@@ -33,7 +34,6 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
-import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

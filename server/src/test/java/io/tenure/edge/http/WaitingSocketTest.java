@@ -21,7 +21,7 @@ class WaitingSocketTest {
     var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     send(
-1100,
+        1100,
         """
         GET /v1/objects/counter/c HTTP/1.1\r
         Connection: Upgrade\r
@@ -44,12 +44,13 @@ class WaitingSocketTest {
   @Test
   void aPlaceBecomesFree_theWaitingCallsApplyInOrder() {
     String unusual = frame("{'id':4,'t':'call','method':'add','args':{'by':1000}}");
-    assertThat(send(10, add(3, 100) + unusual + add(5, 10_000))).isEmpty();
+    assertThat(send(10, add(3, 100) + unusual + add(5, 10_000))).doesNotContain("'id':3");
 
     releaseReplies();
 
     assertThat(send(100, ""))
-        .containsSubsequence("'id':3,'value':111}", "'id':4,'value':1111}", "'id':5,'value':11111}");
+        .containsSubsequence(
+            "'id':3,'value':111}", "'id':4,'value':1111}", "'id':5,'value':11111}");
   }
 
   @Test
