@@ -123,9 +123,15 @@ class LaneTest {
     loop.runFor(1);
     reply(
         calls().getLast().getId(),
-        Reply.newBuilder().setStatus(Status.OK).setSubscribed(true).setTenancy(1).setEpoch(1));
+        Reply.newBuilder()
+            .setStatus(Status.OK)
+            .setSubscribed(true)
+            .setTenancy(1)
+            .setEpoch(1)
+            .setObjectPressure(900));
 
     member.call("farewell", ByteString.EMPTY, "", results::add);
+    assertThat(member.isWaiting()).isTrue();
     member.leave();
     reply(open, Reply.newBuilder().setStatus(Status.OK));
 
