@@ -21,8 +21,8 @@ final class RefusalPacer {
 
   private static final long INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** A lane that is late catches up on no more than this. */
-  private static final long MOST_CREDIT_NANOS = Duration.ofMillis(250).toNanos();
+  /** A lane that is late catches up on no more than this, so it refuses at a lower rate. */
+  private static final long MOST_CREDIT_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Loop loop;
   private final Consumer<WaitingClient> refuse;

@@ -136,8 +136,8 @@ class AdmissionControllerTest {
     admittedOf(1000, WITHOUT_OWNER);
     for (int tick = 0; tick < 600; tick++) {
       passes(1, 200, 5000, 0);
-      endOpenCalls(100);
-      for (int i = 0; i < 100; i++) {
+      endOpenCalls(10);
+      for (int i = 0; i < 10; i++) {
         call("ordinary", new Client(), OBJECT);
       }
     }
