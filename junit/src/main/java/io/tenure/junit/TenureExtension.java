@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import io.tenure.api.Caller;
 import io.tenure.api.DurableObject;
+import io.tenure.api.Effect;
 import io.tenure.api.Json;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -38,7 +41,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  *
  * <p><b>Every turn is run twice, on purpose.</b> The first run is thrown away, and the second is on
  * a new instance. A cluster does that only now and then. Doing it always exposes code that keeps
- * its state in plain fields, or that acts on the outside world from inside a turn.
+ * its state in plain fields, or that acts on the outside world from inside a turn. Every effect is
+ * run twice as well, under the same key, as it would be after a failover.
  *
  * <p>Settings that are made before a test starts hold for every test. Those made during a test, or
  * in its {@code BeforeEach} methods, end with it.
@@ -46,13 +50,20 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class TenureExtension implements BeforeEachCallback, AfterEachCallback {
   private static final int MAX_ALARMS_PER_ADVANCE = 1_000_000;
 
+  private static final int MAX_OUTGOING_PER_SETTLE = 1_000_000;
+
   private record Settings(
-      Map<String, String> config, Instant now, int runsPerTurn, Caller caller) {}
+      Map<String, String> config,
+      Instant now,
+      int runsPerTurn,
+      Caller caller,
+      Map<String, Function<Json, ?>> replacements) {}
 
   private record Id(Class<?> type, String name) {}
 
   private final Map<String, String> config = new ConcurrentHashMap<>();
-  private final Map<Class<?>, ObjectType> types = new HashMap<>();
+  private final Map<Class<?>, Application> types = new LinkedHashMap<>();
+  private final Neighbours neighbours = new Neighbours(this::ownerOf);
   private final Map<Id, TestObject<?>> objects = new LinkedHashMap<>();
   private volatile Instant now = Instant.parse("2030-01-01T00:00:00Z");
   private volatile int runsPerTurn = 2;
@@ -66,17 +77,62 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
         objects.computeIfAbsent(
             new Id(type, name),
             _ -> {
-              ObjectType loaded = types.computeIfAbsent(type, this::load);
+              String typeName = Application.typeName(type);
+              ObjectType loaded =
+                  types.computeIfAbsent(type, this::load).type(typeName).orElseThrow();
               return new TestObject<>(
                   type,
                   new SimulatedOwner(
-                      loaded, name, () -> runsPerTurn, () -> Optional.ofNullable(caller)));
+                      loaded,
+                      typeName + "/" + name,
+                      () -> runsPerTurn,
+                      () -> Optional.ofNullable(caller),
+                      neighbours));
             });
   }
 
-  private ObjectType load(Class<?> type) {
-    var application = Application.of(new Environment(config, this::now), type);
-    return application.type(application.typeNames().iterator().next()).orElseThrow();
+  private Application load(Class<?> type) {
+    return Application.of(new Environment(config, this::now), type);
+  }
+
+  /** Finds a "type/name" among the classes that the test or its objects have named. */
+  private synchronized Optional<SimulatedOwner> ownerOf(String object) {
+    String[] typeAndName = object.split("/", 2);
+    return Stream.concat(
+            types.keySet().stream(),
+            types.values().stream().flatMap(it -> it.referredClasses().stream()))
+        .filter(type -> Application.typeName(type).equals(typeAndName[0]))
+        .findFirst()
+        .map(type -> object(type.asSubclass(DurableObject.class), typeAndName[1]).owner());
+  }
+
+  /**
+   * Delivers all messages and runs all effects, those that follow from them included. Until then
+   * they wait, so that a test can look at the moment in between. A failure that the object has no
+   * hook for, or that of a hook itself, is thrown as an {@link ObjectFailedException}.
+   */
+  public synchronized void settle() {
+    int finished = 0;
+    for (int before = -1; finished > before; ) {
+      before = finished;
+      for (TestObject<?> object : List.copyOf(objects.values())) {
+        finished += object.owner().finishOldestOutgoing() ? 1 : 0;
+      }
+      if (finished > MAX_OUTGOING_PER_SETTLE) {
+        throw new IllegalStateException(
+            "messages or effects keep coming; does each cause another?");
+      }
+    }
+  }
+
+  /**
+   * Runs this function, once, in place of each effect of that class. What it returns or throws is
+   * the effect's outcome.
+   */
+  public <E extends Effect> TenureExtension replaceEffect(
+      Class<E> type, Function<? super E, ?> replacement) {
+    neighbours.replace(type, replacement);
+    return this;
   }
 
   /** Sets what objects get from {@code config(name)}. */
@@ -121,12 +177,14 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   }
 
   /**
-   * Moves the clock forward, and on the way runs each alarm at its time. An alarm whose code fails
-   * stops the clock there with an {@link ObjectFailedException}, and is retried by a later advance.
+   * Moves the clock forward, and on the way runs each alarm at its time, and {@link #settle}s. An
+   * alarm whose code fails stops the clock there with an {@link ObjectFailedException}, and is
+   * retried by a later advance.
    */
   public synchronized void advance(Duration time) {
     Instant end = now.plus(time);
     for (int rung = 0; ; rung++) {
+      settle();
       SimulatedOwner next =
           objects.values().stream()
               .map(TestObject::owner)
@@ -146,7 +204,9 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
 
   @Override
   public synchronized void beforeEach(ExtensionContext context) {
-    beforeTest = new Settings(Map.copyOf(config), now, runsPerTurn, caller);
+    beforeTest =
+        new Settings(
+            Map.copyOf(config), now, runsPerTurn, caller, Map.copyOf(neighbours.replacements));
   }
 
   @Override
@@ -158,6 +218,8 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
       now = beforeTest.now;
       runsPerTurn = beforeTest.runsPerTurn;
       caller = beforeTest.caller;
+      neighbours.replacements.clear();
+      neighbours.replacements.putAll(beforeTest.replacements);
     }
   }
 }

@@ -100,6 +100,15 @@ public final class Application {
     return Collections.unmodifiableSet(new TreeSet<>(types.keySet()));
   }
 
+  /**
+   * The classes of other objects that its objects have referred to, so that a test can load them.
+   */
+  public List<Class<?>> referredClasses() {
+    return types.values().stream()
+        .flatMap(type -> type.present().invocations().referredClasses().stream())
+        .toList();
+  }
+
   /** The present classes, by their type names. */
   SortedMap<String, Class<?>> classes() {
     var classes = new TreeMap<String, Class<?>>();
@@ -155,7 +164,7 @@ public final class Application {
   }
 
   /** ChatRoom is chat-room, and HTTPCache is http-cache. */
-  private static String typeName(Class<?> type) {
+  public static String typeName(Class<?> type) {
     return WORD_BOUNDARY.matcher(type.getSimpleName()).replaceAll("-").toLowerCase(Locale.ROOT);
   }
 

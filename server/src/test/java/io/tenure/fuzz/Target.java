@@ -12,6 +12,7 @@ import io.tenure.net.LinkFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
 import io.tenure.telemetry.TraceFuzzer;
+import io.tenure.yjs.YjsFuzzer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,6 +31,7 @@ enum Target {
   TRACE(TraceFuzzer.class, TraceFuzzer::fuzzerTestOneInput),
   SOCKET(SocketFuzzer.class, SocketFuzzer::fuzzerTestOneInput),
   FRAME(CallFrameFuzzer.class, CallFrameFuzzer::fuzzerTestOneInput),
+  YJS(YjsFuzzer.class, YjsFuzzer::fuzzerTestOneInput),
   ARGUMENTS(ArgumentsFuzzer.class, ArgumentsFuzzer::fuzzerTestOneInput),
   FINGERPRINTS(FingerprintsFuzzer.class, FingerprintsFuzzer::fuzzerTestOneInput),
   BACKUP(BackupFuzzer.class, BackupFuzzer::fuzzerTestOneInput),

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Links that behave as the transport's do. Messages keep their order; a cut holds them; a reset
@@ -28,6 +29,9 @@ final class SimNetwork {
 
   /** Sees every message as it is sent. */
   Consumer<Message> tap = _ -> {};
+
+  /** The messages that vanish, with no link being lost. */
+  Predicate<Message> loses = _ -> false;
 
   private final World world;
   private final Map<List<String>, Wire> wires = new LinkedHashMap<>();
@@ -53,6 +57,9 @@ final class SimNetwork {
   Outbox outbox(Address from) {
     return (to, message) -> {
       tap.accept(message);
+      if (loses.test(message)) {
+        return;
+      }
       Wire wire = wire(from.node(), to.node());
       long delayNanos = oneWayNanos(nodes.get(from.node()), nodes.get(to.node()));
       wire.letters.add(new Letter(from, to, message, world.nowNanos() + delayNanos));

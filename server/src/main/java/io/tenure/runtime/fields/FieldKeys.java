@@ -19,6 +19,7 @@ import java.io.ByteArrayOutputStream;
  * 10 name                     the fingerprint of the type that wrote all of a map's entries, if one did
  * 40 length name key          a map's entry
  * 80 length name width index  a log's entry
+ * f0 and above                the host's records of messages and effects
  * </pre>
  *
  * <p>What nearly every turn needs comes first, and arrives with the activation. Entries lie from 40

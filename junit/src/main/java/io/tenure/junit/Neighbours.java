@@ -1,0 +1,79 @@
+package io.tenure.junit;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.Effect;
+import io.tenure.api.Json;
+import io.tenure.api.Rejected;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.runtime.outgoing.Outgoing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** What an object under test can reach: the test's other objects, and its stand-ins for effects. */
+final class Neighbours {
+  /** By the name of the effect's class. */
+  final Map<String, Function<Json, ?>> replacements = new ConcurrentHashMap<>();
+
+  private final Function<String, Optional<SimulatedOwner>> owners;
+
+  /** Owners are looked up by "type/name". */
+  Neighbours(Function<String, Optional<SimulatedOwner>> owners) {
+    this.owners = owners;
+  }
+
+  CallAnswer deliver(String sender, Outgoing.Message message) {
+    return owners
+        .apply(message.receiver())
+        .map(owner -> owner.serve(sender, message.method(), message.json(), true, List.of()))
+        .orElseGet(() -> unknown(message.receiver()));
+  }
+
+  CallAnswer call(String caller, List<String> waitingForCaller, ObjectCall call) {
+    List<String> chain = new ArrayList<>(waitingForCaller);
+    chain.add(caller);
+    if (chain.contains(call.callee())) {
+      return CallAnswer.cycle(chain.subList(chain.indexOf(call.callee()), chain.size()));
+    }
+    return owners
+        .apply(call.callee())
+        .map(owner -> owner.serve(caller, call.method(), call.arguments(), call.mayWrite(), chain))
+        .orElseGet(() -> unknown(call.callee()));
+  }
+
+  <E extends Effect> void replace(Class<E> type, Function<? super E, ?> replacement) {
+    replacements.put(type.getName(), members -> replacement.apply(members.as(type)));
+  }
+
+  /** The outcome of the test's stand-in for this effect, if there is one. */
+  Optional<CallAnswer> replacementOf(Outgoing.Effect effect) {
+    return Optional.ofNullable(replacements.get(effect.className()))
+        .map(replacement -> run(replacement, Json.parse(effect.json().toStringUtf8())));
+  }
+
+  private static CallAnswer run(Function<Json, ?> replacement, Json members) {
+    try {
+      Json value = Json.of(replacement.apply(members));
+      return new CallAnswer.Returned(ByteString.copyFromUtf8(String.valueOf(value)));
+    } catch (Rejected rejected) {
+      return new CallAnswer.Rejected(
+          new Outcome.Rejected(
+              rejected.getMessage(),
+              rejected.code().orElse(""),
+              rejected.data().map(Json::toString).orElse("null")));
+    } catch (RuntimeException e) {
+      return new CallAnswer.Failed("effect_failed", e.toString());
+    }
+  }
+
+  private static CallAnswer unknown(String object) {
+    return new CallAnswer.Failed(
+        "unknown_type",
+        "the test knows no class for " + object + "; get any object of that class from it first");
+  }
+}
