@@ -6,6 +6,8 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
+import io.tenure.edge.admission.WaitingCall;
+import io.tenure.edge.admission.WaitingClient;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.SocketIds;
 import java.util.OptionalLong;
@@ -26,6 +28,9 @@ public final class RoomMember {
 
   /** Its read that is waiting to share a call, or null. */
   Invocation gatheringRead;
+
+  /** Its calls that wait for admission, or null. */
+  WaitingClient waiting;
 
   private final Room room;
   final long id;
@@ -73,9 +78,14 @@ public final class RoomMember {
         then);
   }
 
-  /** The subscriber, which is about to {@link Subscriber#rest rest}, refused a call by itself. */
-  public void countRefusal() {
-    room.calls.countRefusal();
+  /** Whether some of its calls wait for admission. Any later ones will wait behind them. */
+  public boolean isWaiting() {
+    return waiting != null && waiting.isWaiting();
+  }
+
+  /** While it {@link #isWaiting is waiting}, a call may join the others before it is parsed. */
+  public void addWaiting(WaitingCall call) {
+    room.calls.addWaiting(this, call);
   }
 
   /** The subscriber has become {@link Subscriber#isReady ready} again. */

@@ -1,0 +1,71 @@
+package io.tenure.edge.admission;
+
+import io.tenure.loop.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Has the clients refused that have waited too long.
+ *
+ * <p>Waiting costs the lane nothing. A refusal costs a write, and a read when the call comes again,
+ * which is half of what serving it would. A crowd that was refused as fast as it retries would so
+ * take the whole lane. Refusals are therefore rationed, oldest first: the larger the crowd, the
+ * longer each of its members waits.
+ */
+final class RefusalPacer {
+  // Several times what each costs, so that refusals get only a fraction of the lane.
+  private static final long NANOS_PER_CLIENT = 150_000;
+  private static final long NANOS_PER_CALL = 5_000;
+
+  private static final long INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** A lane that is late catches up on no more than this, so it refuses at a lower rate. */
+  private static final long MOST_CREDIT_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final Loop loop;
+  private final Consumer<WaitingClient> refuse;
+
+  /** Oldest first. Those that have been admitted are left here until they reach the front. */
+  private final Queue<WaitingClient> clients = new ArrayDeque<>();
+
+  private long paidUntilNanos;
+  private boolean isScheduled;
+
+  RefusalPacer(Loop loop, Consumer<WaitingClient> refuse) {
+    this.loop = loop;
+    this.refuse = refuse;
+    this.paidUntilNanos = loop.nanoTime();
+  }
+
+  void add(WaitingClient client) {
+    clients.add(client);
+    schedule();
+  }
+
+  private void schedule() {
+    if (!isScheduled && !clients.isEmpty()) {
+      isScheduled = true;
+      loop.after(INTERVAL_NANOS, this::refuseSome);
+    }
+  }
+
+  private void refuseSome() {
+    long nowNanos = loop.nanoTime();
+    paidUntilNanos = nowNanos - Math.min(nowNanos - paidUntilNanos, MOST_CREDIT_NANOS);
+    while (!clients.isEmpty() && nowNanos - paidUntilNanos > 0) {
+      WaitingClient oldest = clients.element();
+      if (oldest.isWaiting() && !oldest.isOverdue(nowNanos)) {
+        break;
+      }
+      clients.remove();
+      if (oldest.isWaiting()) {
+        paidUntilNanos += NANOS_PER_CLIENT + NANOS_PER_CALL * oldest.calls.size();
+        refuse.accept(oldest);
+      }
+    }
+    isScheduled = false;
+    schedule();
+  }
+}

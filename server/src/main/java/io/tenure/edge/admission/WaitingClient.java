@@ -1,0 +1,49 @@
+package io.tenure.edge.admission;
+
+import io.tenure.edge.Client;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.LongSupplier;
+
+/**
+ * One connection's calls to one object, which wait for admission. They proceed in the order in
+ * which they came, and those that are left when the wait is over are refused together.
+ */
+public final class WaitingClient {
+  final Client client;
+  final String object;
+  final boolean isHttpWrite;
+  final boolean isLight;
+  final long sinceNanos;
+  private final LongSupplier patienceNanos;
+  final Runnable whenDone;
+  final Queue<WaitingCall> calls = new ArrayDeque<>(1);
+
+  /** The queue that it is in, or null while its calls are proceeding and once none is left. */
+  AdmissionQueue queue;
+
+  WaitingClient(
+      Client client,
+      String object,
+      boolean isHttpWrite,
+      long sinceNanos,
+      LongSupplier patienceNanos,
+      Runnable whenDone) {
+    this.client = client;
+    this.object = object;
+    this.isHttpWrite = isHttpWrite;
+    this.isLight = client.isLight(sinceNanos);
+    this.sinceNanos = sinceNanos;
+    this.patienceNanos = patienceNanos;
+    this.whenDone = whenDone;
+  }
+
+  boolean isOverdue(long nowNanos) {
+    return nowNanos - sinceNanos >= patienceNanos.getAsLong();
+  }
+
+  /** While this is so, the connection's later calls must join these, and not overtake them. */
+  public boolean isWaiting() {
+    return queue != null;
+  }
+}
