@@ -10,6 +10,12 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Effects;
+import io.tenure.runtime.outgoing.Invocations;
+import io.tenure.runtime.outgoing.Outgoing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +37,9 @@ final class SimulatedOwner {
   private final List<String> sockets = new ArrayList<>();
   private MemoryState state = new MemoryState();
   private final List<SocketOutput> socketOutputs = new ArrayList<>();
+  private final Neighbours neighbours;
   private long socketCount;
+  private long epoch = 1;
 
   /** 0 unless a test is making calls on a socket. */
   private long callingSocket;
@@ -43,10 +51,15 @@ final class SimulatedOwner {
   private StaleCopy waking;
 
   SimulatedOwner(
-      ObjectType type, String name, IntSupplier runsPerTurn, Supplier<Optional<Caller>> caller) {
+      ObjectType type,
+      String object,
+      IntSupplier runsPerTurn,
+      Supplier<Optional<Caller>> caller,
+      Neighbours neighbours) {
+    this.neighbours = neighbours;
     this.caller = caller;
     this.type = type;
-    this.object = "test/" + name;
+    this.object = object;
     this.runsPerTurn = runsPerTurn;
   }
 
@@ -63,6 +76,81 @@ final class SimulatedOwner {
     }
     activate();
     return runTurn(method, arguments);
+  }
+
+  /** Runs a message or a call from another object, while the given objects wait for the answer. */
+  synchronized CallAnswer serve(
+      String sender, String method, ByteString json, boolean mayWrite, List<String> waiting) {
+    if (!type.methods().contains(method)) {
+      return new CallAnswer.Failed("unknown_method", object + " has no method '" + method + "'");
+    } else if (!mayWrite && !type.readOnlyMethods().contains(method)) {
+      return new CallAnswer.Failed(CallAnswer.NOT_READ_ONLY, "");
+    }
+    activate();
+    var arguments = new Arguments(json, /* fromQuery= */ false, Optional::empty, 0, sender);
+    return switch (runTurn(method, arguments, waiting)) {
+      case Outcome.Returned(var result) -> new CallAnswer.Returned(result);
+      case Outcome.Rejected rejected -> new CallAnswer.Rejected(rejected);
+      case Outcome.BadArguments(var detail) -> new CallAnswer.Failed("bad_request", detail);
+      case Outcome.Failed(var detail) -> new CallAnswer.Failed("object_failed", detail);
+      case Outcome.Harmed(var detail, _) -> new CallAnswer.Failed("object_failed", detail);
+      case Outcome.Unavailable(var detail, _) -> throw new ObjectFailedException(detail);
+    };
+  }
+
+  /**
+   * Delivers the oldest message or runs the oldest effect, and returns false if there is none. A
+   * failure that the object's code does not deal with is thrown, though a cluster would only log
+   * it.
+   */
+  synchronized boolean finishOldestOutgoing() {
+    switch (state.outbox.poll()) {
+      case null -> {
+        return false;
+      }
+      case Outgoing.Message message -> {
+        CallAnswer answer = neighbours.deliver(object, message);
+        if (answer.failure() != null) {
+          Arguments arguments = Invocations.undelivered(message, answer);
+          report(type.hasUndeliveredHook(), ObjectType.UNDELIVERED_HOOK, arguments, answer);
+        }
+      }
+      case Outgoing.Effect effect -> {
+        CallAnswer answer = neighbours.replacementOf(effect).orElseGet(() -> runEffect(effect));
+        report(
+            type.hasEffectHook(), ObjectType.EFFECT_HOOK, Effects.report(effect, answer), answer);
+      }
+    }
+    return true;
+  }
+
+  /** All runs but the last are by owners that are lost before they can save anything of them. */
+  private CallAnswer runEffect(Outgoing.Effect effect) {
+    for (int run = 1; run < runsPerTurn.getAsInt(); run++) {
+      var _ = type.runEffect(new EffectRun(object, effect, epoch++, _ -> {}));
+    }
+    for (int attempt = 1; ; attempt++) {
+      CallAnswer answer =
+          Effects.answerOf(type.runEffect(new EffectRun(object, effect, epoch, state::emit)));
+      state.commit();
+      if (!(answer instanceof CallAnswer.Failed) || attempt == EffectRun.MAX_ATTEMPTS) {
+        return answer;
+      }
+    }
+  }
+
+  private void report(boolean hasHook, String hook, Arguments arguments, CallAnswer answer) {
+    if (hasHook) {
+      activate();
+      Outcome outcome = runTurn(hook, arguments);
+      if (!(outcome instanceof Outcome.Returned)) {
+        throw new ObjectFailedException(
+            "%s of %s must not fail: %s".formatted(hook, object, outcome));
+      }
+    } else if (answer.failure() != null) {
+      throw new ObjectFailedException(
+          "%s has no %s to hear of this: %s".formatted(object, hook, answer.failure().detail()));
+    }
   }
 
   synchronized List<ByteString> events() {
@@ -154,6 +242,7 @@ final class SimulatedOwner {
   }
 
   synchronized void crash() {
+    epoch++;
     instance = null;
     if (!sockets.isEmpty()) {
       // Their edges subscribe again at once, which activates the object elsewhere.
@@ -189,6 +278,7 @@ final class SimulatedOwner {
 
   synchronized void forgetEverything() {
     state = new MemoryState();
+    epoch = 1;
     instance = null;
     sockets.clear();
     socketOutputs.clear();
@@ -216,12 +306,24 @@ final class SimulatedOwner {
   }
 
   private Outcome runTurn(String method, Arguments arguments) {
-    for (int run = 1; run < runsPerTurn.getAsInt(); run++) {
-      instance.run(method, arguments, state);
+    return runTurn(method, arguments, List.of());
+  }
+
+  private Outcome runTurn(String method, Arguments arguments, List<String> waiting) {
+    var journal = new CallJournal();
+    Outcome outcome;
+    for (int wholeRuns = 0; ; ) {
+      state.use(journal);
+      outcome = instance.run(method, arguments, state);
+      if (journal.wanted() == null && ++wholeRuns >= runsPerTurn.getAsInt()) {
+        break;
+      }
       state.rollBack();
       instance = type.newInstance(object);
+      if (journal.wanted() != null) {
+        journal.answer(neighbours.call(object, waiting, journal.wanted()));
+      }
     }
-    Outcome outcome = instance.run(method, arguments, state);
     if (outcome instanceof Outcome.Returned) {
       socketOutputs.addAll(state.socketOutputs());
       state.commit();

@@ -7,6 +7,7 @@ import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Homes;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.routing.CallSpans;
@@ -59,7 +60,7 @@ public final class Lane implements Receiver {
     groupClient = new GroupClient(context);
     rosters = new Rosters(context, groupClient, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new OpenCalls(context, object -> ifOwnerSeemsAlive(hints.of(object)), budgets.calls());
+    calls = new OpenCalls(context, object -> ifOwnerSeemsAlive(hints.of(object)), budgets);
     var homes = new Homes(context, groupClient, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
@@ -68,13 +69,20 @@ public final class Lane implements Receiver {
     ticker = new Ticker(context.loop(), TICK, this::tick);
   }
 
-  /** Answers exactly once, within the time that a failover may take. */
+  /** Answers exactly once, after any wait for admission and the time that a failover may take. */
   public void call(Client client, Invocation invocation, Consumer<Result> answer) {
     ticker.noteWork();
-    Consumer<Result> then = CallSpans.endingAfter(invocation, answer);
-    Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
+    admit(client, invocation, CallSpans.endingAfter(invocation, answer));
+  }
+
+  private void admit(Client client, Invocation invocation, Consumer<Result> then) {
+    Consumer<Result> admitted =
+        calls.letIn(client, invocation.object(), invocation.mayWrite(), then);
     if (admitted == null) {
-      refuse(client, then);
+      calls.admission.addWaiting(
+          calls.admission.beginWait(client, invocation.object(), invocation.mayWrite(), () -> {}),
+          WaitingCall.of(
+              invocation.arguments().size(), () -> admit(client, invocation, then), then));
     } else if (invocation.fromQuery() && invocation.key().isEmpty()) {
       gets.add(invocation, admitted);
     } else {
@@ -88,22 +96,7 @@ public final class Lane implements Receiver {
     return isAlive ? hint : null;
   }
 
-  /**
-   * A connection carries one call at a time, so it rests by waiting for its next refusal. The rest
-   * counts from the last one, and so includes however long this call lay unread.
-   */
-  private void refuse(Client client, Consumer<Result> then) {
-    long leftNanos = client.restLeftNanos(context.nanoTime());
-    if (leftNanos > 0) {
-      context.loop().after(leftNanos, () -> refuse(client, then));
-    } else {
-      calls.admission.beginRest(client);
-      then.accept(Result.SHED);
-    }
-  }
-
   private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {
-
     send(
         read,
         result -> {
@@ -114,6 +107,10 @@ public final class Lane implements Receiver {
 
   private void send(Invocation invocation, Consumer<Result> then) {
     new RoutedCall(router, invocation, null, (result, _, _) -> then.accept(result)).start();
+  }
+
+  Router router() {
+    return router;
   }
 
   /**

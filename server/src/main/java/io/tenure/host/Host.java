@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.host.alarms.WakeUps;
+import io.tenure.host.calls.DeadlockProbe;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
@@ -12,6 +13,7 @@ import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.Prefetcher;
 import io.tenure.host.object.Trials;
+import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.usage.CallTrace;
@@ -19,11 +21,13 @@ import io.tenure.host.usage.HotObjects;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallRate;
+import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
@@ -86,15 +90,33 @@ public final class Host implements Receiver {
   private volatile boolean hasLeft;
   private volatile Optional<String> obstacle = Optional.of("no shard has been given to this host");
 
+  /** A host whose objects' messages and calls go nowhere. */
   public Host(
       Context context,
       Function<String, Optional<ObjectType>> types,
       Turns turns,
       IdleRelease idleRelease,
       MemoryBudget memory) {
+    this(context, types, turns, idleRelease, memory, (_, _, _) -> {}, EffectThreads.VIRTUAL);
+  }
+
+  public Host(
+      Context context,
+      Function<String, Optional<ObjectType>> types,
+      Turns turns,
+      IdleRelease idleRelease,
+      MemoryBudget memory,
+      CallRouter router,
+      EffectThreads effectThreads) {
     this.context = context;
     this.types = types;
-    this.shared = new HostContext(context, turns, idleRelease, memory);
+    this.shared =
+        new HostContext(
+            context,
+            turns,
+            idleRelease,
+            memory,
+            new Messaging(context, types, router, effectThreads));
     this.admission = new HostAdmission(shared);
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
@@ -206,10 +228,11 @@ public final class Host implements Receiver {
     String typeName = call.getObject().substring(0, Math.max(0, call.getObject().indexOf('/')));
     ObjectType type = types.apply(typeName).orElse(null);
     Reply.Builder mistake = mistakeIn(call, typeName, type);
+    TurnPlan plan = call.hasOrigin() ? planFor(call, mistake) : null;
     // Another jar may have the method, so the refusal of a socket's call has to be recorded.
     boolean needsRecord =
         mistake != null && call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD;
-    if (mistake != null && !needsRecord) {
+    if (mistake != null && !needsRecord && plan == null) {
       admission.send(edge, call, mistake);
     } else if (!admission.admit(call)) {
       admission.send(
@@ -217,10 +240,12 @@ public final class Host implements Receiver {
           call,
           Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
     } else {
+      type = type != null ? type : new UnknownType();
       var request =
           new Request(
               edge, call, typeName, type, admission::finish, admission.deadlineOf(edge, call));
       request.mistake = mistake;
+      request.plan = plan;
       observe(request);
       if (call.getShard() == 0) {
         trials.run(request);
@@ -230,6 +255,14 @@ public final class Host implements Receiver {
         residenceOf(call.getShard()).offer(request);
       }
     }
+  }
+
+  /** Null for a call from an object that is served like any client's. */
+  private TurnPlan planFor(Call call, Reply.Builder mistake) {
+    if (call.getOrigin().hasEnvelope()) {
+      return new IncomingMessage(shared.messaging(), call, mistake);
+    }
+    return call.getMethod().equals(Methods.WAITS_FOR) ? DeadlockProbe.NOT_WAITING : null;
   }
 
   private void observe(Request request) {
@@ -258,7 +291,8 @@ public final class Host implements Receiver {
           "%s has no method '%s'; it has %s"
               .formatted(typeName, method, new TreeSet<>(type.methods())));
     }
-    if (call.getFromQuery() && !type.readOnlyMethods().contains(method)) {
+    if ((call.getFromQuery() || call.getOrigin().getReadOnly())
+        && !type.readOnlyMethods().contains(method)) {
       return Replies.error(
           Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
     }
@@ -277,10 +311,12 @@ public final class Host implements Receiver {
     }
     if (isNews) {
       residenceOf(leader.getGroup()).leaderChanged();
+    } else if (leader.getIsServing()) {
+      residenceOf(leader.getGroup()).leaderServes();
     } else if (shared.asker().leaders().guess(leader.getGroup()).orElse("").equals(from.node())
         && !leader.getNode().equals(from.node())) {
       // The replica that we send to does not lead, or not yet, and so has dropped our batches.
-      residenceOf(leader.getGroup()).suspectLoss();
+      residenceOf(leader.getGroup()).refused();
     }
   }
 

@@ -18,6 +18,7 @@ import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;
+import io.tenure.stalls.StallRecorder;
 import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.telemetry.TraceExport;
@@ -79,13 +80,15 @@ final class Node implements NodeControls {
       transport.forbidDetours();
     }
     sockets.allowPauses(links, transport::patienceNanos);
+    var stalls = StallRecorder.start(folder.stallLog(), meters);
+    sockets.all().forEach(stalls::watch);
     TelemetryOptions telemetry = options.telemetry;
     traceExport = telemetry.traceExport(self);
     Tracing tracing =
         traceExport
             .map(export -> export.tracing(telemetry.traceRatio, telemetry.tracesPerSecond))
             .orElse(Tracing.OFF);
-    wiring = new Wiring(self, transport, meters, tracing);
+    wiring = new Wiring(self, transport, meters, tracing, stalls);
     membership =
         new Membership(
             wiring,
@@ -173,6 +176,9 @@ final class Node implements NodeControls {
     if (!isStopping) {
       replicas.map(ReplicaRoles::obstacles).ifPresent(troubles::addAll);
       host.flatMap(HostRole::obstacle).ifPresent(troubles::add);
+      if (!troubles.isEmpty()) {
+        troubles.addAll(membership.unreachedSeeds());
+      }
     }
     return troubles;
   }

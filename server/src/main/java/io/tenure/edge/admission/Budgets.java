@@ -5,13 +5,18 @@ import io.tenure.flow.ByteBudget;
 /**
  * How an edge's heap is shared among its buffers.
  *
+ * @param queued calls that wait for admission, which must not take the room of those that have it
  * @param calls those that wait for an answer, with their arguments
  * @param events those that are kept for sockets that are behind
  * @param fetches pages of events that are on their way from storage
  * @param connections requests that are half read, and answers and events that are not yet sent
  */
 public record Budgets(
-    ByteBudget calls, ByteBudget events, ByteBudget fetches, ByteBudget connections) {
+    ByteBudget queued,
+    ByteBudget calls,
+    ByteBudget events,
+    ByteBudget fetches,
+    ByteBudget connections) {
   private static final long RESERVED_BYTES = 512 << 10;
 
   /** The largest request, so that slow clients on some threads cannot shut the others. */
@@ -27,6 +32,7 @@ public record Budgets(
   public static Budgets of(long heapBytes) {
     long connectionBytes = Math.max(LEAST_FOR_CONNECTIONS_BYTES, heapBytes / 8);
     return new Budgets(
+        new ByteBudget(RESERVED_BYTES, Math.min(128 << 20, heapBytes / 16), heapBytes / 16),
         new ByteBudget(RESERVED_BYTES, Math.min(128 << 20, heapBytes / 16), heapBytes / 8),
         new ByteBudget(RESERVED_BYTES, heapBytes / 32, heapBytes / 16),
         new ByteBudget(RESERVED_BYTES, Math.min(32 << 20, heapBytes / 32), heapBytes / 32),

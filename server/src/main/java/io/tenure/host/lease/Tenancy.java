@@ -72,7 +72,7 @@ public final class Tenancy {
     return id;
   }
 
-  int shard() {
+  public int shard() {
     return shard;
   }
 
@@ -83,6 +83,11 @@ public final class Tenancy {
   /** Any thread may ask. */
   public boolean isValid() {
     return clock.isValid(nanoTime());
+  }
+
+  /** How long ago it ceased to be valid. Negative while it is. */
+  long lapsedNanos() {
+    return clock.lapsedNanos(nanoTime());
   }
 
   boolean isUnused() {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.flow.Limiter;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
+import io.tenure.host.calls.CallKeys;
+import io.tenure.host.calls.WaitingTurn;
 import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.KeyCheck;
@@ -87,7 +89,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         dropExpired();
         continue;
       }
-      FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
+      boolean needsCheck = request.isKeyed() && request.waitingTurn == null;
+      FoundKey seen = needsCheck ? checkKey(request) : FoundKey.getDefaultInstance();
       if (seen == null) {
         if (!live.keys.hasFreshLookup(request)) {
           // Those behind it have waited nearly as long, and should not ask one after another.
@@ -101,6 +104,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         refuseAndRecord(request, repeat(request, seen));
       } else if (KeyCheck.isAnswerTo(request, seen)) {
         respond(repeat(request, seen));
+      } else if (request.plan != null) {
+        runPlanned(request);
       } else if (request.mistake != null) {
         refuseAndRecord(request, request.mistake);
       } else if (request.isJoin()) {
@@ -240,6 +245,29 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     finish(commit.setKey(recordOf(request, reply)), reply, List.of());
   }
 
+  private void runPlanned(Request request) {
+    Turn turn = live.newTurn();
+    Reply.Builder reply;
+    try {
+      reply = request.plan.prepare(turn);
+    } catch (TurnState.NotLoaded _) {
+      busy = true;
+      load(turn);
+      return;
+    }
+    if (reply != null) {
+      Commit.Builder commit = live.nextCommit();
+      turn.addTo(commit);
+      finish(commit, reply, List.of());
+    } else if (live.quarantine
+        .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
+        .isPresent()) {
+      respond(Replies.error(Status.POSTPONED, "the object is quarantined"));
+    } else {
+      run(request);
+    }
+  }
+
   /** Returns whether there is an alarm to run the object's code for. */
   private boolean chooseAlarm(Request request) {
     Turn look = live.newTurn();
@@ -264,6 +292,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Turn turn = live.newTurn();
     if (request.alarm != null) {
       request.alarm.removeIn(turn);
+    }
+    if (request.plan != null) {
+      turn.allowOverfullOutbox();
+    }
+    if (request.waitingTurn != null) {
+      turn.replay(request.waitingTurn.journal);
     }
     Supplier<Outcome> untraced = live.code(request, turn);
     Supplier<Outcome> code = request.trace == null ? untraced : request.trace.aroundTurn(untraced);
@@ -294,11 +328,55 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       load(turn);
       return;
     }
+    if (turn.wantedCall() != null
+        && turn.missing() == null
+        && !(outcome instanceof Outcome.Harmed)) {
+      live.discardInstance();
+      callOut(waiting.first(), turn);
+      return;
+    }
     busy = false;
     if (!turn.wasCalledOff()) {
       commit(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
     }
     activation.advance();
+  }
+
+  private void callOut(Request request, Turn turn) {
+    if (request.alarm != null && request.alarm.callKey().isEmpty()) {
+      // Every attempt at an alarm must use the same keys, so it saves one first and rings again.
+      Turn keying = live.newTurn();
+      request.alarm.keyIn(keying, CallKeys.fresh(tenancy.shared.context()));
+      busy = false;
+      finish(
+          live.nextCommit().addAllWrites(keying.writes()),
+          Reply.newBuilder().setStatus(Status.OK),
+          List.of());
+      activation.advance();
+      return;
+    }
+    if (request.waitingTurn == null) {
+      long leftNanos =
+          Math.min(request.leftNanos(tenancy.nanoTime()), WaitingTurn.LONGEST_WAIT.toNanos());
+      request.waitingTurn =
+          new WaitingTurn(
+              activation, request.call, turn.callJournal(), callKeyOf(request), leftNanos);
+    }
+    request.waitingTurn.callOut(
+        live.lastBatch(),
+        () -> {
+          busy = false;
+          activation.advance();
+        });
+  }
+
+  private String callKeyOf(Request request) {
+    if (request.plan != null) {
+      return request.plan.callKey();
+    } else if (request.alarm != null) {
+      return request.alarm.callKey();
+    }
+    return request.isKeyed() ? request.call.getKey() : CallKeys.fresh(tenancy.shared.context());
   }
 
   private void load(Turn turn) {
@@ -336,16 +414,22 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Request request = waiting.first();
     Reply.Builder reply = Replies.of(outcome);
     Commit.Builder commit = live.nextCommit();
-    if (outcome instanceof Outcome.Returned) {
-      turn.addTo(commit);
-    } else {
+    boolean isFinal = !(outcome instanceof Outcome.Unavailable);
+    Turn saved = turn;
+    if (!(outcome instanceof Outcome.Returned)) {
       live.discardInstance();
+      saved = live.newTurn();
       if (request.alarm != null) {
-        Turn retry = live.newTurn();
-        request.alarm.postponeIn(retry, tenancy.shared.context().random().nextDouble());
-        commit.addAllWrites(retry.writes());
+        request.alarm.postponeIn(saved, tenancy.shared.context().random().nextDouble());
       }
     }
+    if (isFinal && request.plan != null) {
+      request.plan.record(saved, outcome, reply);
+    }
+    if (!saved.posted().isEmpty()) {
+      activation.outbox().append(saved);
+    }
+    saved.addTo(commit);
     if (outcome instanceof Outcome.Harmed harm) {
       tenancy.shared.strikes().increment();
       live.quarantine =
@@ -353,8 +437,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       commit.setStrikes(live.quarantine.strikes());
       live.quarantine.logTermOf(request.call.getObject());
     }
-    if (request.isKeyed()
-        && (request.call.hasOrder() || !(outcome instanceof Outcome.BadArguments))) {
+    boolean usesUpKey = isFinal && !(outcome instanceof Outcome.BadArguments);
+    if (request.isKeyed() && (usesUpKey || request.call.hasOrder())) {
       commit.setKey(recordOf(request, reply));
     }
     finish(commit, reply, outcome instanceof Outcome.Returned ? turn.socketOutputs() : List.of());

@@ -66,7 +66,8 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
 
   HostLoop(String name, Duration turnLimit, WatchdogThread watchdogThread) {
     watchdog = new Watchdog(watchdogThread, turnLimit, new Watched());
-    lanes = new SideLanes(this, new SideThreads(name + "-side", watchdog, this::endedAside)::run);
+    var sideThreads = new SideThreads(name + "-side", watchdog, this::endedAside);
+    lanes = new SideLanes(this, sideThreads::run, turn -> execute(() -> runSlice(turn)));
     watchdog.start();
     home = new LoopThread(name);
     carrier = home;
