@@ -109,7 +109,9 @@ public final class Lane implements Receiver {
     new RoutedCall(router, invocation, null, (result, _, _) -> then.accept(result)).start();
   }
 
+  /** For a call that is about to be made. */
   Router router() {
+    ticker.noteWork();
     return router;
   }
 
@@ -197,7 +199,7 @@ public final class Lane implements Receiver {
   }
 
   private void tick(Duration untilNext) {
-    if (!rooms.isEmpty()) {
+    if (!rooms.isEmpty() || !calls.isEmpty()) {
       ticker.noteWork();
     }
     calls.tick(untilNext);

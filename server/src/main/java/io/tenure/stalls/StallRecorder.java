@@ -38,7 +38,9 @@ public final class StallRecorder implements AutoCloseable {
   private static final long SUSPECT_AFTER_NANOS = STALL_NANOS / 3;
   private static final long SAMPLE_INTERVAL_NANOS = STALL_NANOS / 10;
   private static final long IDLE_LOOK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
-  private static final double IDLE_CORES = 0.05;
+
+  /** Above what a node with no calls takes on a slow machine, this recorder's looks included. */
+  private static final double IDLE_CORES = 0.15;
 
   /** A dump takes some milliseconds of CPU, and an overloaded node stalls all the time. */
   private static final long DUMP_INTERVAL_NANOS = SECONDS.toNanos(1);

@@ -11,6 +11,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
+import io.tenure.edge.routing.RoutedCall;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -53,6 +54,28 @@ class LaneTest {
         Reply.newBuilder().setStatus(Status.OK).setSubscribed(true).setTenancy(1).setEpoch(1));
 
     assertThat(calls()).hasSize(2).allMatch(Call::hasSubscribe);
+  }
+
+  @Test
+  void afterALongIdleSpell_aSilentHostIsPingedAsSoonAsEver() {
+    loop.runFor(60_100);
+
+    write();
+    loop.runFor(600);
+
+    assertThat(sent).anyMatch(it -> it.getValue() instanceof Ping);
+  }
+
+  @Test
+  void afterALongIdleSpell_aCallThatAHostMakesIsWatchedAsCloselyAsAClients() {
+    loop.runFor(60_100);
+    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    var add = new Invocation(OBJECT, "add", ByteString.EMPTY, false, "", "", false);
+
+    new RoutedCall(lane.router(), add, null, (_, _, _) -> {}).start();
+    loop.runFor(600);
+
+    assertThat(sent).anyMatch(it -> it.getValue() instanceof Ping);
   }
 
   @Test

@@ -60,6 +60,10 @@ public final class OpenCalls {
     }
   }
 
+  public boolean isEmpty() {
+    return open.isEmpty();
+  }
+
   long nanoTime() {
     return context.nanoTime();
   }
