@@ -98,6 +98,11 @@ public final class Trader extends DurableObject {
     return hops;
   }
 
+  /** Leaves a token that differs each time it runs, so a resend cannot make up for a lost write. */
+  public void stamp() {
+    note("stamped", "stamp at " + now(), "");
+  }
+
   public void consultLater(String token) {
     note("alarm set", token, "");
     setAlarm(token, now());

@@ -48,6 +48,7 @@ public final class TradingStorm {
   }
 
   private void run() {
+    callOnWritesThatAreLost();
     var nemesis = new Nemesis(world, bench.cluster);
     nemesis.strikeEvery(world.pick(List.of(1000, 3000)));
     for (int i = 0; i < 120; i++) {
@@ -72,6 +73,34 @@ public final class TradingStorm {
     checkEffects();
     notes.forEach(note -> promised.remove(note.owner() + " " + note.kind() + " " + note.token()));
     demand(promised.isEmpty(), "P1: lost %s", promised);
+  }
+
+  /**
+   * Cuts a host off from the stores, and has every trader write and then call another. Random
+   * faults seldom fall between a write and a call, which is where a call could give away a lost
+   * write.
+   */
+  private void callOnWritesThatAreLost() {
+    for (int i = 0; i < TRADERS.size(); i++) {
+      bench.home = i % 2 == 0 ? "a" : "c";
+      bench.call("trader/" + TRADERS.get(i), "stamp", Map.of());
+    }
+    SimNode host = world.pick(bench.cluster.hosts);
+    bench.cluster.stores.forEach(store -> bench.cluster.network.cut(host, store));
+    TRADERS.forEach(name -> ask(name, "stamp", Map.of(), null));
+    world.runFor(200);
+    for (int i = 0; i < TRADERS.size(); i++) {
+      List<String> path = List.of(TRADERS.get((i + 1) % TRADERS.size()));
+      if (world.chance(0.5)) {
+        ask(
+            TRADERS.get(i),
+            "relay",
+            Map.of("token", "call" + tokens++, "path", path, "seen", ""),
+            null);
+      }
+    }
+    world.runFor(5000);
+    bench.cluster.stores.forEach(store -> bench.cluster.network.mend(host, store));
   }
 
   private void act(String name) {
