@@ -15,6 +15,7 @@ import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Socket;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,7 +57,9 @@ class RollingRestartTest {
       Patience.await("the reason in the log of " + node)
           .until(() -> Files.readString(node.log()).contains("cannot share a cluster"));
     }
+    // A node takes links before it opens its HTTP port.
     Patience.await("the reason in /readyz")
+        .ignoreExceptionsInstanceOf(UncheckedIOException.class)
         .until(() -> first.client().get("/readyz").body().contains("protocol version"));
     first.kill();
     cluster.restartTheDead();
