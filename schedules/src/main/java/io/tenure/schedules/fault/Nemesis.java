@@ -33,7 +33,11 @@ public final class Nemesis {
   private static final Duration LONGEST_AMBUSH = Duration.ofSeconds(6);
   private static final Duration LONGEST_CALM_AFTER_REVERSAL = Duration.ofSeconds(25);
   private static final Duration LONGEST_GAP_IN_A_SIEGE = Duration.ofSeconds(4);
-  private static final Duration LONGEST_SIEGE = Duration.ofSeconds(20);
+  private static final Duration SHORTEST_SIEGE = Duration.ofSeconds(10);
+
+  /** Some of the coordinator's decisions wait half a minute, and outages must outlast those too. */
+  private static final Duration LONGEST_CALM_AFTER_SIEGE = Duration.ofSeconds(80);
+
   private static final Duration LONGEST_OUTAGE_BEFORE_RECOVERY = Duration.ofSeconds(10);
   private static final int VOLLEY_PERCENT = 30;
   private static final Set<RarePath> DELICATE_MOMENTS =
@@ -108,8 +112,8 @@ public final class Nemesis {
         start(voter.equals(voters.getFirst()) ? first : others, new Aim(voter::equals, LENGTH));
         stage.sleep(stage.dice.upTo(LONGEST_GAP_IN_A_SIEGE));
       }
-      stage.sleep(stage.dice.upTo(LONGEST_SIEGE));
-      reverse(/* strikesAll= */ stage.dice.percent(70));
+      stage.sleep(SHORTEST_SIEGE.plus(stage.dice.upTo(SHORTEST_SIEGE)));
+      reverseFully();
       stage.sleep(stage.dice.upTo(LONGEST_GAP_IN_A_SIEGE));
     }
   }
@@ -141,7 +145,7 @@ public final class Nemesis {
     }
     for (awaitTurn(); !stage.isOver(); awaitTurn()) {
       if (isReversalDue()) {
-        reverse(/* strikesAll= */ false);
+        reverse();
       } else {
         addFault();
       }
@@ -182,16 +186,29 @@ public final class Nemesis {
     start(stage.dice.anyOf(stage.mix.faults()), new Aim(_ -> true, stage.drawLength()));
   }
 
-  private void reverse(boolean strikesAll) {
+  private void reverse() {
     List<Node> upToDate = stage.mostUnevenGroup().upToDateVoters();
     List<Fault> faults = stage.mix.faults().stream().filter(Fault::disablesANode).toList();
     stage.trace.fault("the faults change sides");
     stage.endMostFaults();
     Duration calm = stage.dice.upTo(LONGEST_CALM_AFTER_REVERSAL);
-    List<Node> candidates = faults.isEmpty() ? List.of() : upToDate;
-    for (Node victim : strikesAll ? candidates : stage.dice.someOf(candidates)) {
+    for (Node victim : stage.dice.someOf(faults.isEmpty() ? List.<Node>of() : upToDate)) {
       Duration length = stage.dice.percent(75) ? calm : stage.drawLength();
       start(stage.dice.anyOf(faults), new Aim(victim::equals, length));
+    }
+    stage.sleep(calm);
+  }
+
+  /** Like a reversal, but every fault ends, and every victim stays away for the whole calm. */
+  private void reverseFully() {
+    List<Node> upToDate = stage.mostUnevenGroup().upToDateVoters();
+    List<Fault> faults = stage.mix.faults().stream().filter(Fault::disablesANode).toList();
+    stage.trace.fault("the faults change sides");
+    stage.endAllFaults();
+    Duration calm = stage.dice.upTo(LONGEST_CALM_AFTER_SIEGE);
+    List<Node> victims = stage.dice.percent(70) ? upToDate : stage.dice.someOf(upToDate);
+    for (Node victim : faults.isEmpty() ? List.<Node>of() : victims) {
+      start(stage.dice.anyOf(faults), new Aim(victim::equals, calm, false));
     }
     stage.sleep(calm);
   }

@@ -80,6 +80,10 @@ final class Stage {
     }
   }
 
+  void endAllFaults() {
+    faultEnds.forEach(end -> end.complete(null));
+  }
+
   void endMostFaults() {
     faultEnds.stream().filter(_ -> dice.percent(90)).forEach(end -> end.complete(null));
   }
