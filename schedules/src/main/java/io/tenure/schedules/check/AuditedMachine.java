@@ -90,7 +90,7 @@ final class AuditedMachine implements Machine {
     replica.appliedSentNanos = operation.sentNanos;
     if (operation.isWrite) {
       lastWrite = operation.id;
-      byte[] key = rowKey(Workload.rowOf(operation.id, entry.size()));
+      byte[] key = rowKey(Workload.rowOf(operation));
       byte[] value = entry.toByteArray();
       rowsHash += hashOf(value) - hashOf(parts.table().get(key));
       parts.table().put(key, value);
@@ -108,7 +108,9 @@ final class AuditedMachine implements Machine {
       byte[] entry =
           new byte[HEADER_BYTES + (isWrite ? observer.workload.rateOf(group).bytes() : 0)];
       observer.workload.random.nextBytes(entry);
-      ByteBuffer.wrap(entry).put(OPERATION).putInt(group.register.send(isWrite, this).id);
+      Operation operation = group.register.send(isWrite, this);
+      operation.isLasting = observer.workload.rateOf(group).isLasting();
+      ByteBuffer.wrap(entry).put(OPERATION).putInt(operation.id);
       parts.log().propose(UnsafeByteOperations.unsafeWrap(entry));
     }
     proposeLater();

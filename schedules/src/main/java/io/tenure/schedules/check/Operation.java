@@ -20,6 +20,9 @@ final class Operation {
 
   int position;
 
+  /** See {@link Workload.Rate}. */
+  boolean isLasting;
+
   Operation(
       int id, boolean isWrite, long sentNanos, Operation mustFollow, AuditedMachine proposer) {
     this.id = id;

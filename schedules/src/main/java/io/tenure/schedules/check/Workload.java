@@ -7,16 +7,22 @@ import java.util.random.RandomGenerator;
 
 /** How much every leader proposes: a trickle, and for a time a burst in one group or another. */
 public final class Workload {
-  /** Writes overwrite rows in turn. Half of the rows are kept for large writes, which so last. */
+  /** Writes overwrite rows in turn. Half of the rows are kept for writes that are to last. */
   static final int ROWS = 512;
-
-  public static final int LARGE_ROW_BYTES = 12 << 10;
 
   private static final Duration TRICKLE_INTERVAL = Duration.ofMillis(250);
   private static final int TRICKLE_BYTES = 100;
 
-  /** A stream of operations of one size. */
-  public record Rate(Duration interval, int bytes) {}
+  /**
+   * A stream of operations of one size.
+   *
+   * @param isLasting whether its rows are safe from other streams, so that the table stays large
+   */
+  public record Rate(Duration interval, int bytes, boolean isLasting) {
+    public Rate(Duration interval, int bytes) {
+      this(interval, bytes, false);
+    }
+  }
 
   final RandomGenerator random;
   private final Map<GroupHistory, Rate> bursts = new HashMap<>();
@@ -31,8 +37,8 @@ public final class Workload {
     return () -> bursts.remove(group, rate);
   }
 
-  static int rowOf(int operationId, int bytes) {
-    return operationId % (ROWS / 2) + (bytes >= LARGE_ROW_BYTES ? ROWS / 2 : 0);
+  static int rowOf(Operation write) {
+    return write.id % (ROWS / 2) + (write.isLasting ? ROWS / 2 : 0);
   }
 
   long burstBytesPerSecond() {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 record NetworkFaults(Stage stage, Workload workload, Aim aim) {
   private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
   private static final long LARGEST_BURST_BYTES_PER_SECOND = 1 << 20;
+  private static final long LEAST_FILLER_BYTES = 12 << 10;
 
   void isolate() {
     List<Node> victim = anyNode();
@@ -98,9 +99,11 @@ record NetworkFaults(Stage stage, Workload workload, Aim aim) {
 
   /** Writes a few megabytes that the usual trickle will not overwrite. */
   void fillTable(GroupHistory group) {
-    int bytes = (int) stage.dice.between(Workload.LARGE_ROW_BYTES, 2 * Workload.LARGE_ROW_BYTES);
+    int bytes = (int) stage.dice.between(LEAST_FILLER_BYTES, 2 * LEAST_FILLER_BYTES);
     stage.trace.fault("%s is filled with rows of %d bytes", group, bytes);
-    Runnable end = workload.burst(group, new Workload.Rate(Duration.ofMillis(10), bytes));
+    Runnable end =
+        workload.burst(
+            group, new Workload.Rate(Duration.ofMillis(10), bytes, /* isLasting= */ true));
     stage.sleep(Duration.ofSeconds(5));
     end.run();
   }

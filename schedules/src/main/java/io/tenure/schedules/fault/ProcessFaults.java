@@ -158,7 +158,9 @@ record ProcessFaults(Stage stage, Aim aim) {
   private void restartLater(List<Node> nodes) {
     for (Node node : nodes) {
       Duration downtime =
-          aim.mayEndEarly() && stage.dice.percent(25) ? stage.dice.upTo(Duration.ofSeconds(1)) : aim.length();
+          aim.mayEndEarly() && stage.dice.percent(25)
+              ? stage.dice.upTo(Duration.ofSeconds(1))
+              : aim.length();
       stage.last(downtime.dividedBy(nodes.size()));
       if (!stage.cluster.isRemoved(node) || stage.dice.percent(50)) {
         trace().fault("%s starts", node);

@@ -17,6 +17,7 @@ import io.tenure.wire.CheckpointMessage.Piece;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -35,7 +36,7 @@ final class CheckpointDownload implements Runnable {
   /** Silence is counted in polls, so that a process which was frozen does not blame the link. */
   private static final long POLL_MILLIS = 100;
 
-  private static final int POLLS_BEFORE_ASKING_AGAIN = 20;
+  private static final long PATIENCE_FOR_LISTING_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** More than a full window of pieces. */
   private static final int MOST_WAITING_MESSAGES = 256;
@@ -122,7 +123,7 @@ final class CheckpointDownload implements Runnable {
     CheckpointMessage answer;
     do {
       send(CheckpointMessage.newBuilder().setListingWanted(ListingWanted.getDefaultInstance()));
-      answer = await(CheckpointMessage::hasListing);
+      answer = await(CheckpointMessage::hasListing, PATIENCE_FOR_LISTING_NANOS);
     } while (answer == null);
     return answer.getListing();
   }
@@ -141,7 +142,8 @@ final class CheckpointDownload implements Runnable {
       PieceRequests requests = new PieceRequests(files, partial::heldBytes);
       while (!requests.isDone()) {
         requests.due(now()).forEach(it -> send(CheckpointMessage.newBuilder().setPieceWanted(it)));
-        CheckpointMessage answer = await(it -> it.hasPiece() && isIntact(it.getPiece()));
+        CheckpointMessage answer =
+            await(it -> it.hasPiece() && isIntact(it.getPiece()), requests.patienceNanos());
         if (answer == null) {
           requests.timedOut();
         } else if (requests.arrived(answer.getPiece(), now())) {
@@ -175,9 +177,10 @@ final class CheckpointDownload implements Runnable {
   }
 
   /** Returns null if the peer has fallen silent. */
-  private CheckpointMessage await(Predicate<CheckpointMessage> wanted) throws InterruptedException {
+  private CheckpointMessage await(Predicate<CheckpointMessage> wanted, long patienceNanos)
+      throws InterruptedException {
     int silentPolls = 0;
-    while (silentPolls < POLLS_BEFORE_ASKING_AGAIN) {
+    while (MILLISECONDS.toNanos(silentPolls * POLL_MILLIS) < patienceNanos) {
       if (isCancelled || latch.isBlown()) {
         throw new CancellationException();
       }

@@ -22,10 +22,18 @@ final class PieceRequests {
   /** Twice a round trip to the other side of the world, so that any real link can be filled. */
   private static final Duration TARGET_DELAY = Duration.ofMillis(600);
 
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MOST_PATIENCE_NANOS = Duration.ofSeconds(32).toNanos();
+
   private record Asked(PieceWanted piece, long askedNanos) {}
 
   private final DelayWindow window = new DelayWindow(PIECE_BYTES, MOST_WINDOW_BYTES, TARGET_DELAY);
   private final ArrayDeque<PieceWanted> unasked = new ArrayDeque<>();
+  private long patienceNanos = LEAST_PATIENCE_NANOS;
+
+  /** So many of the next pieces were asked for twice, so their delays say nothing. */
+  private int repeatedCount;
+
   private final ArrayDeque<Asked> asked = new ArrayDeque<>();
 
   /**
@@ -64,14 +72,31 @@ final class PieceRequests {
   /** Returns whether this is the next piece, which the caller must then store. */
   boolean arrived(Piece piece, long nowNanos) {
     if (!asked.isEmpty() && answers(piece, asked.element().piece())) {
-      window.answered(piece.getData().size(), nowNanos - asked.remove().askedNanos());
+      long delayNanos = nowNanos - asked.remove().askedNanos();
+      window.answered(piece.getData().size(), delayNanos);
+      if (repeatedCount > 0) {
+        repeatedCount--;
+      } else {
+        patienceNanos = Math.clamp(2 * delayNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+      }
       return true;
     }
     return false;
   }
 
-  /** Nothing has come for a while, so all that is unanswered will be asked for again. */
+  /**
+   * How long a silence means a loss. A piece may instead be queued behind those of other downloads,
+   * and asking again would lengthen that queue. So this follows the delay and backs off, like TCP's
+   * retransmission timer with Karn's algorithm.
+   */
+  long patienceNanos() {
+    return patienceNanos;
+  }
+
+  /** Nothing has come for that long, so all that is unanswered will be asked for again. */
   void timedOut() {
+    patienceNanos = Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
+    repeatedCount = Math.max(repeatedCount, asked.size());
     window.lost(window.unansweredBytes());
     while (!asked.isEmpty()) {
       unasked.addFirst(asked.removeLast().piece());
