@@ -15,7 +15,9 @@ import java.util.Map;
 /**
  * No replica refills for ever. Once a group that takes writes has had all its voters up and
  * connected for a minute, each of them has applied something that was sent in that minute. Brief
- * pauses are no excuse, and nor are slow links, unless the writes alone fill half of one.
+ * pauses are no excuse, and nor are slow links, unless the writes alone fill half of one. The
+ * minute is extended only if the other half could not carry in that time what the voters have
+ * stored.
  */
 public final class CatchUpCheck {
   private static final Duration LIMIT = Duration.ofSeconds(60);
@@ -45,13 +47,28 @@ public final class CatchUpCheck {
     }
     for (Replica replica : group.running) {
       if (group.voters.newest().contains(replica.peer)
-          && nowNanos - replica.appliedSentNanos > LIMIT.toNanos()) {
+          && nowNanos - replica.appliedSentNanos > LIMIT.toNanos()
+          && nowNanos - sinceNanos > transferNanos(group, replica)) {
         group.violated(
             Violation.NO_CATCH_UP,
             "%s is still behind, though all voters have been up and connected since %s s; %s"
                 .formatted(replica, Trace.seconds(sinceNanos), group.describe()));
       }
     }
+  }
+
+  /** A node fetches all its groups at once, so every log and checkpoint of a peer counts. */
+  private long transferNanos(GroupHistory group, Replica replica) {
+    return group.votingNodes().stream()
+        .map(cluster::node)
+        .filter(peer -> !peer.equals(replica.node))
+        .mapToLong(
+            peer ->
+                Duration.ofSeconds(2 * peer.disk().replicatedBytes())
+                    .dividedBy(cluster.route(peer, replica.node).bytesPerSecond())
+                    .toNanos())
+        .max()
+        .orElse(0);
   }
 
   private long wholeSinceNanos(GroupHistory group) {

@@ -51,8 +51,17 @@ public final class StabilityCheck {
     seen.put(group, new Seen(group.leaderTerm(), calmSinceNanos));
   }
 
+  /**
+   * A replica may raise its term just as it is cut off, and then lose its vote. Raft deposes the
+   * leader that adds it again, as it would if the replica had come back as a voter.
+   */
+  private static boolean hasOutsiderAhead(GroupHistory group) {
+    return group.running.stream()
+        .anyMatch(it -> !group.voters.all().contains(it.peer) && it.term() > group.leaderTerm());
+  }
+
   private long lastDisturbedNanos(GroupHistory group) {
-    if (observer.map.isMoving(group.id) || !group.hasLeaderRunning()) {
+    if (observer.map.isMoving(group.id) || !group.hasLeaderRunning() || hasOutsiderAhead(group)) {
       return Clock.nowNanos();
     }
     long nanos = Math.max(group.handOverNanos, group.voters.changedNanos());

@@ -3,6 +3,7 @@ package io.tenure.schedules.cluster;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.store.kv.Folders;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * A node's data folder, and earlier copies of all of it. A killed process never closes its files or
@@ -61,6 +63,18 @@ public final class Disk {
 
   public void wipe() {
     replaceWith(nextFolder());
+  }
+
+  /** The size of its logs and checkpoints, which is the most that a peer may have to be sent. */
+  public long replicatedBytes() {
+    return replicatedBytes(folder.toFile());
+  }
+
+  private static long replicatedBytes(File file) {
+    File[] children = file.listFiles(child -> !child.getName().equals("table"));
+    return children == null
+        ? file.length()
+        : Stream.of(children).mapToLong(Disk::replicatedBytes).sum();
   }
 
   boolean isSlow() {

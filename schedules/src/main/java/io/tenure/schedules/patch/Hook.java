@@ -3,6 +3,9 @@ package io.tenure.schedules.patch;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
@@ -18,6 +21,10 @@ record Hook(ClassDesc owner, String name, MethodTypeDesc type) {
             .orElseThrow(() -> new IllegalArgumentException(owner + " has no method " + name));
     var type = MethodType.methodType(method.getReturnType(), method.getParameterTypes());
     return new Hook(ClassDesc.of(owner.getName()), name, type.describeConstable().orElseThrow());
+  }
+
+  ConstantDesc handle() {
+    return MethodHandleDesc.ofMethod(DirectMethodHandleDesc.Kind.STATIC, owner, name, type);
   }
 
   /** Calls it with what is on the stack. */

@@ -15,9 +15,14 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -28,7 +33,9 @@ import java.util.stream.StreamSupport;
  * named with the start of their descriptor, and called ones by a pattern with their class first.
  */
 record Patch(String description, Predicate<ClassModel> applies, ClassTransform change) {
-  /** In the classes that match the pattern, calls of the method go to the hook instead. */
+  /**
+   * In the classes that match the pattern, calls of the method and references to it go to the hook.
+   */
   static Patch redirectCalls(String callers, String method, Hook hook) {
     Pattern callee = Pattern.compile(method);
     return new Patch(
@@ -38,10 +45,33 @@ record Patch(String description, Predicate<ClassModel> applies, ClassTransform c
             (code, element) -> {
               if (element instanceof InvokeInstruction call && isCallee(call.method(), callee)) {
                 hook.call(code);
+              } else if (element instanceof InvokeDynamicInstruction site) {
+                redirectReferences(site, callee, hook)
+                    .ifPresentOrElse(code::invokedynamic, () -> code.with(site));
               } else {
                 code.with(element);
               }
             }));
+  }
+
+  /** A reference such as {@code System::nanoTime} is no call, but an argument of a bootstrap. */
+  private static Optional<DynamicCallSiteDesc> redirectReferences(
+      InvokeDynamicInstruction site, Pattern callee, Hook hook) {
+    Predicate<ConstantDesc> isReference =
+        argument ->
+            argument instanceof DirectMethodHandleDesc it
+                && isCallee(
+                    it.owner().descriptorString().replaceAll("^L|;$", ""),
+                    it.methodName() + it.lookupDescriptor(),
+                    callee);
+    if (site.bootstrapArgs().stream().noneMatch(isReference)) {
+      return Optional.empty();
+    }
+    ConstantDesc[] arguments =
+        site.bootstrapArgs().stream()
+            .map(it -> isReference.test(it) ? hook.handle() : it)
+            .toArray(ConstantDesc[]::new);
+    return Optional.of(site.invokedynamic().asSymbol().withArgs(arguments));
   }
 
   /** In the classes that match the pattern, instances of one class are made in place of another. */
@@ -160,8 +190,11 @@ record Patch(String description, Predicate<ClassModel> applies, ClassTransform c
   }
 
   private static boolean isCallee(MemberRefEntry member, Pattern callee) {
-    return callee
-        .matcher(member.owner().asInternalName() + "." + member.name() + member.type())
-        .lookingAt();
+    return isCallee(
+        member.owner().asInternalName(), member.name().stringValue() + member.type(), callee);
+  }
+
+  private static boolean isCallee(String owner, String method, Pattern callee) {
+    return callee.matcher(owner + "." + method).lookingAt();
   }
 }
