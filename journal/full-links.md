@@ -62,7 +62,7 @@ what caused that one change of leader, and it did not recur.
 
 ## Appends that were late, and not lost
 
-Three of 1,000 [schedules](schedules.md) still failed under `full-links`. We expected the cause in `Proposals`, whose backlog had been the trouble before. But in the one seed that replayed, the group that stalled
+Three of 1,000 [schedules](schedules.md) still failed under `full-links`. There were several causes, some in the server and some in the harness. In the one seed that replayed, the group that stalled
 had only a trickle of writes. It shared its links with the overloaded group. JRaft's log showed 74 calls timing out in those 27 seconds, and just before that, appends of an ended term that were still arriving.
 
 **An append timed out while it was still in the queue.** Its bytes then no longer counted against the window, and JRaft sent it again, behind the first copy. So each time-out made the queue longer, and every group on
@@ -83,7 +83,13 @@ after three seconds the connection was closed. An end that only listens now give
 **The simulated network starved small messages.** A connection got one write per turn, however small, so heartbeats queued where TCP would have packed them into one segment. That is a fault of the harness, and we corrected it.
 It is our best explanation for the leader that was deposed, but that seed did not replay, so we have not shown it.
 
-These are the calls that JRaft logged as timed out in seeds 1 to 4, with no fault but `full-links`. None of the sixteen runs broke a check.
+**`Proposals` ran on the real clock.** The harness replaced calls of `System.nanoTime`, but not the reference `System::nanoTime`, which is how `Proposals` gets its clock. Its two seconds were therefore twenty or more simulated ones,
+and depended on the machine's load. We found this last, when a later seed stalled with 588 entries uncommitted, which the bound should have made impossible. Real nodes were never affected. It also explains why such seeds did not replay.
+
+**Downloads had the same collapse.** A download asked for its pieces again after two silent seconds, and a dozen downloads on one slow link wait longer than that for their turns. The time-out now follows the delay, and doubles when it expires.
+We found this by looking for the like, and `PieceRequestsTest` shows it.
+
+These are the calls that JRaft logged as timed out in seeds 1 to 4, with no fault but `full-links`. None of the sixteen runs broke a check, and in all of them `Proposals` still had the real clock.
 
 | | Before | After |
 |---|--:|--:|

@@ -57,7 +57,30 @@ These are seeds 1 to 1,000 against 69de407, which is 0476bc1 with its classes re
 | The three `refill` defects | **0** | Tables here have a few megabytes at most, and a quiet minute is rare |
 | `full-links-depose-leaders` | 0, and then 6 of 6 | See below. The six were run with `--faults full-links` |
 
-So a thousand schedules are enough to find a defect that needs about four things to coincide, and not one that needs seven. `models/moves.pml` covers the second kind.
+So a thousand such schedules find a defect that needs about four things to coincide, and not one that needs seven.
+
+## Rounds that go deeper
+
+Each schedule now has a third round, which gives up some freedom in order to stay with one group.
+
+- In a **siege**, one voter is put behind, and the others all get one kind of fault, drawn from the mix. After 10 to 20 s every fault ends, and the voters that are up to date are struck for up to 80 s.
+- In a **recovery**, a group is given a few megabytes that stay. One voter is put out of action, and then has the rest of the round to catch up, over slow links and perhaps under load or between pauses.
+
+| Old code, rounds of one kind only | Schedules | Found |
+|---|--:|---|
+| Sieges, with the usual mix of faults | 1,044 | the stale read in 2 (seeds 398 and 416, in which no disk is harmed), and a lost write after a disk fault in 1 |
+| Sieges, with only drains and crashes in the mix | 142 | the stale read in 4 |
+| Recoveries | 40 | 6 voters that never caught up. Five were offered one checkpoint after another: two under load, and three between pauses. The sixth was offered none, and we did not trace it |
+
+The new code passes those recoveries, and the four sieges with only drains and crashes. `refill-with-a-slow-disk` is still out of reach, because RocksDB's reads take no simulated time.
+
+**The generator was not wholly unled.** Our first sieges missed the stale read in 179 schedules with only drains and crashes. We then scripted the known defect in the harness, and saw that we had misunderstood it. The drained stores come back as
+*learners* of the directory, which the coordinator seats only after half a minute, and the outages of a reversal ended within 25 s. The general lesson is that faults must outlast every timer of the system. The generator still knows nothing of learners.
+
+**Two checks asked for the impossible**, as the first 360 schedules with three rounds showed.
+
+- `no-catch-up` allowed a minute, whatever there was to send. In seed 234 that was 26 MB over 355 KiB/s, and the replica needed 94 s. The minute is now extended if half of the link could not carry a peer's logs and checkpoints in it.
+- `leader-deposed` fired in seed 310 when a leader added a replica again that had raised its term just as it was cut off. Raft must change terms then, and it took about a second. The check now allows for a non-voter with a higher term.
 
 ## What it found in the new code
 
@@ -86,6 +109,9 @@ had the old voters in their logs, and elected a leader. That is three forgetful 
 
 ## Wrong guesses in the harness
 
+- We thought that a killed node could simply be forgotten. Its files stayed open, since no kernel closed them, and one schedule ran out of file descriptors. They are now closed when its folder is replaced.
+  In a schedule of nothing but crashes, the peak fell from 2,302 descriptors to 628. The server itself had no leak that we could see.
+- We thought that every clock had been replaced, but [method references had not](full-links.md#appends-that-were-late-and-not-lost).
 - We thought that slow links and bursts, drawn separately, would fill links often enough. They seldom did: 13 seeds with only those two did not depose one leader of the old code. `full-links` now sends a group more than its links carry.
 - That fault then deposed leaders of the new code too, in 10 of 13 seeds. The simulated network was to blame: on a full route the busiest connection always won, so the one with the heartbeats starved. Connections now take turns, a segment each,
   as they roughly do under TCP. The old code then failed 6 of 6 such seeds, and the new code none of 12.
