@@ -1,9 +1,14 @@
 package io.tenure.junit;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.Outgoing;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +27,11 @@ final class MemoryState implements TurnState {
   /** What the running turn has for particular sockets. */
   private final List<SocketOutput> socketOutputs = new ArrayList<>();
 
+  /** The messages and effects of saved turns, oldest first. */
+  final Deque<Outgoing> outbox = new ArrayDeque<>();
+
+  private final List<Outgoing> posted = new ArrayList<>();
+  private CallJournal journal = new CallJournal();
   private int committedEvents;
 
   MemoryState copy() {
@@ -40,13 +50,21 @@ final class MemoryState implements TurnState {
     return List.copyOf(socketOutputs);
   }
 
+  void use(CallJournal turnsJournal) {
+    journal = turnsJournal;
+    journal.rewind();
+  }
+
   void commit() {
+    outbox.addAll(posted);
+    posted.clear();
     socketOutputs.clear();
     undo.clear();
     committedEvents = events.size();
   }
 
   void rollBack() {
+    posted.clear();
     socketOutputs.clear();
     undo.forEach((key, before) -> entries.compute(key, (_, _) -> before));
     undo.clear();
@@ -102,6 +120,19 @@ final class MemoryState implements TurnState {
   @Override
   public void send(SocketOutput output) {
     socketOutputs.add(output);
+  }
+
+  @Override
+  public void post(Outgoing item) {
+    if (outbox.size() + posted.size() >= Limits.OUTBOX_ITEMS) {
+      throw new OutboxFull();
+    }
+    posted.add(item);
+  }
+
+  @Override
+  public CallJournal callJournal() {
+    return journal;
   }
 
   @Override
