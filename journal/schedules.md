@@ -80,6 +80,7 @@ The new code passes those recoveries, and the four sieges with only drains and c
 **Two checks asked for the impossible**, as the first 360 schedules with three rounds showed.
 
 - `no-catch-up` allowed a minute, whatever there was to send. In seed 234 that was 26 MB over 355 KiB/s, and the replica needed 94 s. The minute is now extended if half of the link could not carry a peer's logs and checkpoints in it.
+  That has a price: of the six recoveries that failed on the old code, five still do.
 - `leader-deposed` fired in seed 310 when a leader added a replica again that had raised its term just as it was cut off. Raft must change terms then, and it took about a second. The check now allows for a non-voter with a higher term.
 
 ## What it found in the new code
