@@ -3,41 +3,39 @@ package io.tenure.edge;
 import java.time.Duration;
 
 /**
- * One connection, as admission sees it. A client that is refused again and again gives way to those
- * that seldom are, and is heard less often. It belongs to its lane's loop.
+ * One connection, as admission sees it. Under overload, light clients are served before heavy ones.
+ * A client is light if it has lately been idle for longer than it was busy, which no client that
+ * retries at once, or that has many calls out at a time, can achieve. It belongs to its lane's
+ * loop.
  */
 public final class Client {
-  /** Each refusal scores 1, and is forgotten in this time. */
-  private static final double FORGETTING_NANOS = Duration.ofSeconds(2).toNanos();
+  /** A refusal counts as this much busy time, since that is how long the client is told to wait. */
+  private static final long RETRY_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final double PUSHY_SCORE = 2.5;
-  private static final double HIGHEST_SCORE = 4;
+  private static final long HEAVY_NANOS = 2 * RETRY_AFTER_NANOS;
+  private static final long MOST_NANOS = 2 * HEAVY_NANOS;
 
-  private double score;
-  private long scoredNanos;
-  private boolean hasRested;
-  private long restEndNanos;
+  /** The time that its calls have taken, added up, less the time for which it had none. */
+  private long busyNanos;
 
-  public void refused(long nowNanos) {
-    score = Math.min(HIGHEST_SCORE, scoreAt(nowNanos) + 1);
-    scoredNanos = nowNanos;
+  private long countedNanos;
+
+  /** Counts the time for which a call was waiting or open, once that is over. */
+  public void wasBusySince(long startedNanos, long nowNanos) {
+    busyNanos = Math.min(MOST_NANOS, busyNanosAt(startedNanos) + nowNanos - startedNanos);
+    countedNanos = nowNanos;
   }
 
-  /** It has been refused several times lately, and keeps coming. */
-  public boolean isPushy(long nowNanos) {
-    return scoreAt(nowNanos) > PUSHY_SCORE;
+  public void wasRefusedAfterWaitingSince(long startedNanos, long nowNanos) {
+    wasBusySince(startedNanos, nowNanos);
+    busyNanos += RETRY_AFTER_NANOS;
   }
 
-  public void restUntil(long endNanos) {
-    hasRested = true;
-    restEndNanos = endNanos;
+  public boolean isLight(long nowNanos) {
+    return busyNanosAt(nowNanos) < HEAVY_NANOS;
   }
 
-  public long restLeftNanos(long nowNanos) {
-    return hasRested ? Math.max(0, restEndNanos - nowNanos) : 0;
-  }
-
-  private double scoreAt(long nowNanos) {
-    return score == 0 ? 0 : Math.max(0, score - (nowNanos - scoredNanos) / FORGETTING_NANOS);
+  private long busyNanosAt(long nanos) {
+    return busyNanos == 0 ? 0 : Math.max(0, busyNanos - Math.max(0, nanos - countedNanos));
   }
 }

@@ -68,6 +68,7 @@ final class HostRole {
     for (int i = 0; i < threads; i++) {
       int number = i;
       var loop = new HostLoop("host-" + number);
+      wiring.stalls.watch(loop);
       var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
       Address laneAddress = Address.hostLane(options.id, number);
       // Its figures would pass for those of clients' calls, so they are kept nowhere.

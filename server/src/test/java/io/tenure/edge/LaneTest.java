@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
 import io.tenure.loop.ManualLoop;
@@ -101,33 +102,81 @@ class LaneTest {
   }
 
   @Test
-  void aConnectionThatRetriesAtOnce_getsItsFirstRefusalAtOnceAndWaitsForTheNext() {
+  void anObjectIsOverloaded_aCallWaitsAtTheEdgeUntilAnotherIsAnswered() {
+    overloadTheObjectAndFillItsLimit();
+    int sentBefore = calls().size();
+
     write();
-    reply(
-        calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(900));
-    results.clear();
-    var client = new Client();
-    var post = new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false);
-    while (results.isEmpty()) {
-      lane.call(client, post, results::add);
-    }
+    loop.runFor(100);
+    assertThat(calls()).hasSize(sentBefore);
 
-    lane.call(client, post, results::add);
-
-    assertThat(results).containsExactly(Result.SHED);
-    loop.runFor(2);
-    assertThat(results).containsExactly(Result.SHED, Result.SHED);
+    reply(calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK));
+    assertThat(calls()).hasSize(sentBefore + 1);
+    assertThat(results).map(Result::code).containsOnly(Code.OK);
   }
 
   @Test
-  void aCallIsLongUnanswered_itIsSentAgainOnlyOnceItsHostIsNoLongerBehind() {
+  void aSocketLeavesWhileItsCallWaits_theCallIsStillMade() {
+    overloadTheObjectAndFillItsLimit();
+    long open = calls().getLast().getId();
+    RoomMember member = lane.join(OBJECT, "", OptionalLong.empty(), new Silent());
+    loop.runFor(1);
+    reply(
+        calls().getLast().getId(),
+        Reply.newBuilder()
+            .setStatus(Status.OK)
+            .setSubscribed(true)
+            .setTenancy(1)
+            .setEpoch(1)
+            .setObjectPressure(900));
+
+    member.call("farewell", ByteString.EMPTY, "", results::add);
+    assertThat(member.isWaiting()).isTrue();
+    member.leave();
+    reply(open, Reply.newBuilder().setStatus(Status.OK));
+
+    assertThat(calls().getLast().getMethod()).isEqualTo("farewell");
+  }
+
+  @Test
+  void aNewOwnerAnswers_onlyItsFirstFewWritesCountAsRecovery() {
+    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    Reply.Builder answer = Reply.newBuilder().setStatus(Status.OK).setTenancy(1).setEpoch(1);
+    List<Boolean> wasAmongFirst = new ArrayList<>();
+    for (boolean isRead : List.of(true, true, false, false, false, false)) {
+      wasAmongFirst.add(hints.of(OBJECT).awaitsFirstWrites());
+      var call = new Invocation(OBJECT, "any", ByteString.EMPTY, isRead, "", "", false);
+      lane.call(new Client(), call, results::add);
+      loop.runFor(100);
+      reply(calls().getLast().getId(), answer);
+    }
+
+    assertThat(wasAmongFirst).containsExactly(true, true, true, true, true, false);
+    hints.evict(OBJECT, new Hint(SHARD, "one", 1, 1));
+    assertThat(hints.of(OBJECT).namesHost()).isFalse();
+  }
+
+  private void overloadTheObjectAndFillItsLimit() {
     write();
+    reply(
+        calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(900));
+    write();
+  }
 
-    hearOtherRepliesFor(8000, Reply.newBuilder().setHostPressure(900));
-    assertThat(calls()).hasSize(1);
+  @Test
+  void aCallIsLongUnanswered_itIsSentAgainOnlyOnceItsHostHasStoppedAnsweringOlderOnes() {
+    for (int i = 0; i <= 80; i++) {
+      write();
+    }
 
-    hearOtherRepliesFor(200, Reply.newBuilder());
-    assertThat(calls()).hasSize(2);
+    for (Call older : calls().subList(0, 80)) {
+      reply(older.getId(), Reply.newBuilder().setStatus(Status.OK));
+      loop.runFor(99);
+    }
+    assertThat(calls()).hasSize(81);
+
+    hearOtherRepliesFor(1000, Reply.newBuilder());
+    assertThat(calls()).hasSize(82);
   }
 
   @Test

@@ -8,6 +8,8 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.Client;
 import io.tenure.edge.Result;
 import io.tenure.edge.routing.Hint;
+import io.tenure.flow.ByteBudget;
+import io.tenure.flow.Limiter;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Echo;
@@ -28,12 +30,24 @@ class AdmissionControllerTest {
   private static final String OBJECT = "counter/x";
   private static final String ON_ANOTHER_LOOP = "counter/calm";
   private static final String WITHOUT_OWNER = "counter/moved";
+  private static final String ONLY_READ = "counter/read";
   private static final Map<String, Hint> OWNERS =
-      Map.of(OBJECT, new Hint(2, "host", 7, 1), ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1));
+      Map.of(
+          OBJECT, new Hint(2, "host", 7, 1, 3),
+          ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1, 3),
+          ONLY_READ, new Hint(2, "host", 8, 1, 0));
 
   private final ManualLoop loop = new ManualLoop();
-  private final AdmissionController admission = new AdmissionController(context(), OWNERS::get);
+  private final Limiter waitingCalls = new ByteBudget(0, 64 << 20, 64 << 20).newLimiter();
+  private final AdmissionController admission =
+      new AdmissionController(context(), OWNERS::get, waitingCalls);
   private final Client hog = new Client();
+
+  /** What ends each call that has been admitted and is still open, oldest first. */
+  private final Queue<Consumer<Result>> open = new ArrayDeque<>();
+
+  private final List<String> admitted = new ArrayList<>();
+  private final List<String> refused = new ArrayList<>();
 
   @Test
   void howeverSlowTheLane_aBurstIsLetIn() {
@@ -50,29 +64,155 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void onePassTakesInMoreAndMore_itRefusesBeforeAnyTick() {
-    int open = 0;
-    while (open < 100_000 && admission.admit(hog, OBJECT, open, _ -> {}) != null) {
-      loop.runFor(++open % 100 == 0 ? 1 : 0);
+  void onePassTakesInMoreAndMore_itSetsALimitBeforeAnyTick() {
+    int taken = 0;
+    while (taken < 100_000 && admission.admit(hog, OBJECT, true, taken, _ -> {}) != null) {
+      loop.runFor(++taken % 100 == 0 ? 1 : 0);
     }
 
-    assertThat(open).isBetween(10_000, 30_000);
+    assertThat(taken).isBetween(10_000, 30_000);
   }
 
   @Test
   void theLaneIsOverloaded_callsThatBringAnObjectBackStillGetIn() {
-    passes(6, 300, 5000, 5000);
+    overloadTheLane();
 
-    assertThat(admittedOf(5000, OBJECT)).isLessThan(1600);
-    assertThat(admittedOf(5000, ON_ANOTHER_LOOP)).isZero();
-    assertThat(admittedOf(5000, WITHOUT_OWNER)).isEqualTo(5000);
+    assertThat(admittedOf(100, ON_ANOTHER_LOOP)).isZero();
+    assertThat(admittedOf(10_000, WITHOUT_OWNER)).isEqualTo(10_000);
   }
 
   @Test
-  void theLaneIsFarBehind_callsWithoutAnOwnerAreLimitedToo() {
+  void aReadHasFoundTheNewOwner_theFirstWriteStillCountsAsRecovery() {
+    overloadTheLane();
+
+    assertThat(admission.admit(hog, ONLY_READ, false, 0, _ -> {})).isNull();
+    assertThat(admission.admit(hog, ONLY_READ, true, 0, _ -> {})).isNotNull();
+  }
+
+  @Test
+  void placesBecomeFree_theyGoToLightClientsFirstAndOtherwiseInOrder() {
+    overloadTheLane();
+    hog.wasBusySince(loop.nanoTime() - Duration.ofSeconds(5).toNanos(), loop.nanoTime());
+    call("old", hog, OBJECT);
+    call("light", new Client(), OBJECT);
+    call("new", hog, OBJECT);
+
+    endOpenCalls(2);
+
+    assertThat(admitted).containsExactly("light", "old");
+  }
+
+  @Test
+  void theOldestAreOverdue_aPlaceGoesToTheNewest() {
+    overloadTheLane();
+    for (int i = 0; i < 5000; i++) {
+      call("overdue", new Client(), OBJECT);
+    }
+    loop.runFor(300);
+    call("fresh", new Client(), OBJECT);
+
+    endOpenCalls(1);
+
+    assertThat(admitted).containsExactly("fresh");
+  }
+
+  @Test
+  void recoveryHasTakenManyPlaces_otherCallsWaitLongerBeforeTheyAreRefused() {
+    overloadTheLane();
+    call("ordinary", hog, OBJECT);
+    admittedOf(1000, WITHOUT_OWNER);
+
+    loop.runFor(3000);
+    assertThat(refused).isEmpty();
+
+    loop.runFor(2000);
+    assertThat(refused).containsExactly("ordinary");
+    assertThat(waitingCalls.bytes()).isZero();
+  }
+
+  @Test
+  void recoveryIsLongOver_callsAreRefusedQuicklyAgain() {
+    overloadTheLane();
+    admittedOf(1000, WITHOUT_OWNER);
+    for (int tick = 0; tick < 600; tick++) {
+      passes(1, 200, 5000, 0);
+      endOpenCalls(10);
+      for (int i = 0; i < 10; i++) {
+        call("ordinary", new Client(), OBJECT);
+      }
+    }
+
+    call("last", new Client(), OBJECT);
+    loop.runFor(400);
+
+    assertThat(refused).containsExactly("last");
+  }
+
+  @Test
+  void oneObjectIsFloodedDuringAFailover_itsCallsAreStillRefusedQuickly() {
+    admission.answered(OBJECT, 0, "host", Reply.newBuilder().setObjectPressure(900).build());
+    admittedOf(1000, WITHOUT_OWNER);
+
+    call("first", hog, OBJECT);
+    call("second", hog, OBJECT);
+    loop.runFor(400);
+
+    assertThat(refused).containsExactly("second");
+  }
+
+  @Test
+  void aPlaceIsFreeAndOthersWait_aCallThatComesJustThenDoesNotTakeIt() {
+    overloadTheLane();
+    call("waiter", new Client(), OBJECT);
+
+    hog.wasBusySince(loop.nanoTime() - Duration.ofSeconds(5).toNanos(), loop.nanoTime());
+    open.remove().accept(null);
+    call("latecomer", hog, OBJECT);
+    loop.runFor(1);
+
+    assertThat(admitted).containsExactly("waiter");
+  }
+
+  @Test
+  void theLaneIsFarBehind_recoveryIsLimitedToo() {
     passes(6, 1000, 5000, 5000);
 
-    assertThat(admittedOf(10_000, WITHOUT_OWNER)).isLessThan(5000);
+    assertThat(admittedOf(10_000, WITHOUT_OWNER)).isLessThan(10_000);
+  }
+
+  @Test
+  void aHugeCrowdWaits_itIsRefusedAtABoundedRateAndOldestFirst() {
+    overloadTheLane();
+    for (int i = 0; i < 20_000; i++) {
+      loop.runFor(i % 1000 == 0 ? 1 : 0);
+      call("crowd " + i / 1000, new Client(), OBJECT);
+    }
+
+    loop.runFor(1000);
+    assertThat(refused).hasSizeBetween(1000, 8000).startsWith("crowd 0");
+
+    loop.runFor(9000);
+    assertThat(refused).hasSize(20_000).endsWith("crowd 19");
+  }
+
+  @Test
+  void thereIsNoMemoryForACallToWait_itIsRefusedAtOnce() {
+    overloadTheLane();
+    waitingCalls.addBytes(65 << 20);
+
+    call("ordinary", hog, OBJECT);
+
+    assertThat(refused).containsExactly("ordinary");
+  }
+
+  @Test
+  void theLimitGrowsWhileNoCallEnds_thoseWhoWaitAreAdmitted() {
+    overloadTheLane();
+    call("ordinary", hog, OBJECT);
+
+    passes(4, 50, 10, 0);
+
+    assertThat(admitted).containsExactly("ordinary");
   }
 
   @Test
@@ -94,45 +234,76 @@ class AdmissionControllerTest {
 
   /** The object serves a call a millisecond, aims at 200 waiting, and is 80 ms away. */
   @Test
-  void anObjectIsFlooded_itsQueueSettlesAtTheTargetAndALightClientIsServed() {
-    record Open(long startedNanos, Consumer<Result> then) {}
-    Queue<Open> waiting = new ArrayDeque<>();
+  void anObjectIsFlooded_itsQueueSettlesAtTheTargetAndLightClientsAreServed() {
     List<Integer> lengths = new ArrayList<>();
-    var light = new Client();
-    int lightRefusals = 0;
+    Queue<Long> startedNanos = new ArrayDeque<>();
     for (int millis = 0; millis < 20_000; millis++) {
       loop.runFor(1);
-      boolean isLight = millis > 10_000 && millis % 100 == 0;
-      for (Client client : List.of(hog, hog, hog, hog, isLight ? light : hog)) {
-        Consumer<Result> then = admission.admit(client, OBJECT, 0, _ -> {});
-        if (then != null) {
-          waiting.add(new Open(loop.nanoTime(), then));
-        } else if (client.equals(light)) {
-          lightRefusals++;
-        }
+      for (int i = 0; i < 5; i++) {
+        call("hog", hog, OBJECT);
       }
-      Open served = waiting.remove();
+      if (millis > 10_000 && millis % 100 == 0) {
+        call("light", new Client(), OBJECT);
+      }
+      while (startedNanos.size() < open.size()) {
+        startedNanos.add(loop.nanoTime());
+      }
+      lengths.add(open.size());
+      if (open.isEmpty()) {
+        continue;
+      }
+      Consumer<Result> end = open.remove();
+      long servedStartNanos = startedNanos.remove();
       Reply reply =
-          Reply.newBuilder().setObjectPressure(millis < 800 ? 0 : 1 + waiting.size() / 2).build();
+          Reply.newBuilder().setObjectPressure(millis < 800 ? 0 : 1 + open.size() / 2).build();
       loop.after(
           Duration.ofMillis(80).toNanos(),
           () -> {
-            admission.answered(OBJECT, served.startedNanos(), "host", reply);
-            served.then().accept(null);
+            admission.answered(OBJECT, servedStartNanos, "host", reply);
+            end.accept(null);
           });
-      lengths.add(waiting.size());
     }
 
     assertThat(lengths.subList(8000, 20_000)).allMatch(length -> length > 150 && length < 250);
-    assertThat(lightRefusals).isZero();
+    assertThat(refused).containsOnly("hog");
+  }
+
+  /** Leaves the lane with a limit that is full. */
+  private void overloadTheLane() {
+    passes(6, 300, 5000, 5000);
+    Consumer<Result> end;
+    while ((end = admission.admit(new Client(), OBJECT, true, 0, _ -> {})) != null) {
+      open.add(end);
+      assertThat(open).hasSizeLessThan(2000);
+    }
+  }
+
+  /** Makes a write, as a lane does for an HTTP request. */
+  private void call(String label, Client client, String object) {
+    Consumer<Result> end = admission.admit(client, object, true, 0, _ -> {});
+    if (end != null) {
+      admitted.add(label);
+      open.add(end);
+    } else {
+      admission.addWaiting(
+          admission.beginWait(client, object, true, () -> {}),
+          WaitingCall.of(100, () -> call(label, client, object), _ -> refused.add(label)));
+    }
+  }
+
+  private void endOpenCalls(int count) {
+    for (int i = 0; i < count; i++) {
+      open.remove().accept(null);
+    }
+    loop.runFor(1);
   }
 
   private int admittedOf(int calls, String object) {
-    int admitted = 0;
+    int count = 0;
     for (int i = 0; i < calls; i++) {
-      admitted += admission.admit(hog, object, 0, _ -> {}) == null ? 0 : 1;
+      count += admission.admit(hog, object, true, 0, _ -> {}) == null ? 0 : 1;
     }
-    return admitted;
+    return count;
   }
 
   private void passes(int count, int millisEach, int firstOpen, int growthEach) {
