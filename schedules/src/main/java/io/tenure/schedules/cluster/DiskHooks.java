@@ -7,11 +7,14 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -39,8 +42,13 @@ public final class DiskHooks {
     return disk().openFiles.add(FileChannel.open(path, options));
   }
 
-  public static RocksDB openTable(Options options, String folder) throws RocksDBException {
-    return disk().openFiles.add(RocksDB.open(options, folder));
+  public static RocksDB openTable(
+      DBOptions options,
+      String folder,
+      List<ColumnFamilyDescriptor> families,
+      List<ColumnFamilyHandle> handles)
+      throws RocksDBException {
+    return disk().openFiles.add(RocksDB.open(options, folder, families, handles));
   }
 
   private static Disk disk() {
