@@ -13,6 +13,8 @@ a copy of the old one, and a full disk had been tried once by hand. A runbook ca
 In the first full run, a client made 1,422 writes through a loss of power, a lost node, a lost region, a full disk, a replaced disk, a broken jar, a new jar and a rolling upgrade. Each was applied once, and none waited more than 3 s.
 That upgrade was between two real builds, one from before the console's new messages and one from after. The systemd unit needed no change.
 
+Two later runs added a backup and a restore into new machines. One of them began on a build of protocol version 2, so the upgraded node was refused, went back, and then all three were upgraded together. Its client waited 15 s at most.
+
 ## What it found
 
 Most of these came to light while the steps were being turned into commands, and not from a run that failed.

@@ -19,8 +19,8 @@ leaves out the way between edge and host, and any time spent waiting out a failo
 A host's other metrics have a label for each of its loops. That would multiply these series by up to 16, so the loops share them. Recording one call in Micrometer's timer and two counters costs **186 to 206 ns** and allocates nothing.
 Arrays that each loop owns would be cheaper, but would need an exporter of our own to save a few tenths of a percent, so we did not build them.
 
-One mistake was caught while merging. A call to an unknown method used to be refused before it became a request. It now goes on, so that its refusal can be recorded under its key, and it would have been given a series.
-`TelemetryTest` calls made-up names and looks for them in `/metrics`.
+One mistake was caught while merging. A socket's call to an unknown method used to be refused before it became a request. It now goes on, so that its refusal can be recorded under its key, and it would have been given a series.
+`TelemetryTest` calls made-up names and looks for them in `/metrics`. Its first version made only HTTP calls, and still passed with the guard removed.
 
 Help texts are in one file, and a filter attaches them. The alternative was a description at each of about sixty registrations, most of them one-liners in protocol logic.
 
@@ -34,7 +34,7 @@ The usual way to use OpenTelemetry is to start a span for every call, and let th
 | Deciding first, and using a shared empty span | 7 to 10 ns | nothing |
 | A traced write's four spans, without their export | about 1,900 ns | 3,360 bytes |
 
-So `Tracing` looks at one digit of the `traceparent`, and parses the header only for a call that it means to trace. An untraced call sends no context to the host, which is correct here because nothing lies downstream of Tenure.
+So `Tracing` looks at one digit of the `traceparent`, and parses the header only for a call that it means to trace. An untraced call sends no context to the host, since no other service gets a call from there that could use it.
 The first version drew for `--trace-ratio` only if that digit did not ask for a trace. A malformed header that ended in `01` was then never traced at all, although W3C says to treat it as absent. A unit test found that.
 
 Any client can set the sampled flag on every call. That would cost the spans, and it would also stop identical reads from sharing a call, since each traced read needs its own. Hence the cap on traces a second at each edge.

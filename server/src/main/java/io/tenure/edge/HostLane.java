@@ -57,6 +57,9 @@ public final class HostLane implements CallRouter, Receiver {
               // The key is the host's own choice, even if it is empty: a message needs none.
               attempt.setOrigin(call.getOrigin()).setKey(call.getKey()).clearEdgeKey();
               attempt.setTimeLeftMillis(Math.min(leftMillis, attempt.getTimeLeftMillis()));
+              if (call.hasTrace()) {
+                attempt.setTrace(call.getTrace());
+              }
               return leftMillis > 0 && maySend.getAsBoolean();
             });
   }

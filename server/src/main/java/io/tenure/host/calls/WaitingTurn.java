@@ -3,6 +3,7 @@ package io.tenure.host.calls;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tenure.host.usage.CallTrace;
 import io.tenure.cluster.Context;
 import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
@@ -41,6 +42,9 @@ public final class WaitingTurn {
   private final boolean readsByQuorum;
   private final long deadlineNanos;
 
+  /** Null unless the turn's own call is traced. */
+  private final CallTrace trace;
+
   /** The objects that wait for this turn, the outermost first. */
   private final List<String> callers = new ArrayList<>(0);
 
@@ -48,10 +52,11 @@ public final class WaitingTurn {
   private Wait wait;
 
   public WaitingTurn(
-      Activation activation, Call call, CallJournal journal, String turnKey, long leftNanos) {
+      Activation activation, Call call, CallTrace trace, CallJournal journal, String turnKey, long leftNanos) {
     this.activation = activation;
     this.context = activation.tenancy.shared.context();
     this.messaging = activation.tenancy.shared.messaging();
+    this.trace = trace;
     this.journal = journal;
     this.turnKey = turnKey;
     this.readsByQuorum = call.getQuorum();
@@ -145,7 +150,7 @@ public final class WaitingTurn {
               .setObject(activation.object)
               .addAllWaiting(callers)
               .setReadOnly(!call.mayWrite());
-      Call attempt =
+      Call.Builder attempt =
           Call.newBuilder()
               .setObject(call.callee())
               .setMethod(call.method())
@@ -153,9 +158,11 @@ public final class WaitingTurn {
               .setKey(key)
               .setQuorum(readsByQuorum)
               .setTimeLeftMillis((int) NANOSECONDS.toMillis(leftNanos()))
-              .setOrigin(origin)
-              .build();
-      messaging.router.route(attempt, this::maySend, this::replied);
+              .setOrigin(origin);
+      if (trace != null) {
+        trace.passOn(attempt);
+      }
+      messaging.router.route(attempt.build(), this::maySend, this::replied);
     }
 
     private void replied(Reply reply) {

@@ -23,7 +23,12 @@ public final class CallTrace {
   public CallTrace(Tracing tracing, Call call) {
     this.tracing = tracing;
     this.serve = tracing.continueTrace(call.getTrace(), "serve");
-    serve.setAttribute("tenure.shard", call.getShard());
+    int slash = call.getObject().indexOf('/');
+    serve
+        .setAttribute("tenure.type", call.getObject().substring(0, Math.max(0, slash)))
+        .setAttribute("tenure.name", call.getObject().substring(slash + 1))
+        .setAttribute("tenure.method", call.getMethod())
+        .setAttribute("tenure.shard", call.getShard());
   }
 
   /** The span is current while the code runs, so that what it logs carries the trace's id. */
@@ -36,6 +41,13 @@ public final class CallTrace {
         turn.end();
       }
     };
+  }
+
+  /** For a call that the turn makes to another object, whose spans then lie within "serve". */
+  public void passOn(Call.Builder outgoing) {
+    if (serve.isRecording()) {
+      outgoing.setTrace(Tracing.contextOf(serve));
+    }
   }
 
   /** The span lasts until the reply, which leaves as soon as the commit is durable. */

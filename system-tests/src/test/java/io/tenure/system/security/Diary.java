@@ -13,6 +13,10 @@ public final class Diary extends DurableObject {
     return whoAmI() + " " + entries.update(count -> count + 1);
   }
 
+  public String signAnother(String other) {
+    return object(Diary.class, other).call(Diary::sign);
+  }
+
   public void complain(String text) {
     System.out.println(text);
     throw new IllegalStateException("it has had enough");

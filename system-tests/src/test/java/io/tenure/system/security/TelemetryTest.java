@@ -80,6 +80,17 @@ class TelemetryTest extends OnSecureCluster {
   }
 
   @Test
+  void tracedTurnCallsAnotherObject_theTraceGoesOnThere() {
+    Name caller = existing("diary", "sign", "{}");
+    String arguments = "{\"other\":\"" + existing("diary", "sign", "{}").name() + "\"}";
+
+    edge.insist(write(caller, "signAnother", arguments).withHeader("traceparent", traceparent)).value();
+
+    Received callee = await("the callee", it -> it.attribute("tenure.method").equals("sign"));
+    assertThat(parentOf(parentOf(callee)).span().getName()).isEqualTo("diary.signAnother");
+  }
+
+  @Test
   void tracedCallPrintsAndFails_everyLogLineIsJsonAndItsOwnNameTheTrace() throws IOException {
     Name diary = existing("diary", "sign", "{}");
     String text = "a \\\"quote\\\"\\nand a second line";
@@ -114,6 +125,11 @@ class TelemetryTest extends OnSecureCluster {
     }
     edge.insist(write(Name.fresh("register"), "madeUp", "{}"));
     edge.insist(write(Name.fresh("madeup"), "cas", "{}"));
+    try (Socket socket = edge.open(Name.fresh("register"))) {
+      // This refusal is recorded under the call's key, and so goes further into the host.
+      socket.call(1, "madeUp", "{}");
+      socket.nextAnswer();
+    }
 
     assertThat(sumOverNodes(set) - before).isEqualTo(5);
     for (Node node : CLUSTER.nodes()) {
