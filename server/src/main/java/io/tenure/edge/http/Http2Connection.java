@@ -32,8 +32,8 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
   private final ConnectionTimeouts.Guard idleness;
 
   /**
-   * Admission slows a client down by remembering its refusals. A new stream takes over that memory
-   * from one that has ended, so a flood fares as it would over as many HTTP/1.1 connections.
+   * Admission remembers how busy a client has been. A new stream takes over that memory from one
+   * that has ended, so a flood fares as it would over as many HTTP/1.1 connections.
    */
   private final ArrayDeque<Client> freeShares = new ArrayDeque<>();
 

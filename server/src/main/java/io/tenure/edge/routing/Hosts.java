@@ -150,11 +150,9 @@ public final class Hosts {
     peer.pulse().heard(context.nanoTime());
     if (message instanceof Reply reply) {
       peer.pulse().saidStopping(reply.getHostIsStopping());
-      peer.pulse().saidCrowded(reply.getHostPressure() > 0);
     }
     switch (message) {
-      case Reply reply when peer.attempts().containsKey(reply.getId()) ->
-          peer.attempts().remove(reply.getId()).listener().replied(reply);
+      case Reply reply when peer.attempts().containsKey(reply.getId()) -> replied(peer, reply);
       case Events events when peer.subscriptions().containsKey(events.getSubscription()) ->
           peer.subscriptions().get(events.getSubscription()).listener().events(events);
       case PresenceView view when peer.subscriptions().containsKey(view.getSubscription()) ->
@@ -169,6 +167,15 @@ public final class Hosts {
       case Events events -> unsubscribe(host, events.getSubscription());
       default -> {}
     }
+  }
+
+  private void replied(Peer peer, Reply reply) {
+    Sent sent = peer.attempts().remove(reply.getId());
+    long nowNanos = context.nanoTime();
+    if (nowNanos - sent.sentNanos() > TIMEOUT_NANOS / 2) {
+      peer.pulse().answeredLate(nowNanos);
+    }
+    sent.listener().replied(reply);
   }
 
   public void linkLost(String host) {

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -39,7 +38,7 @@ public final class RocksTable implements Table, AutoCloseable {
   private volatile boolean closed;
 
   private RocksTable(Rocks rocks, Path folder) {
-    this.database = new Database(rocks.openTable(folder));
+    this.database = rocks.openTable(folder);
     this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBytes());
     this.asides = new Asides(rocks.readers());
   }
@@ -58,9 +57,9 @@ public final class RocksTable implements Table, AutoCloseable {
 
   /** Checks every block of a checkpoint against its checksum, and returns its applied index. */
   public static long verify(Rocks rocks, Path checkpoint) {
-    try (RocksDB db = rocks.openTableToRead(checkpoint)) {
-      db.verifyChecksum();
-      return number(db.get(APPLIED_KEY));
+    try (Database database = rocks.openTableToRead(checkpoint)) {
+      database.verifyChecksums();
+      return number(database.get(APPLIED_KEY));
     } catch (RocksDBException e) {
       throw DiskException.of(e);
     }
@@ -75,6 +74,12 @@ public final class RocksTable implements Table, AutoCloseable {
   @Override
   public void put(byte[] key, byte[] value) {
     putIn(key, ALONE, value);
+  }
+
+  @Override
+  public void putExpiring(byte[] key, byte[] value) {
+    requireUnreserved(key);
+    staged.add(buffer -> buffer.addExpiring(key, value));
   }
 
   @Override
@@ -136,7 +141,7 @@ public final class RocksTable implements Table, AutoCloseable {
   public synchronized Snapshot snapshot() {
     requireOpen();
     rows.seal();
-    var snapshot = new RocksSnapshot(database.db(), openSnapshots::remove);
+    var snapshot = new RocksSnapshot(database, openSnapshots::remove);
     openSnapshots.add(snapshot);
     snapshot.awaits(rows.afterWriting(snapshot::take));
     return snapshot;
