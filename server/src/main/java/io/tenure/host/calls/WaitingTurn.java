@@ -3,12 +3,12 @@ package io.tenure.host.calls;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tenure.host.usage.CallTrace;
 import io.tenure.cluster.Context;
 import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.object.Activation;
+import io.tenure.host.usage.CallTrace;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
@@ -52,7 +52,12 @@ public final class WaitingTurn {
   private Wait wait;
 
   public WaitingTurn(
-      Activation activation, Call call, CallTrace trace, CallJournal journal, String turnKey, long leftNanos) {
+      Activation activation,
+      Call call,
+      CallTrace trace,
+      CallJournal journal,
+      String turnKey,
+      long leftNanos) {
     this.activation = activation;
     this.context = activation.tenancy.shared.context();
     this.messaging = activation.tenancy.shared.messaging();

@@ -360,7 +360,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           Math.min(request.leftNanos(tenancy.nanoTime()), WaitingTurn.LONGEST_WAIT.toNanos());
       request.waitingTurn =
           new WaitingTurn(
-              activation, request.call, request.trace, turn.callJournal(), callKeyOf(request), leftNanos);
+              activation,
+              request.call,
+              request.trace,
+              turn.callJournal(),
+              callKeyOf(request),
+              leftNanos);
     }
     request.waitingTurn.callOut(
         live.lastBatch(),

@@ -84,7 +84,8 @@ class TelemetryTest extends OnSecureCluster {
     Name caller = existing("diary", "sign", "{}");
     String arguments = "{\"other\":\"" + existing("diary", "sign", "{}").name() + "\"}";
 
-    edge.insist(write(caller, "signAnother", arguments).withHeader("traceparent", traceparent)).value();
+    edge.insist(write(caller, "signAnother", arguments).withHeader("traceparent", traceparent))
+        .value();
 
     Received callee = await("the callee", it -> it.attribute("tenure.method").equals("sign"));
     assertThat(parentOf(parentOf(callee)).span().getName()).isEqualTo("diary.signAnother");
