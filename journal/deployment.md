@@ -37,3 +37,9 @@ A single set restarts one pod at a time and waits for `/readyz`, which is exactl
 The price is that this set cannot be scaled, and that a pod's one readiness probe also takes its edge out of the Service while its store catches up.
 
 We had neither Docker nor Kubernetes to run. `deploy/rehearse-containers` builds the image with Podman on a stand-in for the base image, and plays the kubelet's part from the manifest. [The docs](../docs/containers.md#what-has-been-checked) say what that leaves untested.
+
+## Torture with security on
+
+Of `./tenure torture --secure`, seed 1 passed and seed 2 failed: after a region had been lost for good, the final audit of messages and effects could not read its objects. The fault was in the audit, and security played no part.
+It reads through each edge in turn and wants one pass without a failure, and it had been given the lost region's edge too. The older audits try another edge after a failure, so they had never minded.
+The audits now get only the edges that were not lost. The fault that had lost the region, `vouch`, then passed by itself with that seed and layout.

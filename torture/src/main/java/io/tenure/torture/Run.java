@@ -87,7 +87,7 @@ record Run(
         load.startBetweenObjects();
         load.startYjs();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
-        load.finish(List.of());
+        load.finish(cluster.lostIds());
       }
     }
     return new Result(conclude(evidence), injected);

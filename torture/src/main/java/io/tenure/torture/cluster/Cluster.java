@@ -187,6 +187,13 @@ public final class Cluster implements AutoCloseable {
         .map(Reply::json);
   }
 
+  /**
+   * The nodes that were {@linkplain #lose lost}, and that no client can therefore expect to reach.
+   */
+  public List<String> lostIds() {
+    return lost.stream().map(Node::id).toList();
+  }
+
   @Override
   public void close() throws IOException {
     kill(everyNode);
