@@ -121,7 +121,8 @@ class BetweenObjectsTest {
     tenure.settle();
 
     assertThat(front.call(Front::ask, "")).isEqualTo("ab");
-    assertThat(front.call(Front::heard)).isEqualTo("no " + new Failure("declined", "not that", Json.parse("{\"why\":1}")));
+    assertThat(front.call(Front::heard))
+        .isEqualTo("no " + new Failure("declined", "not that", Json.parse("{\"why\":1}")));
   }
 
   @Test
@@ -136,7 +137,9 @@ class BetweenObjectsTest {
   void messageFailsAndTheSenderHasNoHook_theTestHearsOfIt() {
     tenure.object(Tally.class, "t").call(Tally::sendInVain);
 
-    assertThatThrownBy(tenure::settle).isInstanceOf(ObjectFailedException.class).hasMessageContaining("not that");
+    assertThatThrownBy(tenure::settle)
+        .isInstanceOf(ObjectFailedException.class)
+        .hasMessageContaining("not that");
   }
 
   @Test
@@ -148,8 +151,10 @@ class BetweenObjectsTest {
 
   @Test
   void callIsRandomOrGoesRound_theTurnFailsAndSaysWhy() {
-    assertThatThrownBy(() -> front.call(Front::askAtRandom)).hasMessageContaining("must repeat its calls");
-    assertThatThrownBy(() -> front.call(Front::goRound)).hasMessageContaining("front/front -> tally/t -> front/front");
+    assertThatThrownBy(() -> front.call(Front::askAtRandom))
+        .hasMessageContaining("must repeat its calls");
+    assertThatThrownBy(() -> front.call(Front::goRound))
+        .hasMessageContaining("front/front -> tally/t -> front/front");
   }
 
   @Test
@@ -184,6 +189,7 @@ class BetweenObjectsTest {
 
   @Test
   void effectIsNoRecord_itsTurnFails() {
-    assertThatThrownBy(() -> front.call(Front::startALambda)).hasMessageContaining("must be a record");
+    assertThatThrownBy(() -> front.call(Front::startALambda))
+        .hasMessageContaining("must be a record");
   }
 }

@@ -116,6 +116,7 @@ public final class BackupRelay implements Receiver {
   private static boolean isForBackups(Question question) {
     return question.hasSnapshot()
         || question.hasReadSnapshot()
+        || question.hasReleaseMessages()
         || question.hasImportPage()
         || question.hasRestore()
         || question.hasConfirmMap();

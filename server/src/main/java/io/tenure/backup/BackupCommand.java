@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     },
     footer = "Exits with 1 unless the backup is complete.")
 public final class BackupCommand implements Callable<Integer> {
-  private static final int MOST_ATTEMPTS = 3;
+  private static final int MOST_ATTEMPTS = 5;
 
   @Mixin private StorageOptions storageOptions;
   @Mixin private ClusterOptions clusterOptions;

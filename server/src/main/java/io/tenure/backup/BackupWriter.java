@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One attempt to copy a cluster to a backup's storage. */
 final class BackupWriter {
@@ -49,12 +50,15 @@ final class BackupWriter {
     if (Generations.awaitsRestore(layout.map()) || !layout.isLaidOut()) {
       throw new BackupException("this cluster has not begun to serve, so there is nothing to copy");
     }
-    // The directory comes first, since it may show that the list of shards is out of date.
-    List<Group> groups = new ArrayList<>(layout.groups(Group.Kind.PARTITION));
-    layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).forEach(groups::add);
+    List<Group> shards =
+        layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).toList();
+    List<Group> partitions = layout.groups(Group.Kind.PARTITION);
+    // The directory is read first, since it may show that the list of shards is out of date.
+    List<Group> groups = Stream.concat(partitions.stream(), shards.stream()).toList();
     List<Manifest.Source> sources;
     try (var snapshot = new ClusterSnapshot(cluster)) {
-      snapshot.take(groups);
+      snapshot.takeOfShards(shards);
+      snapshot.takeOf(partitions);
       progress.accept("Took snapshots of %d groups.".formatted(groups.size()));
       sources = Parallel.map(groups, GROUPS_AT_ONCE, group -> copy(group, snapshot));
     } catch (BackupException | IOException e) {

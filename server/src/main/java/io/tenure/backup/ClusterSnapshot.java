@@ -35,9 +35,26 @@ final class ClusterSnapshot implements AutoCloseable {
     this.cluster = cluster;
   }
 
-  /** Asks all groups at once, so that their snapshots are as close in time as they can be. */
-  void take(List<Group> groups) throws BackupException, IOException, InterruptedException {
+  /**
+   * From its snapshot until it is told that all have theirs, a shard holds back what its objects
+   * send to others. So the snapshots agree on every message, although their moments differ.
+   */
+  void takeOfShards(List<Group> shards) throws BackupException, IOException, InterruptedException {
+    takeOf(shards);
+    if (Parallel.map(shards, shards.size(), this::releaseMessages).contains(false)) {
+      throw BackupException.overtaken(
+          "a shard was slow or changed its leader during the snapshots");
+    }
+  }
+
+  void takeOf(List<Group> groups) throws BackupException, IOException, InterruptedException {
     Parallel.map(groups, groups.size(), group -> take(group.getId()));
+  }
+
+  /** Returns whether they had been held all along. */
+  private boolean releaseMessages(Group shard) throws BackupException, InterruptedException {
+    Question.Builder release = Question.newBuilder().setReleaseMessages(logIndexOf(shard.getId()));
+    return cluster.askLeader(shard.getId(), release).getMessagesWereHeld();
   }
 
   private Held take(int group) throws BackupException, InterruptedException {

@@ -48,8 +48,13 @@ public record Response(
     if (!direct.isEmpty()) {
       DirectMessages.send(direct, subscribers, outbox);
     }
-    // Storage paces whatever is committed. Nothing paces reads and repeats, so they may be refused.
-    request.reply(commitBytes > 0 ? reply : Replies.ifRoom(reply, outbox, request.edge));
+    if (request.call.hasOrigin() && activation.tenancy.holdsMessages()) {
+      // The other object asks again, as after a failover, and then gets the recorded answer.
+      request.reply(Status.INTERRUPTED);
+    } else {
+      // Storage paces what is committed. Nothing paces reads and repeats, so they may be refused.
+      request.reply(commitBytes > 0 ? reply : Replies.ifRoom(reply, outbox, request.edge));
+    }
     activation.outputSent();
   }
 

@@ -93,6 +93,11 @@ public final class Tenancy {
     return lastResult.getKeyClock();
   }
 
+  /** For a moment of each backup, nothing may pass from these objects to others. */
+  public boolean holdsMessages() {
+    return lastResult.getHoldsMessages();
+  }
+
   public long lastAppliedBatch() {
     return stream.lastApplied();
   }

@@ -124,7 +124,7 @@ public final class OutboxDispatcher {
   }
 
   boolean maySend() {
-    return !isClosed() && hasLease();
+    return !isClosed() && hasLease() && !activation.tenancy.holdsMessages();
   }
 
   boolean isDurable(OutboxItem item) {

@@ -116,6 +116,7 @@ public final class MessageRules {
     // Backup and restore. They read and write every row, so no edge or host may pass them on.
     allow(Question.KindCase.SNAPSHOT, REPLICA);
     allow(Question.KindCase.READ_SNAPSHOT, REPLICA);
+    allow(Question.KindCase.RELEASE_MESSAGES, REPLICA);
     allow(Question.KindCase.IMPORT_PAGE, REPLICA);
     allow(Question.KindCase.RESTORE, REPLICA);
     allow(Question.KindCase.CONFIRM_MAP, REPLICA);

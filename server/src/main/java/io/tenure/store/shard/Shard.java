@@ -7,7 +7,6 @@ import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
 import io.tenure.raft.api.Watchers;
-import io.tenure.store.export.HeldSnapshots;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
@@ -16,14 +15,11 @@ import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
-import io.tenure.wire.ExportPage;
-import io.tenure.wire.Imported;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
-import io.tenure.wire.SnapshotOrder;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUpResult;
@@ -50,7 +46,7 @@ public final class Shard implements Machine {
   private final ProposalBatcher batcher;
   private final Watchers rosterWatchers;
   private final AlarmScheduler alarms;
-  private final HeldSnapshots snapshots;
+  private final BackupRequests backups;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms. */
@@ -79,7 +75,7 @@ public final class Shard implements Machine {
     this.batcher = new ProposalBatcher(parts.log(), loop, leadership);
     this.rosterWatchers = new Watchers(loop);
     this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
-    this.snapshots = new HeldSnapshots(parts, leadership, ObjectExporter.ALL_OBJECTS);
+    this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -89,6 +85,8 @@ public final class Shard implements Machine {
   public void receive(Address from, Message message) {
     switch (message) {
       case Batch batch -> submit(from, batch);
+      case Question question when BackupRequests.includes(question) ->
+          backups.consider(from, question);
       case Question question -> consider(from, question);
       case WakeUpResult result when leadership.leads() -> alarms.answered(from.node(), result);
       case WhoLeads _ -> {
@@ -157,17 +155,11 @@ public final class Shard implements Machine {
     }
     if (question.hasFindHome()) {
       sayWhetherInUse(asker, question);
-    } else if (question.hasReadSnapshot()) {
-      snapshots.read(asker, question);
     } else if (!leadership.leads() && !question.hasReadEvents()) {
       // Events never change, so any replica that has them may hand them out.
       leadership.decline(asker, question);
     } else if (question.hasConfirmHome()) {
       batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
-    } else if (question.hasSnapshot()) {
-      batcher.add(Command.newBuilder().setSnapshot(HeldSnapshots.orderOf(asker, question)));
-    } else if (question.hasImportPage()) {
-      proposeImport(asker, question);
     } else if (question.hasOpenTenancy()) {
       batcher.add(
           Command.newBuilder()
@@ -199,29 +191,6 @@ public final class Shard implements Machine {
         fits ? answer.toBuilder() : Answer.newBuilder().setDeclined(Leader.getDefaultInstance()));
   }
 
-  private void proposeImport(Address asker, Question question) {
-    ExportPage page = question.getImportPage();
-    Optional<String> objection = ObjectImporter.objectionTo(page);
-    if (objection.isPresent()) {
-      leadership.answer(asker, question.getId(), Answer.newBuilder().setRefusal(objection.get()));
-    } else {
-      batcher.add(
-          Command.newBuilder()
-              .setHost(asker.node())
-              .setQuestion(question.getId())
-              .setImportPage(page));
-    }
-  }
-
-  /** Every write needs a tenancy, so a page that arrives late can overwrite none. */
-  private Answer.Builder restore(ExportPage page) {
-    if (ledger.tenancies.last() > 0) {
-      return Answer.newBuilder().setRefusal("this shard has begun to serve");
-    }
-    ledger.importer.add(page);
-    return Answer.newBuilder().setImported(Imported.getDefaultInstance());
-  }
-
   /** A batch that is still on its way voids this end, and the host then asks again. */
   private void endEarly(Address host, Question question) {
     TenancyRecord tenancy = ledger.tenancies.find(question.getEndTenancy());
@@ -239,7 +208,6 @@ public final class Shard implements Machine {
   public void apply(long index, ByteString bytes) {
     ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
     List<Runnable> answers = new ArrayList<>();
-    List<SnapshotOrder> snapshotOrders = new ArrayList<>(0);
     boolean mayHaveEnded = false;
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
@@ -261,17 +229,13 @@ public final class Shard implements Machine {
           mayHaveEnded = true;
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
-        case IMPORT_PAGE -> {
-          Answer.Builder answer = restore(command.getImportPage());
-          answers.add(
-              () -> leadership.answer(Address.backupRelay(host), command.getQuestion(), answer));
-        }
-        case SNAPSHOT -> snapshotOrders.add(command.getSnapshot());
+        case IMPORT_PAGE -> answers.add(backups.applyImport(command));
+        case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
     }
     ledger.commit(index);
-    snapshots.follow(snapshotOrders);
+    backups.entryApplied();
     batcher.applied(entry);
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
@@ -301,6 +265,7 @@ public final class Shard implements Machine {
     BatchResult.Builder result =
         resultOf(batch, verdict)
             .setHoldsShares(tenancy != null && !tenancy.getShares().isEmpty())
+            .setHoldsMessages(backups.holdsMessages())
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setLeaderNanos(loop.nanoTime());
@@ -334,6 +299,7 @@ public final class Shard implements Machine {
   public void leaderChanged(String leader, long term) {
     leadership.changed(leader, term);
     batcher.leaderChanged();
+    backups.leaderChanged();
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));

@@ -167,6 +167,34 @@ class ExportImportTest {
     assertThat(source.read(1 << 20, ByteString.EMPTY).hasDeclined()).isTrue();
   }
 
+  @Test
+  void twoBackupsOverlap_messagesAreHeldFromTheFirstSnapshotUntilTheLastRelease() {
+    assertThat(source.tellsHostsToHoldMessages()).isFalse();
+    long first = source.order(TAKE, 0);
+    long second = source.order(TAKE, 0);
+
+    assertThat(release(first)).isTrue();
+    assertThat(source.tellsHostsToHoldMessages()).isTrue();
+    assertThat(release(second)).isTrue();
+    assertThat(source.tellsHostsToHoldMessages()).isFalse();
+  }
+
+  @Test
+  void theHoldLapsesOrTheLeaderChanges_messagesGoOnAndTheBackupIsTold() {
+    long lapsed = source.order(TAKE, 0);
+    source.pass(BackupRequests.LONGEST_HOLD);
+    assertThat(source.tellsHostsToHoldMessages()).isFalse();
+    assertThat(release(lapsed)).isFalse();
+
+    long interrupted = source.order(TAKE, 0);
+    source.loseAndRegainLeadership();
+    assertThat(release(interrupted)).isFalse();
+  }
+
+  private boolean release(long snapshot) {
+    return source.ask(Question.newBuilder().setReleaseMessages(snapshot)).getMessagesWereHeld();
+  }
+
   private Commit.Builder keyed(String key) {
     KeyRecord.Builder record =
         KeyRecord.newBuilder()

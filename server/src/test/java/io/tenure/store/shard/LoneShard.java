@@ -102,6 +102,16 @@ public final class LoneShard {
     send(Operation.newBuilder().setObject(object).setCommit(commit));
   }
 
+  boolean tellsHostsToHoldMessages() {
+    Batch renewal = Batch.newBuilder().setTenancy(tenancy).setNumber(++batches).build();
+    return exchange(renewal, BatchResult.class).getHoldsMessages();
+  }
+
+  void loseAndRegainLeadership() {
+    shard.leaderChanged("other", 2);
+    shard.leaderChanged("store", 3);
+  }
+
   private BatchResult send(Operation.Builder operation) {
     Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(++batches);
     return exchange(batch.addOperations(operation).build(), BatchResult.class);

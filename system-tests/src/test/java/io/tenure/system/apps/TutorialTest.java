@@ -1,18 +1,18 @@
 package io.tenure.system.apps;
 
-import io.tenure.testkit.Call;
-import java.net.URI;
-import io.tenure.testkit.Client;
-import io.tenure.testkit.Name;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.system.Markdown;
+import io.tenure.testkit.Call;
+import io.tenure.testkit.Client;
 import io.tenure.testkit.Folders;
 import io.tenure.testkit.Json;
+import io.tenure.testkit.Name;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Ports;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
@@ -141,7 +141,8 @@ class TutorialTest {
     Patience.await("the refund").until(() -> edge.insist(ann.get("balance")).value().asInt() == 60);
     Call wealth = new Name("family", "smiths").post("wealth", "{\"members\": [\"ann\", \"bob\"]}");
     assertThat(edge.insist(wealth.withKey("sum")).value().asInt()).isEqualTo(200);
-    terminals.await(List.of("…an effect of order failed: nothing is configured under the name 'payments'…"));
+    terminals.await(
+        List.of("…an effect of order failed: nothing is configured under the name 'payments'…"));
   }
 
   private Path fileNamedBefore(Markdown.Block block) {

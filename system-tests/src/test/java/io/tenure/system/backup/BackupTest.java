@@ -65,7 +65,11 @@ class BackupTest {
 
   private final Path work = Clusters.emptyFolder("backup-commands");
   @AutoClose private final S3Server s3 = new S3Server();
-  @AutoClose private final Cluster old = start(Clusters.emptyFolder("backup-old"), 2);
+
+  @AutoClose
+  private final Cluster old = start(Clusters.emptyFolder("backup-old"), 2, Clusters.FAR_APART);
+
+  @AutoClose private final Payments payments = new Payments(old);
   @AutoClose private final Writers writers = new Writers(old.edge("b"));
   @AutoClose private Cluster restored;
 
@@ -88,6 +92,7 @@ class BackupTest {
   void theNodeThatLeadsRelaysAndIsBeingReadDies_theBackupGoesOnFromAnother() {
     fill(old.edge("a"));
     writers.awaitMoreOfEach(25);
+    payments.start();
     old.awaitLeadersAtHome();
     countsBeforeBackup = writers.counts();
     // It is pending in the backup, and overdue by the time of the restore.
@@ -99,13 +104,14 @@ class BackupTest {
           .failFast(() -> !backup.isAlive())
           .until(backup::output, output -> output.contains("Took snapshots"));
       Signals.send("STOP", backup.handle());
+      payments.finish();
       assertThat(s3.files().resolve("monday/MANIFEST")).doesNotExist();
       old.node("a-node-1").kill();
       writers.awaitMoreOfEach(5);
       Signals.send("CONT", backup.handle());
 
       assertThat(backup.awaitExit()).as(backup.output()).isZero();
-      assertThat(backup.output()).contains("from 6 shards").doesNotContain("Starting again");
+      assertThat(backup.output()).contains("from 6 shards").containsOnlyOnce("Took snapshots");
     }
     writers.finish();
   }
@@ -258,6 +264,13 @@ class BackupTest {
 
   @Test
   @Order(8)
+  void messagesWereOnTheirWayBetweenRegions_eachArrivesExactlyOnce() {
+    payments.assertEachArrivesOnce(restored.edge("a"));
+    assertThat(restored.nodes()).allMatch(it -> it.metric("tenure_host_message_gaps_total") == 0);
+  }
+
+  @Test
+  @Order(9)
   void everyEpoch_outranksThoseGrantedAfterTheBackup() {
     lastOldEpochs.forEach(
         (object, oldEpoch) -> {
@@ -268,7 +281,7 @@ class BackupTest {
   }
 
   @Test
-  @Order(9)
+  @Order(10)
   void aSocketResumesFromTheOldHistory_isToldToReloadEvenIfTheNewOneHasOvertakenIt() {
     Client edge = restored.edge("b");
     postMany(edge, chat, "new", 9);
@@ -293,7 +306,7 @@ class BackupTest {
   }
 
   @Test
-  @Order(10)
+  @Order(11)
   void theJavaClientSubscribesAgainAfterReloading_isNotToldToReloadAgain() throws Exception {
     Credentials credentials = Credentials.at(restored.edge("b").url()).orElseThrow();
     BlockingQueue<String> heard = new LinkedBlockingQueue<>();
@@ -324,7 +337,7 @@ class BackupTest {
   }
 
   @Test
-  @Order(11)
+  @Order(12)
   void aNodeOfTheOldClusterReturnsWithItsDisk_itIsTurnedAway() {
     Node veteran = old.node("a-node-1");
     var command = new ArrayList<>(veteran.command());
