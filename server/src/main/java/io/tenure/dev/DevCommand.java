@@ -166,6 +166,11 @@ public final class DevCommand implements Callable<Integer> {
     folder.publish(announcement.json());
     demo.ifPresent(page -> page.start(new FaultInjector(processes, commands)));
     String advice = app.advice(commands.nodes().getFirst(), demo.map(DemoServer::url));
+    if (awaitsRestore) {
+      advice =
+          "If it is new, it serves nothing until you run:%n%n  ./tenure restore PLACE --url %s%n"
+              .formatted(commands.nodes().getFirst().url());
+    }
     out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
     processes.reportDeaths();
     Thread.currentThread().join();
