@@ -11,6 +11,7 @@ import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
+import io.tenure.telemetry.TraceFuzzer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ enum Target {
   HTTP(HttpFuzzer.class, HttpFuzzer::fuzzerTestOneInput),
   HTTP2(Http2Fuzzer.class, Http2Fuzzer::fuzzerTestOneInput),
   TOKEN(TokenFuzzer.class, TokenFuzzer::fuzzerTestOneInput),
+  TRACE(TraceFuzzer.class, TraceFuzzer::fuzzerTestOneInput),
   SOCKET(SocketFuzzer.class, SocketFuzzer::fuzzerTestOneInput),
   FRAME(CallFrameFuzzer.class, CallFrameFuzzer::fuzzerTestOneInput),
   ARGUMENTS(ArgumentsFuzzer.class, ArgumentsFuzzer::fuzzerTestOneInput),

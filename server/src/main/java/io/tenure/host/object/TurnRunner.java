@@ -41,7 +41,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private static final Outcome NO_ALARM_HOOK = new Outcome.Failed("this jar has no onAlarm for it");
 
-  private static final Outcome DELETED = new Outcome.Returned(ByteString.copyFromUtf8("null"));
+  private static final Outcome NO_RESULT = new Outcome.Returned(ByteString.copyFromUtf8("null"));
 
   final CallQueue waiting = new CallQueue();
   public final Activation activation;
@@ -104,14 +104,16 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         refuseAndRecord(request, repeat(request, seen));
       } else if (KeyCheck.isAnswerTo(request, seen)) {
         respond(repeat(request, seen));
+      } else if (request.plan != null) {
+        runPlanned(request);
       } else if (request.mistake != null) {
         refuseAndRecord(request, request.mistake);
       } else if (request.isJoin()) {
         join(request);
       } else if (request.call.getMethod().equals(Methods.DELETE)) {
         delete();
-      } else if (request.plan != null) {
-        runPlanned(request);
+      } else if (request.call.getMethod().equals(Methods.END_QUARANTINE)) {
+        endQuarantine(request);
       } else if (request.alarm == null || chooseAlarm(request)) {
         live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
@@ -232,7 +234,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void delete() {
     Turn turn = live.newTurn();
     turn.deleteObject();
-    commit(turn, DELETED);
+    commit(turn, NO_RESULT);
+  }
+
+  /** It is recorded under its key, so that a delayed copy cannot end a later quarantine. */
+  private void endQuarantine(Request request) {
+    live.quarantine = Quarantine.NONE;
+    Reply.Builder reply = Replies.of(NO_RESULT);
+    Commit.Builder commit = live.nextCommit().setStrikes(live.quarantine.strikes());
+    finish(commit.setKey(recordOf(request, reply)), reply, List.of());
   }
 
   private void runPlanned(Request request) {
@@ -289,7 +299,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.waitingTurn != null) {
       turn.replay(request.waitingTurn.journal);
     }
-    Supplier<Outcome> code = live.code(request, turn);
+    Supplier<Outcome> untraced = live.code(request, turn);
+    Supplier<Outcome> code = request.trace == null ? untraced : request.trace.aroundTurn(untraced);
     int expectedBytes = expectedBytes();
     tenancy
         .shared
@@ -302,6 +313,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
                     : turn.callOff(),
             outcome -> {
               turnNanos = tenancy.nanoTime() - startedNanos;
+              request.turnTook(turnNanos);
               ran(turn, outcome);
             },
             this::abandoned);
@@ -463,6 +475,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       long batch = tenancy.commit(activation.object, built);
       live.committed(built, batch);
       commitBytes = built.getSerializedSize();
+      if (request.trace != null) {
+        request.trace.committing(built.getSequence(), batch, commitBytes);
+      }
       if (built.hasKey()) {
         tenancy.recentKeys.add(
             live.keys, built.getKey(), request.keyMillis, batch, tenancy.nanoTime());

@@ -58,7 +58,7 @@ final class AlarmIndex {
   }
 
   /** The time of the object's row, or 0 if it has none. */
-  static long wakeMillis(LeaseOrBuilder lease) {
+  private static long wakeMillis(LeaseOrBuilder lease) {
     long alarm = lease.getAlarmMillis();
     long outbox = lease.getOutboxMillis();
     return alarm == 0 || outbox == 0 ? Math.max(alarm, outbox) : Math.min(alarm, outbox);
