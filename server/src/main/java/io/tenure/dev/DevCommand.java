@@ -168,7 +168,7 @@ public final class DevCommand implements Callable<Integer> {
     String advice = app.advice(commands.nodes().getFirst(), demo.map(DemoServer::url));
     if (awaitsRestore) {
       advice =
-          "If it is new, it serves nothing until you run:%n%n  ./tenure restore PLACE --url %s%n"
+          "If it is new, it serves nothing until you run\n\n  ./tenure restore PLACE --url %s\n"
               .formatted(commands.nodes().getFirst().url());
     }
     out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
