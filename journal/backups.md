@@ -26,7 +26,7 @@ A reader can change replicas between two pages, and can read in its own region.
 The table buffers writes in front of RocksDB, so a RocksDB snapshot that is taken at once lacks the latest commits. Waiting for the buffer would stall the shard. The buffer is sealed instead, and the thread that writes it takes the snapshot before the next can be written.
 
 We first trusted the contact node's map for the list of shards, and relied on the directory to reveal a shard that was missing from it. Generated names, which leave no trace in the directory, broke that.
-The coordinator now confirms the map's version with an entry in its log. The price is that a backup cannot begin while the coordinators have no quorum.
+The coordinator now confirms the map's version with an entry in its log, before the snapshots and again after them. The price is that a backup cannot begin while the coordinators have no quorum.
 
 ## Messages between objects
 
@@ -41,7 +41,7 @@ Shards take their snapshots tens or hundreds of milliseconds apart. A message th
 The hold needs no agreement with hosts beforehand. No output leaves a host before the result of the batch that it depends on, and that result says whether messages are held.
 So nothing that follows one snapshot can influence another, which is the condition for a consistent cut. The hold is kept only in the leader's memory. The release is confirmed by a log entry, and fails if the leader has changed or five seconds have passed. The backup then takes new snapshots.
 
-MUTATION
+`BackupTest` has nine accounts in three distant regions pay each other while it takes its backup. We ran it once with the hold switched off, and the restored books disagreed: a receiver had payment 12 from a sender that had made 10.
 
 ## A restore needs a cluster that was founded for it
 

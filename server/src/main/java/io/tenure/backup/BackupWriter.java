@@ -35,7 +35,6 @@ final class BackupWriter {
   private final String id =
       "%s-%08x".formatted(ID_TIME.format(takenAt), ThreadLocalRandom.current().nextInt());
   private final Queue<String> written = new ConcurrentLinkedQueue<>();
-  private Layout layout;
 
   BackupWriter(
       ClusterClient cluster, BackupStorage storage, Throttle throttle, Consumer<String> progress) {
@@ -46,19 +45,21 @@ final class BackupWriter {
   }
 
   Manifest write() throws BackupException, IOException, InterruptedException {
-    layout = cluster.currentLayout();
+    Layout layout = cluster.currentLayout();
     if (Generations.awaitsRestore(layout.map()) || !layout.isLaidOut()) {
       throw new BackupException("this cluster has not begun to serve, so there is nothing to copy");
     }
-    List<Group> shards =
-        layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).toList();
+    List<Group> shards = openShardsIn(layout);
     List<Group> partitions = layout.groups(Group.Kind.PARTITION);
-    // The directory is read first, since it may show that the list of shards is out of date.
     List<Group> groups = Stream.concat(partitions.stream(), shards.stream()).toList();
     List<Manifest.Source> sources;
     try (var snapshot = new ClusterSnapshot(cluster)) {
       snapshot.takeOfShards(shards);
       snapshot.takeOf(partitions);
+      // The snapshots may already show messages as delivered to a shard that has none.
+      if (openShardsIn(cluster.currentLayout()).size() != shards.size()) {
+        throw BackupException.overtaken("a shard has only just opened");
+      }
       progress.accept("Took snapshots of %d groups.".formatted(groups.size()));
       sources = Parallel.map(groups, GROUPS_AT_ONCE, group -> copy(group, snapshot));
     } catch (BackupException | IOException e) {
@@ -86,7 +87,6 @@ final class BackupWriter {
     do {
       ExportPage page = snapshot.read(group.getId(), next);
       throttle.take(page.getSerializedSize());
-      requireKnownShards(page);
       objects += objectsIn(page);
       next = page.getNext();
       gathered = gathered.concat(page.toBuilder().clearNext().build().toByteString());
@@ -109,13 +109,8 @@ final class BackupWriter {
         + page.getPiecesList().stream().filter(ObjectPiece::hasLease).count();
   }
 
-  /** A shard may open between the reading of the map and the snapshots. */
-  private void requireKnownShards(ExportPage page) throws BackupException {
-    for (ExportPage.Home home : page.getHomesList()) {
-      if (!layout.group(home.getShard()).getFounded()) {
-        throw BackupException.overtaken("shard " + home.getShard() + " has only just opened");
-      }
-    }
+  private static List<Group> openShardsIn(Layout layout) {
+    return layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).toList();
   }
 
   private Manifest.Chunk store(Group group, int number, ByteString pages) throws IOException {
