@@ -45,7 +45,7 @@ Older journal entries use the old names. This table leads from those to the pres
 | `host.Tempo` | `host.rooms.EventRateLimiter` |
 | `http.Curfew` | `edge.http.ConnectionDrainer` |
 | `http.Response` | `edge.http.EncodedResponse` |
-| `http.Spread` | `edge.http.LoadSpreader` |
+| `http.Spread` | `loop.LoadSpreader` |
 | `net.Incumbency` | `net.IncarnationGuard` |
 | `net.Napper` | `net.PollCoalescer` |
 | `replication.Calls` | `raft.jraft.RaftCalls` |

@@ -4,7 +4,7 @@
  * time uses an instance.
  *
  * <p>{@link io.tenure.runtime.Application} is the way in to types and their state. {@link
- * io.tenure.runtime.scheduling.HostLoop} is the thread that they run on; it sees to it that code
+ * io.tenure.runtime.scheduling.HostLoop} is the loop that they run on; it sees to it that code
  * which never returns costs its own object alone.
  */
 package io.tenure.runtime;
