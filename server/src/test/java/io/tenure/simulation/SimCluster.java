@@ -67,6 +67,9 @@ final class SimCluster {
   /** The types that hosts serve besides the tape and the lobby. */
   Function<String, Optional<ObjectType>> otherTypes = _ -> Optional.empty();
 
+  /** Null unless a test runs the effects itself. */
+  EffectThreads effectThreads;
+
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
 
@@ -206,8 +209,11 @@ final class SimCluster {
                       context.loop().after(turnNanos, () -> finished.accept(outcome));
                     });
     // An effect takes up to a few seconds, and cannot be interrupted.
-    EffectThreads effectThreads =
+    EffectThreads threads =
         task -> {
+          if (effectThreads != null) {
+            return effectThreads.start(task);
+          }
           context.loop().after(world.nanosBetween(0, world.chance(0.2) ? 5000 : 50), task);
           return () -> {};
         };
@@ -225,8 +231,7 @@ final class SimCluster {
         turns,
         IdleRelease.after(weather.idleRelease()),
         MemoryBudget.of(() -> objectBytes),
-        newHostLane(node, number, context),
-        effectThreads);
+        newHostLane(node, number, context), threads);
   }
 
   /** Whatever an object sends is held against the leases, as its turns are. */

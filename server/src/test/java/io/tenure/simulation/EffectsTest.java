@@ -1,0 +1,131 @@
+package io.tenure.simulation;
+
+import static io.tenure.simulation.TradingStorm.diaryOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.simulation.Trader.Note;
+import io.tenure.simulation.Trader.Visit;
+import io.tenure.wire.WakeUp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Here an effect's thread does nothing until the test lets it, and so takes as long as needed. */
+class EffectsTest {
+  private static final String X = "trader/x";
+
+  private final Workbench bench = new Workbench(1, Trader.class);
+  private final World world = bench.world;
+  private final List<Runnable> threads = new ArrayList<>();
+  private final List<Runnable> interrupted = new ArrayList<>();
+
+  @BeforeEach
+  void holdEffects() {
+    Trader.OUTSIDE.remove();
+    bench.cluster.effectThreads =
+        task -> {
+          threads.add(task);
+          return () -> interrupted.add(task);
+        };
+  }
+
+  @Test
+  void effectTakesTenMinutes_itsObjectServesMeanwhile_andIsNeitherReleasedNorWoken() {
+    List<Object> wakeUps = new ArrayList<>();
+    bench.cluster.network.tap =
+        message -> {
+          if (message instanceof WakeUp) {
+            wakeUps.add(message);
+          }
+        };
+    start("ok");
+    world.runFor(600_000);
+    assertThat(outcomes()).isEmpty();
+    finish(threads.getFirst());
+
+    assertThat(outcomes()).containsExactly("ok!");
+    assertThat(threads).hasSize(1);
+    assertThat(wakeUps).isEmpty();
+  }
+
+  @Test
+  void effectNeverEnds_itIsInterruptedAndReportedAfterHalfAnHour() {
+    start("ok");
+    world.runFor(28 * 60_000);
+    assertThat(interrupted).isEmpty();
+    world.runFor(4 * 60_000);
+    finish(threads.getFirst());
+
+    assertThat(interrupted).isEqualTo(threads).hasSize(1);
+    assertThat(outcomes()).containsExactly("timeout");
+  }
+
+  @Test
+  void ownerIsCutOff_itsRunIsInterrupted_andTheNextOwnerRunsItUnderTheSameKey() {
+    String owner = bench.await(X, "start", Map.of("token", "break"), "").owner();
+    world.runFor(500);
+    finish(threads.getFirst());
+    world.runFor(1000);
+    assertThat(threads).hasSize(2);
+    SimNode host = bench.cluster.network.nodes.get(owner);
+    for (SimNode other : bench.cluster.network.nodes.values()) {
+      bench.cluster.network.cut(host, other);
+      bench.cluster.network.cut(other, host);
+    }
+    world.runFor(10_000);
+    assertThat(interrupted).containsExactly(threads.get(1));
+    assertThat(threads).hasSize(3);
+    finish(threads.get(2));
+
+    List<Visit> visits = Trader.OUTSIDE.get();
+    assertThat(visits.getLast().key()).isEqualTo(visits.getFirst().key());
+    assertThat(visits.getLast().epoch()).isGreaterThan(visits.getFirst().epoch());
+  }
+
+  @Test
+  void objectStartsMany_sixtyFourRunAtATime() {
+    for (int i = 0; i < 70; i++) {
+      start("ok" + i);
+    }
+    assertThat(threads).hasSize(64);
+    finish(threads.get(10));
+
+    assertThat(threads).hasSize(65);
+    assertThat(outcomes()).containsExactly("ok10!");
+  }
+
+  @Test
+  void hookCannotRunForAWhile_itIsRetried_andTheEffectIsNotRunAgain() {
+    start("ok");
+    bench.cluster.otherTypes = _ -> Optional.empty();
+    // A released instance stands for the restart with which a jar changes.
+    bench.cluster.objectBytes = 0;
+    world.runFor(200);
+    bench.cluster.objectBytes = SimCluster.PLENTY_OF_BYTES;
+    finish(threads.getFirst());
+    world.runFor(10_000);
+    bench.cluster.otherTypes = bench.types::type;
+    assertThat(outcomes()).isEmpty();
+    world.runFor(20_000);
+
+    assertThat(outcomes()).containsExactly("ok!");
+    assertThat(threads).hasSize(1);
+  }
+
+  private void start(String token) {
+    bench.call(X, "start", Map.of("token", token));
+    world.runFor(100);
+  }
+
+  private void finish(Runnable thread) {
+    thread.run();
+    world.runFor(1000);
+  }
+
+  private List<String> outcomes() {
+    return diaryOf(bench, "x").stream().filter(note -> note.kind().equals("finished")).map(Note::detail).toList();
+  }
+}
