@@ -70,6 +70,10 @@ store nothing. This rule has a real cost: the first test object that we wrote br
 A call's key is derived from the key of its turn. Numbering the turn's calls would not do: a retry after a failover may find other state and skip a call, which would give new keys to all later ones. They are counted for each callee and method.
 An alarm has no key, and its name and time will not do, since the same alarm may be set again. So an alarm's turn that makes its first call saves a key in the alarm and rings again.
 
+**That key was first a UUIDv7, which was wrong.** Such a key expires by its age, used or not. One seed of the simulation made one while wall clocks had jumped, and the alarm failed with
+`key_expired` for ever. An outage longer than the key window would have done the same, and the simulation had excused exactly that in its seeds with a short window. The key now carries no time, at the price of a
+lookup and a small lasting mark for each such call.
+
 A timeout that the caller does not catch is not recorded under the client's key. If it were, the client could only retry under a new key, and the callee would then apply twice.
 
 ### Cycles
@@ -77,7 +81,28 @@ A timeout that the caller does not catch is not recorded under the client's key.
 Passing the chain of callers along finds a cycle within one request. It does not find two requests that make two objects call each other, which is the case that shows up only under load. For that, an object that has waited 0.1 s with another
 object's call in its queue follows the chain of waits. Nothing is sent otherwise. Several objects of a cycle may find it at once, and then several calls fail.
 
+## What it costs
+
+Three nodes on one busy machine, 30, 80 and 150 ms apart, at b66a0ab. The sender is in the first region, and the far receiver 80 ms away. Single waits are medians of 20 or 40, and the bursts were run three times.
+
+| | Same region | Far |
+|---|---|---|
+| A plain write | 36 ms | |
+| A call that reads | 3 ms | 88 ms |
+| A call that writes | 72 ms | |
+| A message, from the sender's turn until the receiver's turn | 39 ms | 78 ms |
+| 5,000 messages to one receiver | 1.0 to 1.2 s | 3.9 to 4.2 s |
+| One message to each of 5,000 new objects, which all send one on to the same last object | 1.5 s, once | |
+
+A pair's rate is set by its rounds of 256 messages, each of which takes a round trip and the receiver's commit. We did not try other sizes. A call that writes costs two commits, the callee's and then the caller's.
+
+Objects that use none of this pay eight bytes of memory each. `HostCosts`, with 50,000 counters at 50,000 calls a second, gave 11.0 to 13.3 µs a call before and 11.1 to 13.0 after, in three alternating runs on a busy machine.
+
 ## Tests
 
-`TradingStorm` mixes messages, calls, alarms, effects and deletions under all of the simulation's faults. Its first 1,000 seeds found nothing, which made us doubt it, so we planted seven bugs, and it names each. In `torture`, money is conserved
-and each pair keeps its order. That check also breaks under three of the older planted bugs.
+`TradingStorm` mixes messages, calls, alarms, effects and deletions under all of the simulation's faults. It names each of seven planted bugs. Its first 6,000 seeds found nothing. The alarm's key showed only once other changes had given the seeds new histories. In `torture`, money is conserved
+and each pair keeps its order. That check also breaks under three of the older planted bugs, and so does the new one for Yjs. Its editors never upload anything twice, because a real
+client would repair whatever the server had lost, and hide it.
+
+Torture's first check of calls could hardly fail. A forwarder was judged as a plain counter, and four faults with a planted bug passed, since calls were rare and those with unknown outcomes could explain any extra addition. It now calls all the time, and its callee
+recognises an addition that comes twice.

@@ -126,6 +126,9 @@ class EffectsTest {
   }
 
   private List<String> outcomes() {
-    return diaryOf(bench, "x").stream().filter(note -> note.kind().equals("finished")).map(Note::detail).toList();
+    return diaryOf(bench, "x").stream()
+        .filter(note -> note.kind().equals("finished"))
+        .map(Note::detail)
+        .toList();
   }
 }

@@ -128,6 +128,18 @@ class MessagesTest {
   }
 
   @Test
+  void alarmsCallCannotLeaveForLongerThanTheKeyWindow_itIsMadeAfterwards() {
+    bench.cluster.network.loses = it -> it instanceof Call call && call.hasOrigin();
+    bench.call("trader/clock", "consultLater", Map.of("token", "late"));
+    bench.call("trader/oracle", "post", Map.of("to", "oracle", "tokens", List.of()));
+    world.runFor(30_000);
+    bench.cluster.network.loses = _ -> false;
+    world.runFor(60_000);
+
+    assertThat(diaryOf(bench, "clock")).extracting(Note::kind).containsExactly("alarm set", "rang");
+  }
+
+  @Test
   void allIsDelivered_theObjectIsNeverWoken() {
     List<Object> sent = new ArrayList<>();
     bench.cluster.network.tap = sent::add;

@@ -231,7 +231,8 @@ final class SimCluster {
         turns,
         IdleRelease.after(weather.idleRelease()),
         MemoryBudget.of(() -> objectBytes),
-        newHostLane(node, number, context), threads);
+        newHostLane(node, number, context),
+        threads);
   }
 
   /** Whatever an object sends is held against the leases, as its turns are. */

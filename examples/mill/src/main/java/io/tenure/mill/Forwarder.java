@@ -1,5 +1,6 @@
 package io.tenure.mill;
 
+import io.tenure.api.DurableMap;
 import io.tenure.api.CallFailed;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
@@ -8,14 +9,15 @@ import io.tenure.api.ReadOnly;
 
 /**
  * A counter whose value is kept by another object, which it calls. To its clients it must look like
- * any counter, so a call that was applied twice shows as an addition that nobody made.
+ * any counter. Each addition has an id, and one that arrives twice adds a million, which no number of calls with unknown outcomes can explain.
  */
 public final class Forwarder extends DurableObject {
   private final Cell<Long> total = cell("total", 0L);
+  private final DurableMap<Boolean> seen = map("seen", Boolean.class);
 
-  public long add(long by) {
+  public long add(long by, String id) {
     try {
-      return keeper().call(Forwarder::addHere, by);
+      return keeper().call(Forwarder::addHere, by, id);
     } catch (CallFailed failed) {
       // An earlier attempt's result has been forgotten, so the outcome is unknown, as after a
       // timeout.
@@ -30,8 +32,10 @@ public final class Forwarder extends DurableObject {
     return keeper().call(Forwarder::getHere);
   }
 
-  public long addHere(long by) {
-    return total.update(n -> n + by);
+  public long addHere(long by, String id) {
+    long amount = seen.containsKey(id) ? 1_000_000 : by;
+    seen.put(id, true);
+    return total.update(n -> n + amount);
   }
 
   @ReadOnly

@@ -17,9 +17,13 @@ import java.util.UUID;
 public final class CallKeys {
   private CallKeys() {}
 
+  /**
+   * For a turn that has no key of its own. It carries no time, because such a key expires only
+   * after it was used, and so neither a wrong clock nor a long outage can spoil it beforehand.
+   */
   public static String fresh(Context context) {
-    return uuid7(
-        context.loop().wallMillis(), context.random().nextLong(), context.random().nextLong());
+    return HexFormat.of().toHexDigits(context.random().nextLong())
+        + HexFormat.of().toHexDigits(context.random().nextLong());
   }
 
   /**

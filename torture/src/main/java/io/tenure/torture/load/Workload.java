@@ -129,9 +129,11 @@ public final class Workload {
       Subject forwarder = subject(Name.FORWARDER, home.id());
       // The first use decides the region, and this puts the callee into another than its caller's.
       var keeper = new Name(Name.FORWARDER, forwarder.name().name() + "-keeper");
-      Request touch = Request.of(keeper, "addHere", Json.object().put("by", 0));
+      Request touch = Request.of(keeper, "addHere", Json.object().put("by", 0).put("id", "first"));
       var _ = caller.peek(next, touch, Duration.ofSeconds(10));
-      repeat(forwarder, 900, user -> user.write(home));
+      user(forwarder, random).write(home);
+      // Through any edge, so that some survive the owner and send its last call again.
+      repeat(forwarder, 100, user -> user.write(user.anyEdge()));
       repeat(forwarder, 1500, user -> user.read(user.anyEdge()));
     }
   }
