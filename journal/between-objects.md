@@ -106,3 +106,5 @@ client would repair whatever the server had lost, and hide it.
 
 Torture's first check of calls could hardly fail. A forwarder was judged as a plain counter, and four faults with a planted bug passed, since calls were rare and those with unknown outcomes could explain any extra addition. It now calls all the time, and its callee
 recognises an addition that comes twice.
+
+Its first audits also failed when they should not have. They took the edges in turn, one for each object, so after a region was lost for good the same objects were always read through its edge. Each read now tries every edge.

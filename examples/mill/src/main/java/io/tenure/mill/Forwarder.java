@@ -1,15 +1,16 @@
 package io.tenure.mill;
 
-import io.tenure.api.DurableMap;
 import io.tenure.api.CallFailed;
 import io.tenure.api.Cell;
+import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 
 /**
  * A counter whose value is kept by another object, which it calls. To its clients it must look like
- * any counter. Each addition has an id, and one that arrives twice adds a million, which no number of calls with unknown outcomes can explain.
+ * any counter. Each addition has an id, and one that arrives twice adds a million, which no number
+ * of calls with unknown outcomes can explain.
  */
 public final class Forwarder extends DurableObject {
   private final Cell<Long> total = cell("total", 0L);

@@ -1,5 +1,7 @@
 package io.tenure.torture.load;
 
+import java.util.List;
+import java.util.Objects;
 import static java.util.stream.Collectors.joining;
 
 import io.tenure.testkit.Call;
@@ -55,6 +57,11 @@ public final class Caller {
   JsonNode peek(Edge edge, Request request, Duration timeout) {
     Answer answer = send(request, http -> new Client(edge.url()).send(http, timeout));
     return answer.succeeded() ? answer.value() : null;
+  }
+
+  /** The same, through one edge after another, since some may be gone for good. */
+  JsonNode peekThroughAny(List<Edge> edges, Request request, Duration timeout) {
+    return edges.stream().map(edge -> peek(edge, request, timeout)).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
   Session open(Edge edge, Name object, long after) {

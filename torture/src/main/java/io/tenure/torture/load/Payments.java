@@ -41,7 +41,6 @@ final class Payments implements SelfChecking {
   private final Set<Charge> charges = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requests = new AtomicInteger();
   private final HttpServer service;
-  private int reads;
 
   Payments(Caller caller, String prefix) {
     this.caller = caller;
@@ -113,9 +112,9 @@ final class Payments implements SelfChecking {
 
   private List<String> complaintsAbout(String payer, List<Edge> edges) {
     Request request = Request.of(nameOf(payer), "payments", Json.object()).byQuorum();
-    JsonNode payments = caller.peek(edges.get(reads++ % edges.size()), request, CALL_TIMEOUT);
+    JsonNode payments = caller.peekThroughAny(edges, request, CALL_TIMEOUT);
     if (payments == null || payments.size() < acknowledged.get(payer).get()) {
-      return List.of(payer + " cannot be read, or has lost payments");
+      return List.of(payer + (payments == null ? " cannot be read" : " has lost payments"));
     }
     List<String> complaints = new ArrayList<>();
     for (var payment : payments.properties()) {

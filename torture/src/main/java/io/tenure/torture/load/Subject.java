@@ -44,8 +44,7 @@ public final class Subject {
   public synchronized Request write(RandomGenerator random) {
     String unique = "w" + ++writes;
     return switch (name.type()) {
-      case Name.COUNTER, Name.SCRATCHPAD ->
-          request("add", Json.object().put("by", 1));
+      case Name.COUNTER, Name.SCRATCHPAD -> request("add", Json.object().put("by", 1));
       case Name.FORWARDER -> request("add", Json.object().put("by", 1).put("id", unique));
       case Name.TIMER -> addWithAlarm(1, random.nextInt(LATEST_ALARM_MILLIS));
       case Name.REGISTER ->
@@ -64,9 +63,9 @@ public final class Subject {
   /** A write unlike any other, to be sent under a key that is taken. It must never apply. */
   Request impostor() {
     return switch (name.type()) {
-      case Name.COUNTER, Name.SCRATCHPAD ->
-          request("add", Json.object().put("by", 1_000_000));
-      case Name.FORWARDER -> request("add", Json.object().put("by", 1_000_000).put("id", "impostor"));
+      case Name.COUNTER, Name.SCRATCHPAD -> request("add", Json.object().put("by", 1_000_000));
+      case Name.FORWARDER ->
+          request("add", Json.object().put("by", 1_000_000).put("id", "impostor"));
       case Name.TIMER -> addWithAlarm(1_000_000, 0);
       case Name.REGISTER -> request("set", Json.object().put("value", "impostor"));
       case Name.CHAT -> request("post", Json.object().put("text", "impostor"));

@@ -30,7 +30,6 @@ final class Transfers implements SelfChecking {
   private final List<String> accounts = new ArrayList<>();
   private final Map<Pair, Long> acknowledged = new ConcurrentHashMap<>();
   private final Map<Pair, Long> attempted = new ConcurrentHashMap<>();
-  private int reads;
 
   Transfers(Caller caller, String prefix) {
     this.caller = caller;
@@ -82,7 +81,7 @@ final class Transfers implements SelfChecking {
     Map<String, JsonNode> books = new TreeMap<>();
     for (String account : accounts) {
       Request request = Request.of(nameOf(account), "books", Json.object()).byQuorum();
-      books.put(account, caller.peek(edges.get(reads++ % edges.size()), request, CALL_TIMEOUT));
+      books.put(account, caller.peekThroughAny(edges, request, CALL_TIMEOUT));
     }
     return books;
   }
