@@ -176,9 +176,8 @@ final class LeaderDuties {
     } else if (survivors.isPresent()) {
       changeVoters(voters, survivors.get(), nowNanos);
     } else {
-      betters(placement).stream()
-          .filter(peer -> voters.contains(peer) && peers.isSteadilyFit(peer, nowNanos))
-          .findFirst()
+      peers
+          .bestHeir(betters(placement).stream().filter(voters::contains).toList(), nowNanos)
           .ifPresent(heir -> handOver(heir, "that is nearer home", nowNanos));
     }
   }

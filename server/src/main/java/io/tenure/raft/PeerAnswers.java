@@ -13,8 +13,12 @@ final class PeerAnswers {
   private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STEADY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A peer's last answer, and since when it has been fit to lead without a break, if it is. */
-  private record Peer(Answer answer, long heardNanos, boolean fit, long fitSinceNanos) {}
+  /** A replica that has been away briefly catches up and proves steady within this time. */
+  private static final long RETURN_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A peer's last answer, and since when it has answered and been fit to lead without a break. */
+  private record Peer(
+      Answer answer, long heardNanos, long heardSinceNanos, boolean fit, long fitSinceNanos) {}
 
   private final ReplicaId self;
   private final long term;
@@ -45,17 +49,36 @@ final class PeerAnswers {
   void heard(ReplicaId peer, Answer answer, long nowNanos) {
     boolean fit = answer.getFitToLead() && answer.getAppliedIndex() >= oldMark;
     long since = fresh(peer, nowNanos).filter(Peer::fit).map(Peer::fitSinceNanos).orElse(nowNanos);
-    peers.put(peer, new Peer(answer, nowNanos, fit, since));
+    long heardSince = fresh(peer, nowNanos).map(Peer::heardSinceNanos).orElse(nowNanos);
+    peers.put(peer, new Peer(answer, nowNanos, heardSince, fit, since));
   }
 
   void distrustFitness(ReplicaId peer) {
-    peers.computeIfPresent(peer, (_, it) -> new Peer(it.answer, it.heardNanos, false, 0));
+    peers.computeIfPresent(
+        peer, (_, it) -> new Peer(it.answer, it.heardNanos, it.heardSinceNanos, false, 0));
   }
 
   Optional<ReplicaId> firstFit(List<ReplicaId> candidates, long nowNanos) {
     return candidates.stream()
         .filter(peer -> fresh(peer, nowNanos).filter(Peer::fit).isPresent())
         .findFirst();
+  }
+
+  /**
+   * The first of the candidates that is steadily fit. Every change of leader makes the group wait,
+   * so there is none while a better candidate has just returned, and will probably be fit soon.
+   */
+  Optional<ReplicaId> bestHeir(List<ReplicaId> bestFirst, long nowNanos) {
+    return bestFirst.stream()
+        .filter(peer -> isSteadilyFit(peer, nowNanos) || hasJustReturned(peer, nowNanos))
+        .findFirst()
+        .filter(peer -> isSteadilyFit(peer, nowNanos));
+  }
+
+  private boolean hasJustReturned(ReplicaId peer, long nowNanos) {
+    return fresh(peer, nowNanos)
+        .filter(it -> nowNanos - it.heardSinceNanos < RETURN_NANOS)
+        .isPresent();
   }
 
   boolean isSteadilyFit(ReplicaId peer, long nowNanos) {

@@ -1,0 +1,44 @@
+package io.tenure.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.wire.RaftMessage.Answer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class PeerAnswersTest {
+  private static final ReplicaId HOME = new ReplicaId("home", 0);
+  private static final ReplicaId NEAR = new ReplicaId("near", 0);
+
+  private final PeerAnswers peers = new PeerAnswers(new ReplicaId("far", 0), 1, 0, 0);
+  private long nowNanos;
+
+  @Test
+  void homeIsSilent_theNextBestIsTheHeir() {
+    assertThat(heirAfterSeconds(3, Map.of(NEAR, true))).contains(NEAR);
+  }
+
+  @Test
+  void homeHasJustReturned_theLeaderWaitsForItAndHandsOverOnlyOnce() {
+    assertThat(heirAfterSeconds(4, Map.of(HOME, false, NEAR, true))).isEmpty();
+    assertThat(heirAfterSeconds(3, Map.of(HOME, true, NEAR, true))).contains(HOME);
+  }
+
+  @Test
+  void homeAnswersButStaysUnfit_theNextBestIsTheHeirAfterAll() {
+    assertThat(heirAfterSeconds(11, Map.of(HOME, false, NEAR, true))).contains(NEAR);
+  }
+
+  private Optional<ReplicaId> heirAfterSeconds(int seconds, Map<ReplicaId, Boolean> fitness) {
+    for (int probe = 0; probe < 4 * seconds; probe++) {
+      nowNanos += Duration.ofMillis(250).toNanos();
+      fitness.forEach(
+          (peer, isFit) ->
+              peers.heard(peer, Answer.newBuilder().setFitToLead(isFit).build(), nowNanos));
+    }
+    return peers.bestHeir(List.of(HOME, NEAR), nowNanos);
+  }
+}
