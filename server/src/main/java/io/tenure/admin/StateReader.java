@@ -75,7 +75,7 @@ public final class StateReader {
     }
 
     void loadFrom(ByteString from) {
-      Load.Builder load = Load.newBuilder().setFrom(from).setTo(StateKeys.END).setLimit(limit);
+      Load.Builder load = Load.newBuilder().setFrom(from).setTo(StateKeys.LASTING).setLimit(limit);
       groupClient.ask(
           shard,
           Question.newBuilder().setObject(object).setLoad(load),
@@ -94,7 +94,7 @@ public final class StateReader {
         }
         entries.add(StateEntry.of(entry.getKey(), entry.getValue()));
       }
-      if (page.getTo().equals(StateKeys.END)) {
+      if (StateKeys.isLasting(page.getTo())) {
         done.complete(new StatePage(entries, null));
       } else if (entries.size() == limit || page.getIsCutShort()) {
         finish(page.getTo());

@@ -1,16 +1,7 @@
 package io.tenure.testkit;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
+import java.util.List;
 
 /**
  * Bugs that the checks have to catch. Each is an edit or two to copies of the server's sources,
@@ -76,6 +67,44 @@ public enum PlantedBug {
   SHARE_NOT_EXCLUSIVE(
       "store/shard/Ledger.java", "heir != null && heir.getId() != claimant", "false"),
 
+  /** A receiver takes a copy of a message for a new one. */
+  MESSAGE_APPLIED_AGAIN(
+      "host/outbox/IncomingMessage.java",
+      "if (ORDER.compare(envelope.getId(), position.getLast()) <= 0) {",
+      "if (false) {"),
+
+  /** Deleting an object also deletes its outbox, and its record of what it has received. */
+  DELETION_DROPS_MESSAGES(
+      "store/shard/StateRows.java",
+      "ByteString.EMPTY, StateKeys.LASTING",
+      "ByteString.EMPTY, StateKeys.END"),
+
+  /** An outbox whose owner has gone waits until somebody calls its object. */
+  OUTBOX_NOT_WOKEN(
+      "store/shard/AlarmIndex.java", "long outbox = lease.getOutboxMillis();", "long outbox = 0;"),
+
+  /** Messages and calls are sent again whether or not their object's owner still has its lease. */
+  RESEND_WITHOUT_LEASE("edge/HostLane.java", " && maySend.getAsBoolean()", ""),
+
+  /** Each attempt at a turn gives its calls new keys. */
+  CALL_KEYS_NOT_DERIVED(
+      "host/calls/WaitingTurn.java",
+      "this.turnKey = turnKey;",
+      "this.turnKey = CallKeys.fresh(context);"),
+
+  /** A call does not wait for the commits of earlier turns. */
+  CALL_SKIPS_GATE(
+      "host/calls/WaitingTurn.java", "activation.tenancy.hold(batch, started);", "started.send();"),
+
+  /** An effect starts as soon as its row has been read, and not once that is durable. */
+  EFFECT_BEFORE_COMMIT(
+      "host/outbox/OutboxDispatcher.java",
+      "effects.add(item);",
+      "",
+      "host/outbox/OutboxDispatcher.java",
+      "count(item, 1);",
+      "count(item, 1); if (item.getReceiver().isEmpty()) effects.add(item);"),
+
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
       "raft/election/RestartGate.java",
@@ -92,33 +121,6 @@ public enum PlantedBug {
 
   /** Compiles the changed files against the server's class path, into a new folder in scratch. */
   public Path compile(Path repository, String classPath, Path scratch) {
-    try {
-      Path folder = Files.createDirectories(scratch.resolve(name()));
-      Set<String> sources = new LinkedHashSet<>();
-      for (int i = 0; i < edits.length; i += 3) {
-        Path original = repository.resolve("server/src/main/java/io/tenure").resolve(edits[i]);
-        Path copy = folder.resolve(original.getFileName());
-        String source = Files.readString(sources.add(copy.toString()) ? original : copy);
-        if (source.split(Pattern.quote(edits[i + 1]), -1).length != 2) {
-          throw new IllegalStateException(this + " no longer fits " + original);
-        }
-        Files.writeString(copy, source.replace(edits[i + 1], edits[i + 2]));
-      }
-      javac(
-          Stream.concat(
-              Stream.of("-proc:none", "-cp", classPath, "-d", folder.toString()),
-              sources.stream()));
-      return folder;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void javac(Stream<String> arguments) {
-    var complaints = new ByteArrayOutputStream();
-    String[] all = arguments.toArray(String[]::new);
-    if (ToolProvider.getSystemJavaCompiler().run(null, complaints, complaints, all) != 0) {
-      throw new IllegalStateException(this + ": " + complaints.toString(Charset.defaultCharset()));
-    }
+    return new SourceEdits(name(), List.of(edits)).compile(repository, classPath, scratch);
   }
 }
