@@ -77,3 +77,6 @@ Our first version measured the absence from the last result that the host had re
 It now goes by the tenancy's own clock.
 
 After a restart the longest waits came when the standby handed 5,000 objects a second to a JVM that had compiled nothing yet. The pace now rises to that rate over five seconds.
+
+With five regions, the lead moved twice after a return: first to the replica nearest to home, which was fit at once, and two seconds later to home. Each move stops the shard for about half a second.
+A leader now waits up to ten seconds for a better replica that has just begun to answer.

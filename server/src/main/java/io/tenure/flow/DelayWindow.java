@@ -56,6 +56,11 @@ public final class DelayWindow {
     return unansweredBytes;
   }
 
+  /** Opens it without evidence. If the path cannot carry that much, the delays soon close it. */
+  public void openTo(long bytes) {
+    limitBytes = Math.clamp(bytes, limitBytes, mostBytes);
+  }
+
   public void sent(long bytes) {
     unansweredBytes += bytes;
     unansweredAtSending.add(unansweredBytes);

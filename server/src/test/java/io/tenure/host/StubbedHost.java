@@ -203,6 +203,7 @@ public final class StubbedHost {
             .setShard(SHARD)
             .setTenancy(TENANCY)
             .setNumber(batch.getNumber())
+            .setHoldsShares(inheritsEverything)
             .setVerdict(BatchResult.Verdict.APPLIED);
     for (Operation operation : batch.getOperationsList()) {
       if (operation.hasClaim()) {

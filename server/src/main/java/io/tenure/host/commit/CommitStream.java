@@ -21,6 +21,10 @@ public final class CommitStream {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
   static final int WINDOW_BYTES = 8 << 20;
+
+  /** Enough for the first commits of several thousand objects. */
+  private static final int BURST_BYTES = 2 << 20;
+
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
@@ -93,6 +97,11 @@ public final class CommitStream {
         !inFlight.isEmpty()
             && context.nanoTime() - inFlight.element().firstSentNanos() > RESEND_NANOS / 2;
     return isSlow ? window.unansweredBytes() < BATCH_BYTES : window.hasRoom();
+  }
+
+  /** Many objects are about to commit at once, and should not wait for the window to open. */
+  public void expectBurst() {
+    window.openTo(BURST_BYTES);
   }
 
   public boolean isEmpty() {

@@ -23,11 +23,17 @@ final class Inheritance {
   /** Shares that another host has claimed from. Taking one again could starve that host. */
   private final BitSet contested = new BitSet();
 
+  private boolean mayBurst;
   private boolean holdsShares;
   private long usedNanos;
   private long giveUpBatch;
 
-  Inheritance(CommitStream stream) {
+  /**
+   * A tenancy that follows a lost one inherits from its own host. It gets no burst, since a burst
+   * on a slow link may be what ended the last.
+   */
+  Inheritance(CommitStream stream, boolean followsLostTenancy) {
+    this.mayBurst = !followsLostTenancy;
     this.stream = stream;
   }
 
@@ -52,6 +58,9 @@ final class Inheritance {
   void applied(BatchResult result, long nowNanos) {
     if (!holdsShares) {
       usedNanos = nowNanos;
+      if (result.getHoldsShares()) {
+        beginFailover();
+      }
     }
     holdsShares = result.getHoldsShares();
     if (holdsShares && nowNanos - usedNanos > UNUSED_NANOS) {
@@ -61,6 +70,13 @@ final class Inheritance {
       all.set(0, Shares.COUNT);
       giveUp(all);
     }
+  }
+
+  private void beginFailover() {
+    if (mayBurst) {
+      stream.expectBurst();
+    }
+    mayBurst = true;
   }
 
   /** Another host is waiting for one of the leases that this name's share covers. */

@@ -45,6 +45,7 @@ public final class ShardClient {
   /** Null unless the host is stopping. */
   private Departure departure;
 
+  private boolean hasLostTenancy;
   private boolean opening;
   private long openingSinceNanos;
 
@@ -187,7 +188,8 @@ public final class ShardClient {
 
   private void opened(long id, OpenTenancy terms) {
     opening = false;
-    tenancy = new Tenancy(shared, shard, id, terms);
+    tenancy = new Tenancy(shared, shard, id, terms, hasLostTenancy);
+    hasLostTenancy = false;
     sweep = new IdleSweep(tenancy);
     rebalancer = new Rebalancer(tenancy, crew());
     tenancy.nextBatch();
@@ -226,6 +228,7 @@ public final class ShardClient {
     sweep = null;
     rebalancer = null;
     ended.end();
+    hasLostTenancy = true;
     boolean reopens = isAtFront() && departure == null;
     isReturning = reopens && ended.lapsedNanos() > timeouts().shardUnreachableNanos();
     if (reopens) {

@@ -56,14 +56,14 @@ public final class Tenancy {
 
   private BatchResult lastResult = BatchResult.getDefaultInstance();
 
-  Tenancy(HostContext shared, int shard, long id, OpenTenancy terms) {
+  Tenancy(HostContext shared, int shard, long id, OpenTenancy terms, boolean followsLostOne) {
     this.shared = shared;
     this.shard = shard;
     this.id = id;
     this.activations = new Activations(shared.context().random().nextLong());
     this.clock = new TenancyClock(terms, nanoTime());
     this.stream = new CommitStream(shared, shard, id);
-    this.inheritance = new Inheritance(stream);
+    this.inheritance = new Inheritance(stream, followsLostOne);
     this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
     this.loads = new Loads(this, shared.memory());
   }

@@ -28,6 +28,10 @@ final class SendWindow<T> {
   private static final int LEAST_OUTSTANDING_APPENDS = 16;
 
   private static final long LEAST_WINDOW_BYTES = 128 << 10;
+
+  /** A replica first leads in a failover, and this holds the claims of about 10,000 objects. */
+  private static final long FIRST_WINDOW_BYTES = 512 << 10;
+
   private static final long MOST_WINDOW_BYTES = 16 << 20;
   private static final long MOST_WAITING_BYTES = 2 << 20;
   private static final Duration TARGET_QUEUEING = Duration.ofMillis(100);
@@ -43,6 +47,10 @@ final class SendWindow<T> {
   private long waitingBytes;
   private int unansweredCount;
   private long roundTripNanos = Long.MAX_VALUE / 2;
+
+  SendWindow() {
+    window.openTo(FIRST_WINDOW_BYTES);
+  }
 
   void add(T append, int bytes) {
     waiting.add(new Waiting<>(append, bytes));

@@ -2,6 +2,7 @@ package io.tenure.host.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class InheritanceTest {
   private static final int ORPHANS = 50;
+  private static final int LARGE_POSTS = 400;
 
   private final ManualLoop loop = new ManualLoop();
   private final StubbedHost host =
@@ -32,6 +34,35 @@ class InheritanceTest {
     host.answersEarlyFromStaleState = true;
 
     assertThat(orphansStartedEarly()).isZero();
+  }
+
+  @Test
+  void heirHasMuchToCommit_itDoesNotWaitForItsWindowToOpen() {
+    loop.runFor(1000);
+
+    assertThat(commitsInOneRoundTrip()).isEqualTo(LARGE_POSTS);
+  }
+
+  @Test
+  void hostInheritsFromItsOwnLostTenancy_itsWindowStartsSmall() {
+    loop.runFor(1000);
+    host.endTenancy();
+    loop.runFor(1000);
+
+    assertThat(commitsInOneRoundTrip()).isBetween(1.0, LARGE_POSTS / 2.0);
+  }
+
+  private double commitsInOneRoundTrip() {
+    host.inheritsEverything = true;
+    loop.runFor(500);
+    String arguments = "{\"text\":\"%s\"}".formatted("x".repeat(1500));
+    for (int i = 0; i < LARGE_POSTS; i++) {
+      Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true);
+      call.setMethod("post").setArguments(ByteString.copyFromUtf8(arguments));
+      host.take(call.setObject("chat/" + i).build());
+    }
+    loop.runFor(25);
+    return host.meters.counter("tenure.host.commits").count();
   }
 
   private double orphansStartedEarly() {
