@@ -30,7 +30,7 @@ final class TenancyClock {
   }
 
   boolean isValid(long nowNanos) {
-    return lapsedNanos(nowNanos) < 0;
+    return nowNanos - validUntilNanos < 0;
   }
 
   long lapsedNanos(long nowNanos) {
