@@ -59,6 +59,12 @@ a queue. It was full for 2.4 s of a failover under load, and no turn starts whil
 | Scale the growth by target ÷ delay | Built, and failed `DelayWindowTest`. A delay describes the window as it was a round trip ago, so a growing window overshot. |
 | **Grow to the bytes that were in flight when the message left, times target ÷ delay** | Kept. That much would meet the target even if all of the delay were queueing. |
 
+That was not enough on separate machines, where a standby is 200 to 260 ms from a commit and so can show little headroom. Its window was still full for 1.5 to 2 s. So a tenancy now opens its window to 2 MiB
+when it first inherits, and Raft's window starts at 512 KiB. A tenancy that follows a lost one gets no such start, since on a slow link the burst might be what ended the last.
+
+The next limit was TCP's own. Batches still took three or four round trips during the burst, on connections that had carried little before. With larger initial socket buffers and no slow start after idling,
+which we changed together, they took at most about two. A program cannot ask for that without turning the kernel's tuning off, so it is [advice for operators](../docs/operating.md#connections).
+
 ### Early answers were thrown away
 
 An heir believed a leader's early answer only if that leader had applied every batch that the heir knew to be applied. But the answer is read on another thread, and a busy host
@@ -80,3 +86,51 @@ After a restart the longest waits came when the standby handed 5,000 objects a s
 
 With five regions, the lead moved twice after a return: first to the replica nearest to home, which was fit at once, and two seconds later to home. Each move stops the shard for about half a second.
 A leader now waits up to ten seconds for a better replica that has just begun to answer.
+
+## The compiler
+
+In the five seconds after a loss, each survivor falls out of compiled code 110 to 270 times and compiles 200 to 260 methods again. That is 30 to 45% of its CPU in those seconds. But hardly any time
+is spent in the interpreter, so the compiler harms only by taking cores.
+
+The plan was to run the failover code before it is needed. We did not build that, for two reasons. Half of the traps are guesses about types, many of them in the JDK's collections, protobuf and Netty, where a rehearsal would have to
+repeat the real mix of types. And flags that forbid all such guesses show the most that any rehearsal could gain. Here a host with 15,000 objects froze under 8,000 requests/s:
+
+| Flags | Compiling in three survivors, s | Last object back, s | CPU for a warm write, µs |
+|---|---|---|---|
+| None | 2.2, 1.9 | 3.4, 2.7 | 65.6, 64.8 |
+| `-XX:PerMethodTrapLimit=1 -XX:PerBytecodeTrapLimit=1` | 2.2, 1.8 | 3.2, 3.1 | |
+| The same, with 0 | 1.0, 1.2 | 2.7, 3.2 | 70.2, 68.2 |
+
+So forbidding guesses halves the compiling, gains less than two runs differ, and costs 6% of every request. The flags stay off.
+
+Three earlier pairs of runs, on machines that were losing much of their time to other guests, had each favoured the flags by 0.7 to 0.9 s, and we believed them. But the run with the flags always came second, and
+the machines became twice as fast during those ten minutes. On a machine with no core to spare the gain may still be real. Compilers at a lower priority (5.0, 3.5 and 2.3 s in the same series) are equally unproven. Fewer compiler threads changed nothing in one run.
+
+## The heap
+
+Late in one failover, a third of the heir's working time went to committing new pages of heap. That is probably where the false stalls come from. With the heap held to 256 MiB the collector took
+that time instead, and the last object was back after 3.4 s against 3.3. We changed nothing. A node that is not started by `dev` has [touched 512 MiB in advance](cold-jvms.md).
+
+## Measurements
+
+[BENCHMARKS.md](../BENCHMARKS.md#the-seconds-after-a-loss) has the runs side by side. On separate machines, step by step and one run each, with the trace running in the last three:
+
+| Last object back, s | A node that is host and leader, 8,000 objects | A region, 16,000 objects |
+|---|--:|--:|
+| Before | 4.3 | 7.3 |
+| Without the five waits | 3.4 | 4.8 |
+| With windows that open wide in a failover | 3.3 | 4.5 |
+| With the kernel's settings as well | 3.0 | 4.2 |
+
+## Wrong guesses
+
+- We expected to need a design that avoids the work for each object, such as fetching a share's orphans in bulk. But claims, lookups in the directory and checks of keys were each a small part of a flat profile.
+  When one of these machines was slow, it acknowledged only 29,000 warm writes a second with no failure at all. That, and not the failover, kept 30,000 objects from being back in 2.5 s. When it was fast it did 65,000, and they were back in 2.2 s.
+- We took the runs of one machine to be comparable. Its speed changed twofold within minutes, and not always with stolen time to show for it.
+
+## What is left
+
+- No write can be acknowledged before about 1.6 s after a host's loss, or 2 s after a region's. That is the tenancy or the election, and then three commits.
+- With survivors that are out of CPU a failover is as slow as their backlog. One run that was overloaded even before the loss took 17.6 s.
+- The lead follows the objects to a far refuge after 15 s, and that change of leader makes their writes wait for up to 1.1 s.
+- An edge that thaws has lost all its connections, and may hear of each loss twice. Its first clients waited for up to 1.3 s on separate machines.
