@@ -122,6 +122,9 @@ that time instead, and the last object was back after 3.4 s against 3.3. We chan
 | With windows that open wide in a failover | 3.3 | 4.5 |
 | With the kernel's settings as well | 3.0 | 4.2 |
 
+Two later runs without the kernel's settings took 3.4 and 3.7 s for the node, and 5.4 and 6.2 s for the region, with a new leader's machine short of CPU. So the last two steps are smaller than runs differ, and
+the evidence for them is the trace: the window that was no longer full, and the batches' times.
+
 ## Wrong guesses
 
 - We expected to need a design that avoids the work for each object, such as fetching a share's orphans in bulk. But claims, lookups in the directory and checks of keys were each a small part of a flat profile.
