@@ -1,7 +1,5 @@
 package io.tenure.torture.load;
 
-import java.util.List;
-import java.util.Objects;
 import static java.util.stream.Collectors.joining;
 
 import io.tenure.testkit.Call;
@@ -18,6 +16,8 @@ import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -61,7 +61,11 @@ public final class Caller {
 
   /** The same, through one edge after another, since some may be gone for good. */
   JsonNode peekThroughAny(List<Edge> edges, Request request, Duration timeout) {
-    return edges.stream().map(edge -> peek(edge, request, timeout)).filter(Objects::nonNull).findFirst().orElse(null);
+    return edges.stream()
+        .map(edge -> peek(edge, request, timeout))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   Session open(Edge edge, Name object, long after) {
