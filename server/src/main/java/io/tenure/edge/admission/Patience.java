@@ -11,7 +11,7 @@ import java.time.Duration;
  * ordinary calls earns no such time.
  */
 final class Patience {
-  static final long LEAST_NANOS = Duration.ofMillis(250).toNanos();
+  static final long LEAST_NANOS = Duration.ofMillis(400).toNanos();
   private static final long MOST_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** The share of recovery at which patience is longest. */

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * <p>Waiting costs the lane nothing. A refusal costs a write, and a read when the call comes again,
  * which is half of what serving it would. A crowd that was refused as fast as it retries would so
  * take the whole lane. Refusals are therefore rationed, oldest first: the larger the crowd, the
- * longer each of its members waits.
+ * longer each of its members waits, up to a limit.
  */
 final class RefusalPacer {
   // Several times what each costs, so that refusals get only a fraction of the lane.
@@ -23,6 +23,9 @@ final class RefusalPacer {
 
   /** A lane that is late catches up on no more than this, so it refuses at a lower rate. */
   private static final long MOST_CREDIT_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A call that has waited this long is refused whatever that costs. */
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Loop loop;
   private final Consumer<WaitingClient> refuse;
@@ -54,18 +57,24 @@ final class RefusalPacer {
   private void refuseSome() {
     long nowNanos = loop.nanoTime();
     paidUntilNanos = nowNanos - Math.min(nowNanos - paidUntilNanos, MOST_CREDIT_NANOS);
-    while (!clients.isEmpty() && nowNanos - paidUntilNanos > 0) {
-      WaitingClient oldest = clients.element();
-      if (oldest.isWaiting() && !oldest.isOverdue(nowNanos)) {
-        break;
-      }
-      clients.remove();
-      if (oldest.isWaiting()) {
-        paidUntilNanos += NANOS_PER_CLIENT + NANOS_PER_CALL * oldest.calls.size();
-        refuse.accept(oldest);
-      }
+    WaitingClient oldest;
+    while ((oldest = oldestOverdue(nowNanos)) != null
+        && (nowNanos - paidUntilNanos > 0 || nowNanos - oldest.sinceNanos > LONGEST_WAIT_NANOS)) {
+      paidUntilNanos += NANOS_PER_CLIENT + NANOS_PER_CALL * oldest.calls.size();
+      refuse.accept(oldest);
+    }
+    if (oldest == null) {
+      // Credit that was saved up would be spent in a burst, which other calls would wait behind.
+      paidUntilNanos = nowNanos;
     }
     isScheduled = false;
     schedule();
+  }
+
+  private WaitingClient oldestOverdue(long nowNanos) {
+    while (!clients.isEmpty() && !clients.element().isWaiting()) {
+      clients.remove();
+    }
+    return !clients.isEmpty() && clients.element().isOverdue(nowNanos) ? clients.element() : null;
   }
 }

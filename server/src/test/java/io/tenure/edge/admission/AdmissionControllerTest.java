@@ -108,7 +108,7 @@ class AdmissionControllerTest {
     for (int i = 0; i < 5000; i++) {
       call("overdue", new Client(), OBJECT);
     }
-    loop.runFor(300);
+    loop.runFor(450);
     call("fresh", new Client(), OBJECT);
 
     endOpenCalls(1);
@@ -143,7 +143,7 @@ class AdmissionControllerTest {
     }
 
     call("last", new Client(), OBJECT);
-    loop.runFor(400);
+    loop.runFor(500);
 
     assertThat(refused).containsExactly("last");
   }
@@ -155,7 +155,7 @@ class AdmissionControllerTest {
 
     call("first", hog, OBJECT);
     call("second", hog, OBJECT);
-    loop.runFor(400);
+    loop.runFor(500);
 
     assertThat(refused).containsExactly("second");
   }
@@ -181,9 +181,9 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void aHugeCrowdWaits_itIsRefusedAtABoundedRateAndOldestFirst() {
+  void aHugeCrowdWaits_itIsRefusedAtABoundedRateAndOldestFirstButWithinFiveSeconds() {
     overloadTheLane();
-    for (int i = 0; i < 20_000; i++) {
+    for (int i = 0; i < 60_000; i++) {
       loop.runFor(i % 1000 == 0 ? 1 : 0);
       call("crowd " + i / 1000, new Client(), OBJECT);
     }
@@ -191,8 +191,8 @@ class AdmissionControllerTest {
     loop.runFor(1000);
     assertThat(refused).hasSizeBetween(1000, 8000).startsWith("crowd 0");
 
-    loop.runFor(9000);
-    assertThat(refused).hasSize(20_000).endsWith("crowd 19");
+    loop.runFor(4100);
+    assertThat(refused).hasSize(60_000).endsWith("crowd 59");
   }
 
   @Test

@@ -55,7 +55,7 @@ class WaitingSocketTest {
 
   @Test
   void noPlaceBecomesFree_theWaitingCallsAreRefusedAndNotApplied() {
-    assertThat(send(400, add(3, 100) + add(4, 1000)))
+    assertThat(send(500, add(3, 100) + add(4, 1000)))
         .containsSubsequence("'error','id':3,", "'overloaded'", "'error','id':4,", "'overloaded'");
 
     releaseReplies();
@@ -71,7 +71,7 @@ class WaitingSocketTest {
     send(1, add(4, 1));
     assertThat(wire.channel.config().isAutoRead()).isFalse();
 
-    send(400, "");
+    send(500, "");
     assertThat(wire.channel.config().isAutoRead()).isTrue();
   }
 
