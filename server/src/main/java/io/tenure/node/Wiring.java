@@ -9,6 +9,7 @@ import io.tenure.loop.Loop;
 import io.tenure.net.GatheringOutbox;
 import io.tenure.net.Mailbox;
 import io.tenure.net.Transport;
+import io.tenure.stalls.StallRecorder;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
@@ -23,16 +24,23 @@ final class Wiring {
   final NodeInfo self;
   final Transport transport;
   final MeterRegistry meters;
+  final StallRecorder stalls;
   private final Tracing tracing;
 
   private final ByteBudget mailboxes = Mailbox.newBudget();
   private volatile Layout layout = Layout.NONE;
 
-  Wiring(NodeInfo self, Transport transport, MeterRegistry meters, Tracing tracing) {
+  Wiring(
+      NodeInfo self,
+      Transport transport,
+      MeterRegistry meters,
+      Tracing tracing,
+      StallRecorder stalls) {
     this.tracing = tracing;
     this.self = self;
     this.transport = transport;
     this.meters = meters;
+    this.stalls = stalls;
   }
 
   Layout layout() {

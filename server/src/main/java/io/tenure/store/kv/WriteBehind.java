@@ -61,7 +61,7 @@ final class WriteBehind {
       sealed = full;
       seals++;
     }
-    written = CompletableFuture.runAsync(() -> database.write(full.sorted()), writers);
+    written = CompletableFuture.runAsync(() -> database.write(full), writers);
   }
 
   /** Runs the action while the database has exactly the rows that were sealed so far. */

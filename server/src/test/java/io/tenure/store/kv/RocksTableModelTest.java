@@ -46,6 +46,12 @@ class RocksTableModelTest {
       log.getLast().forEach(write -> write.accept(model));
       model.commit(log.size());
       compareSomething(table, model);
+      if (i % 100 == 99) {
+        table.checkpoint(folder.resolve("checkpoint-" + i)); // It begins and drops families.
+      } else if (i % 100 == 50) {
+        byte[] from = loneKey();
+        assertThat(snapshotOf(table, from)).isEqualTo(snapshotOf(model, from));
+      }
     }
   }
 
@@ -152,6 +158,9 @@ class RocksTableModelTest {
     if (kind < 3 && Arrays.compareUnsigned(key, otherKey) < 0) {
       return target -> target.deleteRangeIn(series, key, otherKey);
     }
+    if (kind < 25) {
+      return target -> target.putExpiring(lone, value);
+    }
     return kind < 40
         ? target -> target.put(lone, value)
         : target -> target.putIn(series, key, kind < 60 ? null : value);
@@ -169,6 +178,16 @@ class RocksTableModelTest {
     int most = 1 + random.nextInt(30);
     assertThat(scan(actual, series, from, to, downwards, most))
         .isEqualTo(scan(model, series, from, to, downwards, most));
+  }
+
+  private static List<String> snapshotOf(Table table, byte[] from) {
+    List<String> rows = new ArrayList<>();
+    try (Snapshot snapshot = table.snapshot()) {
+      snapshot.scan(
+          from,
+          (key, value) -> rows.add(HexFormat.of().formatHex(key) + "=" + Arrays.hashCode(value)));
+    }
+    return rows;
   }
 
   private static List<String> scan(
