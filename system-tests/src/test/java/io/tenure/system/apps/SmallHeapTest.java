@@ -136,14 +136,19 @@ class SmallHeapTest {
     // Several each, since the kernel takes the first few. Unlike GETs, they share no answer.
     String fetch = "POST " + glutton.path() + "/fetch HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
     for (int i = 0; i < MORE_THAN_FIT; i++) {
-      connect().getOutputStream().write(fetch.repeat(8).getBytes(US_ASCII));
+      connect();
     }
 
-    Patience.await("some to make way for a client that reads")
+    // A busy node refuses most of the requests, and refusals are too small to fill its memory.
+    Patience.await("some to be cut off")
         .until(
-            () ->
-                edge.send(glutton.get("fetch")).isOk()
-                    && metric("tenure_edge_connections_shed") > shedBefore);
+            () -> {
+              sendToAllRude(fetch.repeat(8));
+              Patience.letPass(Duration.ofSeconds(1));
+              return metric("tenure_edge_connections_shed") > shedBefore;
+            });
+    Patience.await("room for a client that reads")
+        .until(() -> edge.send(glutton.get("fetch")).isOk());
     assertThat(edge.insist(glutton.get("weigh")).value().intValue()).isEqualTo(LARGE);
   }
 
@@ -234,6 +239,16 @@ class SmallHeapTest {
     socket.setReceiveBufferSize(4096);
     socket.connect(new InetSocketAddress(edge.url().getHost(), edge.url().getPort()));
     return socket;
+  }
+
+  private void sendToAllRude(String text) {
+    for (Socket socket : rude) {
+      try {
+        socket.getOutputStream().write(text.getBytes(US_ASCII));
+      } catch (IOException _) {
+        // It has been cut off.
+      }
+    }
   }
 
   private void sendRudely(String text) throws IOException {
