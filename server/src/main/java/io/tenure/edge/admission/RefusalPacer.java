@@ -60,7 +60,8 @@ final class RefusalPacer {
     WaitingClient oldest;
     while ((oldest = oldestOverdue(nowNanos)) != null
         && (nowNanos - paidUntilNanos > 0 || nowNanos - oldest.sinceNanos > LONGEST_WAIT_NANOS)) {
-      paidUntilNanos += NANOS_PER_CLIENT + NANOS_PER_CALL * oldest.calls.size();
+      boolean isRationed = nowNanos - paidUntilNanos > 0;
+      paidUntilNanos += isRationed ? NANOS_PER_CLIENT + NANOS_PER_CALL * oldest.calls.size() : 0;
       refuse.accept(oldest);
     }
     if (oldest == null) {
