@@ -2,6 +2,8 @@
 
 [docs/flow.md](../docs/flow.md) says what was built. This page says why, and what we measured.
 
+Edges now let the excess [wait for admission](waiting-for-admission.md), which replaced the rests that are described here, and explains the bad result for survivors that are short of cores.
+
 ## The problem
 
 Five classes each guessed whether a long queue was a flood or a failover: a catch-up of ten seconds, a leeway of thirty, a flag on each call, and two excuses for an object's pace.
