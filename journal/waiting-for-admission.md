@@ -28,7 +28,7 @@ Each figure is one run, at 12,000 requests a second unless it says otherwise. So
 | Separate limits, a short wait, newest first | 12.6, 12.8 | 8.3, 14.4 | 91, 169 |
 | &emsp;with the optimising compiler at a low priority | 11.6 | 9.1 | 92 |
 | Separate limits, a wait of 3 s, oldest first | 10.3, 9.2, 10.2 | 7.4, 9.7, 10.2 | 48 to 72 |
-| **The wait depends on how much recovery there is** | 9.2, 9.7, 10.1, 11.3, 12.7, 13.1 | 10.4, 10.2, 11.0, 11.8, 14.3, 12.6 | 51 to 117 |
+| **The wait depends on how much recovery there is** | 9.2, 9.7, 10.1, 10.7, 11.3, 12.7, 13.1 | 10.4, 10.2, 11.0, 12.2, 11.8, 14.3, 12.6 | 51 to 117 |
 
 So in a failover it is best to let calls wait in order, and to refuse next to none. In a flood that order is the worst: with oldest first, 40% of the capacity went to answers that came after their clients had given up, against 12% with newest first.
 We therefore take the newest only while the oldest is overdue, which is known as adaptive LIFO. What remains is to choose when a call is overdue.
