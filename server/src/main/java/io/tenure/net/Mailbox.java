@@ -7,6 +7,7 @@ import io.tenure.loop.Drain;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Receiver;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -34,7 +35,10 @@ public final class Mailbox implements Receiver {
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscUnboundedArrayQueue<>(1024);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
-  private final List<Letter> bunch = new ArrayList<>(LETTERS_PER_BUNCH);
+
+  /** Taken from a queue and not yet delivered. They stay here if the receiver throws. */
+  private final Queue<Letter> bunch = new ArrayDeque<>(LETTERS_PER_BUNCH);
+
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
 
   /** Urgent letters are bounded only by their number. */
@@ -107,16 +111,21 @@ public final class Mailbox implements Receiver {
 
   /** Returns whether more are waiting. */
   private boolean deliverSome(Queue<Letter> queue) {
-    for (int taken = 0; taken < LETTERS_PER_TASK && !queue.isEmpty(); taken += bunch.size()) {
-      bunch.clear();
-      while (bunch.size() < LETTERS_PER_BUNCH && !queue.isEmpty()) {
+    deliverBunch();
+    for (int taken = 0; taken < LETTERS_PER_TASK && !queue.isEmpty(); ) {
+      for (; bunch.size() < LETTERS_PER_BUNCH && !queue.isEmpty(); taken++) {
         bunch.add(queue.remove());
       }
       announce();
-      bunch.forEach(this::deliver);
+      deliverBunch();
     }
-    bunch.clear();
     return !queue.isEmpty();
+  }
+
+  private void deliverBunch() {
+    while (!bunch.isEmpty()) {
+      deliver(bunch.remove());
+    }
   }
 
   private void announce() {

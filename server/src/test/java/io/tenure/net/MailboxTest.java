@@ -1,6 +1,7 @@
 package io.tenure.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -34,6 +35,25 @@ class MailboxTest {
 
     assertThat(taken.getFirst()).isInstanceOf(BatchResult.class);
     assertThat(taken.stream().skip(1).map(call -> ((Call) call).getId()).toList()).isSorted();
+  }
+
+  @Test
+  void theReceiverThrows_theLettersBehindThatOneAreNotLost() {
+    var loop = new ManualLoop();
+    List<Long> taken = new ArrayList<>();
+    var mailbox =
+        new Mailbox(
+            loop, (_, message) -> taken.add(12 / ((Call) message).getId()), Mailbox.newBudget());
+    for (int id = 0; id < 3; id++) {
+      mailbox.receive(Address.edgeLane("edge", 0), Call.newBuilder().setId(id).build());
+    }
+    assertThatThrownBy(() -> loop.runFor(1)).isInstanceOf(ArithmeticException.class);
+
+    mailbox.receive(Address.edgeLane("edge", 0), Call.newBuilder().setId(3).build());
+    loop.runFor(1);
+
+    assertThat(taken).containsExactly(12L, 6L, 4L);
+    assertThat(mailbox.length()).isZero();
   }
 
   @Test
