@@ -225,6 +225,7 @@ public final class Transport {
         .channelFactory(Sockets::newChannel)
         .resolver(BackgroundResolver.INSTANCE)
         .attr(TrafficClass.DIALLED_FOR, trafficClass)
+        .option(ChannelOption.ALLOCATOR, ScratchAllocator.INSTANCE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
         .handler(pipeline(met))

@@ -20,6 +20,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.HostLoop;
+import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
@@ -31,7 +32,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +47,7 @@ final class HostRole {
 
   private final Application types;
   private final Map<String, ObjectType> builtInTypes;
+  private final HostLoops loops;
   private final List<Running> running = new ArrayList<>();
 
   HostRole(NodeOptions options, Wiring wiring, Application types, HeapMonitor heap) {
@@ -65,9 +66,10 @@ final class HostRole {
     var hints = new Hints(HINTS);
     var laneBudgets = Budgets.ofHeap();
     var rollCall = new RollCall(threads);
+    loops = new HostLoops("host", threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
-      var loop = new HostLoop("host-" + number);
+      HostLoop loop = loops.get(number);
       wiring.stalls.watch(loop);
       var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
       Address laneAddress = Address.hostLane(options.id, number);
@@ -136,19 +138,7 @@ final class HostRole {
    * the moment of the change, so that no call meant for the new version meets an old instance.
    */
   void deploy(Application next) {
-    var change = new Phaser(running.size() + 1);
-    for (Running it : running) {
-      it.loop()
-          .execute(
-              () -> {
-                change.arriveAndAwaitAdvance();
-                change.arriveAndAwaitAdvance();
-                it.host().releaseObjects();
-              });
-    }
-    change.arriveAndAwaitAdvance();
-    types.replaceWith(next);
-    change.arriveAndAwaitAdvance();
+    loops.whilePaused(() -> types.replaceWith(next), i -> running.get(i).host().releaseObjects());
     Application.forgetOldClasses();
   }
 
