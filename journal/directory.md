@@ -26,8 +26,12 @@ call with a bad argument. We thought of publishing the hosts' methods in the map
 "is it a read?", but not "do the arguments fit?", which takes the user's classes.
 
 So after a miss the edge first sends the call to a nearby host as a *trial*. The host refuses it, answers
-it from empty state, or says that it writes. Only a write creates the home. An answer from empty state is
-held until the miss is confirmed.
+it from empty state, or says that it writes. Only a write creates the home. A read runs on empty state only once
+the miss is confirmed.
+
+At first the read ran at once, and only its answer was held until then. No client could tell. But a check from outside, whose objects logged their own turns, saw 125 reads run on a second instance of a
+living object, each just after a node had started with a lagging copy of the directory. That breaks the words of P0. The simulation had excused every read of empty state, so it could not see this. Confirming first costs no
+further round trip.
 
 A miss is confirmed through the log, by an entry that may be empty, and not by Raft's read-index
 protocol. It costs the same round trip and one fsync, shares its entry with every create and confirm of the

@@ -137,3 +137,10 @@ the evidence for them is the trace: the window that was no longer full, and the 
 - With survivors that are out of CPU a failover is as slow as their backlog. One run that was overloaded even before the loss took 17.6 s.
 - The lead follows the objects to a far refuge after 15 s, and that change of leader makes their writes wait for up to 1.1 s.
 - An edge that thaws has lost all its connections, and may hear of each loss twice. Its first clients waited for up to 1.3 s on separate machines.
+
+## A node that returns with a long log to apply
+
+A check from outside killed a node with all roles for 90 s, and started it again. Its replicas took 19 s to apply 140,000 entries, and meanwhile the standbys handed its objects back. Writes to them took 4 s on average,
+and five took 10 to 12 s, which is worse than any crash in that run. Our own runs had the node away for only 15 to 20 s.
+
+A host already tells its shards when it is too far behind to be handed objects. It now says the same while any replica of its own node is catching up. The price is that objects stay with their far standbys for that long.

@@ -9,16 +9,26 @@ import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /**
  * Takes the calls whose shard is only the edge's guess. None runs or causes a claim until that
  * shard is known to be the name's home. If the host does not know, it asks the directory in the
  * edge's place, so that a dormant object or a new name takes no more hops than without the guess.
+ *
+ * <p>It also takes the calls for which a replica of the directory knew no home. That replica may be
+ * behind, and an instance on empty state would then be a second copy of a living object. So a read
+ * runs only once the directory's leader has confirmed the miss.
  */
 final class GuessCheck {
   /** Time to try a second replica. After that the edge may have better luck with the directory. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private interface Lookup {
+    void ask(String object, BooleanSupplier wanted, IntConsumer then);
+  }
 
   private final Context context;
   private final Homes homes;
@@ -43,26 +53,43 @@ final class GuessCheck {
     if (residences.apply(guess).isKnownHomeOf(object)) {
       known.increment();
       found(request, guess);
-    } else if (!context.layout().canServe()) {
-      request.reply(Status.NOT_HERE);
     } else {
-      askedNanos.put(request, context.nanoTime());
-      homes.find(
-          object,
-          () -> askedNanos.containsKey(request),
-          home -> {
-            if (askedNanos.remove(request) != null) {
-              found(request, home);
-            }
-          });
+      ask(homes::find, request, () -> takeAsNew(request));
     }
+  }
+
+  void takeAsNew(Request request) {
+    if (Trials.makesInstance(request)) {
+      ask(homes::confirm, request, () -> trials.run(request));
+    } else {
+      trials.run(request);
+    }
+  }
+
+  private void ask(Lookup lookup, Request request, Runnable ifMissing) {
+    if (!context.layout().canServe()) {
+      request.reply(Status.NOT_HERE);
+      return;
+    }
+    askedNanos.put(request, context.nanoTime());
+    lookup.ask(
+        request.call.getObject(),
+        () -> askedNanos.containsKey(request),
+        home -> {
+          if (askedNanos.remove(request) == null) {
+            return;
+          }
+          if (home == 0) {
+            ifMissing.run();
+          } else {
+            found(request, home);
+          }
+        });
   }
 
   private void found(Request request, int home) {
     request.home = home;
-    if (home == 0) {
-      trials.run(request);
-    } else if (home == request.call.getShard()) {
+    if (home == request.call.getShard()) {
       residences.apply(home).offer(request);
     } else {
       request.reply(Status.NOT_HERE);

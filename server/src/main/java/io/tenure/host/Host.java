@@ -72,7 +72,6 @@ public final class Host implements Receiver {
   private final Function<String, Optional<ObjectType>> types;
   private final HostContext shared;
   private final HostAdmission admission;
-  private final Trials trials;
   private final GuessCheck guesses;
   private final WakeUps wakeUps;
   private final MethodMeters.Index methodMeters;
@@ -121,8 +120,7 @@ public final class Host implements Receiver {
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
-    this.trials = new Trials(turns, context.outbox());
-    this.guesses = new GuessCheck(shared, trials, this::residenceOf);
+    this.guesses = new GuessCheck(shared, new Trials(turns, context.outbox()), this::residenceOf);
     this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
@@ -136,6 +134,14 @@ public final class Host implements Receiver {
   /** Lets the host see how many messages wait for its loop. Call it on that loop. */
   public void watchMailbox(IntSupplier length) {
     admission.mailboxLength = length;
+  }
+
+  /**
+   * A node whose replicas are catching up has neither cores nor bandwidth to spare, so its host is
+   * handed no objects meanwhile. Call it on the host's loop.
+   */
+  public void setNodeIsCatchingUp(boolean isCatchingUp) {
+    shared.nodeIsCatchingUp().set(isCatchingUp);
   }
 
   /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
@@ -248,7 +254,7 @@ public final class Host implements Receiver {
       request.plan = plan;
       observe(request);
       if (call.getShard() == 0) {
-        trials.run(request);
+        guesses.takeAsNew(request);
       } else if (call.getGuessed()) {
         guesses.take(request);
       } else {

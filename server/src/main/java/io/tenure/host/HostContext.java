@@ -11,6 +11,7 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.Turns;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What all of a host's tenancies and activations use. */
 public record HostContext(
@@ -24,6 +25,7 @@ public record HostContext(
     OutputSizes outputSizes,
     OverloadDetector overload,
     Messaging messaging,
+    AtomicBoolean nodeIsCatchingUp,
     Counter strikes,
     Counter claims,
     Counter inherited,
@@ -52,6 +54,7 @@ public record HostContext(
         new OutputSizes(),
         new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
         messaging,
+        new AtomicBoolean(),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.claims.inherited"),

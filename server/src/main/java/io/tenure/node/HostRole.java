@@ -50,7 +50,12 @@ final class HostRole {
   private final HostLoops loops;
   private final List<Running> running = new ArrayList<>();
 
-  HostRole(NodeOptions options, Wiring wiring, Application types, HeapMonitor heap) {
+  HostRole(
+      NodeOptions options,
+      Wiring wiring,
+      Application types,
+      HeapMonitor heap,
+      BooleanSupplier isCatchingUp) {
     this.types = types;
     this.builtInTypes =
         Map.of(
@@ -99,6 +104,8 @@ final class HostRole {
       loop.execute(() -> host.watchMailbox(mailbox::length));
       running.add(new Running(host, loop, mailbox));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));
+      loop.every(
+          Duration.ofSeconds(1), () -> host.setNodeIsCatchingUp(isCatchingUp.getAsBoolean()));
     }
     heap.asLastResort(this::reloadCode);
     wiring.transport.register(

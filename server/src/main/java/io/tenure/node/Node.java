@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,7 +112,8 @@ final class Node implements NodeControls {
     // Both ports first, so that a node which cannot have them has touched no replica.
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
-    host = application.map(types -> new HostRole(options, wiring, types, heap));
+    BooleanSupplier isCatchingUp = () -> replicas.filter(ReplicaRoles::isCatchingUp).isPresent();
+    host = application.map(types -> new HostRole(options, wiring, types, heap, isCatchingUp));
     host.ifPresent(role -> reloader.watch(role::deploy));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));

@@ -142,6 +142,11 @@ final class ReplicaRoles {
     return health.observe(replicas.status(), System.nanoTime());
   }
 
+  /** Whether any replica is fetching a checkpoint, or is far behind with its leader's log. */
+  boolean isCatchingUp() {
+    return replicas.status().stream().anyMatch(replica -> replica.catchUp().isPresent());
+  }
+
   List<String> obstacles() {
     return troubles().stream()
         .map(

@@ -81,6 +81,9 @@ public final class StubbedHost {
   /** The keys that have been looked up. Such questions get no answer. */
   public final List<String> keysLookedUp = new ArrayList<>();
 
+  /** These get no answer unless the test gives one. */
+  public final List<Question> confirmations = new ArrayList<>();
+
   /** Batches queue for the shard's link, unless this is 0. */
   public long shardBytesPerSecond;
 
@@ -120,6 +123,10 @@ public final class StubbedHost {
 
   public void take(Call call) {
     host.receive(EDGE, call);
+  }
+
+  public void setNodeIsCatchingUp(boolean isCatchingUp) {
+    host.setNodeIsCatchingUp(isCatchingUp);
   }
 
   public void hear(Message fromShard) {
@@ -165,6 +172,7 @@ public final class StubbedHost {
         loop.after(commitNanos(batch), () -> host.receive(to, applied(batch)));
       }
       case Question question when question.hasFindKey() -> keysLookedUp.add(question.getFindKey());
+      case Question question when question.hasConfirmHome() -> confirmations.add(question);
       case Question question -> loop.execute(() -> host.receive(to, answer(question)));
       case Echo echo when !mailboxLag.isZero() ->
           loop.after(mailboxLag.toNanos(), () -> host.receive(to, echo));

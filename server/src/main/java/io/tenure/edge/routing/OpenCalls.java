@@ -85,16 +85,6 @@ public final class OpenCalls {
     return true;
   }
 
-  /** Counts a result that the call has to keep for a while, if there is room for it. */
-  boolean tryToKeep(PendingCall call, int resultBytes) {
-    if (!limiter.hasRoomFor(resultBytes)) {
-      return false;
-    }
-    call.heldBytes += resultBytes;
-    limiter.addBytes(resultBytes);
-    return true;
-  }
-
   void finished(PendingCall call, Result result) {
     if (open.remove(call)) {
       limiter.release(call.heldBytes);

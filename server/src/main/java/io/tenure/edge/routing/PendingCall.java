@@ -20,7 +20,7 @@ public abstract class PendingCall {
   public Hosts.Sent sent;
 
   /** What the lane has counted for this call. */
-  int heldBytes;
+  final int heldBytes;
 
   private final OpenCalls calls;
   private final boolean isEdgeKey;

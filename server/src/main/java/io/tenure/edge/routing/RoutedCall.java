@@ -191,9 +191,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     if (home == route.shard()) {
       shard = home;
       answeredAtHome(route, code, reply);
-    } else if (home != 0) {
-      settle(home);
-    } else if (reply.getStatus() == Status.NOT_HERE || code == Code.OVERLOADED) {
+    } else if (home == 0 && code == Code.OVERLOADED) {
       // That host's trouble may be nothing to do with this object.
       retry();
     } else {
@@ -222,23 +220,14 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     }
   }
 
-  /** A host has tried the call on empty state. */
+  /** A host has tried the call on empty state, or has found that the name is in use after all. */
   private void tried(Code code, Reply reply) {
-    if (code == null) {
+    if (reply.getHome() != 0) {
+      settle(reply.getHome());
+    } else if (reply.getStatus() == Status.NOT_HERE) {
+      retry();
+    } else if (code == null) {
       create();
-    } else if (!router.calls.tryToKeep(this, reply.getValue().size())) {
-      fail(Code.OVERLOADED, "this edge has no room for the result");
-    } else if (code == Code.OK || code == Code.REJECTED || code == Code.OBJECT_FAILED) {
-      router.homes.confirm(
-          object(),
-          () -> !isFinished(),
-          home -> {
-            if (home == 0) {
-              finish(code, reply, "");
-            } else {
-              settle(home);
-            }
-          });
     } else {
       finish(code, reply, "");
     }

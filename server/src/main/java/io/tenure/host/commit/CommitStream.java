@@ -219,7 +219,7 @@ public final class CommitStream {
 
   private void seal() {
     long lastApplied = lastApplied();
-    Batch batch = open.setHostIsFull(shared.isFull()).build();
+    Batch batch = open.setHostIsFull(shared.isFull() || shared.nodeIsCatchingUp().get()).build();
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
     openIsAwaited = false;

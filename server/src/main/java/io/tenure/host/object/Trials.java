@@ -19,12 +19,22 @@ public record Trials(Turns turns, Outbox outbox) {
   private static final Outcome UNSTOPPABLE = new Outcome.Failed("its code would not stop");
   private static final Outcome NOTHING = new Outcome.Returned(ByteString.EMPTY);
 
+  /** Such a call may be tried only once the name is confirmed to be unused. */
+  public static boolean makesInstance(Request request) {
+    return !needsHomeUnseen(request) && request.readOnly && !request.isKeyed();
+  }
+
+  private static boolean needsHomeUnseen(Request request) {
+    String method = request.call.getMethod();
+    return method.isEmpty() || Methods.isOperators(method) || request.plan != null;
+  }
+
   public void run(Request request) {
     String method = request.call.getMethod();
     Runnable abandoned = () -> request.reply(Replies.of(UNSTOPPABLE));
-    if (method.isEmpty() || Methods.isOperators(method) || request.plan != null) {
+    if (needsHomeUnseen(request)) {
       request.reply(Status.NEEDS_HOME);
-    } else if (request.readOnly && !request.isKeyed()) {
+    } else if (makesInstance(request)) {
       ObjectType.Instance instance = request.type.newInstance(request.call.getObject());
       Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
       turns.run(

@@ -91,6 +91,17 @@ class RebalancerTest {
     assertThat(host.saidItIsFull).isFalse();
   }
 
+  @Test
+  void whileItsNodesReplicasCatchUp_aHostAsksToBeHandedNothing() {
+    host.setNodeIsCatchingUp(true);
+    loop.runFor(2000);
+    assertThat(host.saidItIsFull).isTrue();
+
+    host.setNodeIsCatchingUp(false);
+    loop.runFor(2000);
+    assertThat(host.saidItIsFull).isFalse();
+  }
+
   private List<String> ownedBy(String owner) {
     var crew = host.layout.crew(StubbedHost.SHARD);
     return OBJECTS.stream().filter(it -> crew.ownerOf(it).orElseThrow().equals(owner)).toList();
