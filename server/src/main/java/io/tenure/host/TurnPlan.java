@@ -1,6 +1,7 @@
 package io.tenure.host;
 
 import io.tenure.host.object.Turn;
+import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Reply;
 
@@ -21,6 +22,11 @@ public interface TurnPlan {
    * read.
    */
   default void record(Turn turn, Outcome outcome, Reply.Builder reply) {}
+
+  /** How much the object's code may send and start in this turn. */
+  default OutboxAllowance outboxAllowance() {
+    return OutboxAllowance.NEW_WORK;
+  }
 
   /** It is the same in every attempt at this turn, so that the turn's calls get the same keys. */
   default String callKey() {

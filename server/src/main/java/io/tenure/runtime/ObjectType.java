@@ -43,9 +43,13 @@ public interface ObjectType {
     return false;
   }
 
-  /** Runs an effect's code on this thread, and lets nothing that it throws escape. */
+  /**
+   * Runs an effect's code on this thread, and lets nothing that it throws escape. The outcome is
+   * {@link Outcome.Unavailable} if this jar cannot start the effect, which is then no attempt at
+   * it.
+   */
   default Outcome runEffect(EffectRun run) {
-    return new Outcome.Failed("this type has no effects");
+    return new Outcome.Unavailable("this type has no effects", /* hasCalledOut= */ false);
   }
 
   /** Says what is wrong with the arguments, if anything. This may run the user's code. */

@@ -27,6 +27,10 @@ public final class Dialer extends DurableObject {
     return total.get();
   }
 
+  public long addOnce(String to, long by) {
+    return dialer(to).call(Dialer::add, by);
+  }
+
   public List<Long> addTwice(String to, long by) {
     return List.of(dialer(to).call(Dialer::add, by), dialer(to).call(Dialer::add, by));
   }

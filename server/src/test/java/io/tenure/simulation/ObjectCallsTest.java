@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -102,15 +103,7 @@ class ObjectCallsTest {
   @Test
   void calleeCannotBeReached_theCallTimesOutWithoutAStrike_andARetryCarriesOn() {
     bench.call("dialer/far", "add", Map.of("by", 0));
-    // The calls arrive and are applied, but their answers do not come back.
-    Set<Long> ids = new HashSet<>();
-    bench.cluster.network.loses =
-        message -> {
-          if (message instanceof Call call && call.hasOrigin()) {
-            ids.add(call.getId());
-          }
-          return message instanceof Reply reply && ids.contains(reply.getId());
-        };
+    loseAnswersToObjects();
     long startMillis = bench.nowMillis();
     assertThat(bench.call(A, "along", Map.of("path", List.of("far"), "millis", 300)).asString())
         .startsWith("timeout");
@@ -126,6 +119,65 @@ class ObjectCallsTest {
     assertThat(bench.await(A, "addTwice", arguments, "key").value().toStringUtf8())
         .isEqualTo("[5,10]");
     assertThat(bench.cluster.meters.counter("tenure.host.strikes").count()).isZero();
+  }
+
+  @Test
+  void retryOfACallThatWasAppliedClosesACycle_itGetsItsFirstAnswer() {
+    bench.call("dialer/b", "add", Map.of("by", 0));
+    loseAnswersToObjects();
+    Map<String, ?> arguments = Map.of("to", "b", "by", 5);
+    assertThat(bench.await(A, "addOnce", arguments, "key").code()).isEqualTo(Code.TIMEOUT);
+
+    // Only the callee finds the cycle, so it is the retried call that has to give way.
+    bench.cluster.network.loses =
+        it ->
+            it instanceof Call call
+                && call.getMethod().equals(Methods.WAITS_FOR)
+                && call.getObject().equals("dialer/b");
+    bench.cluster.edges.getLast().freeze();
+    List<String> outcomes = new ArrayList<>();
+    // These writes keep both calls behind the output gate until both objects are waiting.
+    bench.send(A, "add", Map.of("by", 0), "", _ -> {});
+    bench.send("dialer/b", "add", Map.of("by", 0), "", _ -> {});
+    bench.send(A, "addOnce", arguments, "key", it -> outcomes.add(it.value().toStringUtf8()));
+    bench.send(
+        "dialer/b",
+        "along",
+        Map.of("path", List.of("a"), "millis", 9000),
+        "",
+        it -> outcomes.add(it.value().toStringUtf8()));
+    world.runFor(3000);
+
+    assertThat(outcomes).containsExactly("5", "\"ok\"");
+    assertThat(total("b")).isEqualTo(5);
+  }
+
+  @Test
+  void clientUsesTheKeyOfAnObjectsCall_itIsNotGivenTheAnswerThatTheObjectGot() {
+    List<String> keys = new ArrayList<>();
+    bench.cluster.network.tap =
+        message -> {
+          if (message instanceof Call call && call.hasOrigin()) {
+            keys.add(call.getKey());
+          }
+        };
+    bench.await(A, "addOnce", Map.of("to", "b", "by", 5), "key");
+
+    Result replay = bench.await("dialer/b", "add", Map.of("by", 5), keys.getLast());
+
+    assertThat(replay.code()).isEqualTo(Code.KEY_REUSED);
+  }
+
+  /** The calls arrive and are applied, but their answers do not come back. */
+  private void loseAnswersToObjects() {
+    Set<Long> ids = new HashSet<>();
+    bench.cluster.network.loses =
+        message -> {
+          if (message instanceof Call call && call.hasOrigin()) {
+            ids.add(call.getId());
+          }
+          return message instanceof Reply reply && ids.contains(reply.getId());
+        };
   }
 
   private long total(String name) {

@@ -86,9 +86,11 @@ public final class DeadlockProbe {
   }
 
   private void breakCycle() {
-    for (Request call : activation.takeQueued(it -> it.waitingObject().equals(path.getLast()))) {
-      messaging.cycles.increment();
-      call.reply(Replies.error(Status.CYCLE, CallAnswer.cycle(path).detail()));
-    }
+    activation.refuseQueued(
+        it -> it.waitingObject().equals(path.getLast()),
+        () -> {
+          messaging.cycles.increment();
+          return Replies.error(Status.CYCLE, CallAnswer.cycle(path).detail());
+        });
   }
 }

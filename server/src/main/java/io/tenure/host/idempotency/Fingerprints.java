@@ -18,6 +18,10 @@ public final class Fingerprints {
 
   public static long of(Call call) {
     long method = Hashes.of(call.getMethod());
+    if (call.hasOrigin()) {
+      // A client can work out the keys of an object's calls, and must not share their answers.
+      method = Hashes.mix(method * 31 + Hashes.of(call.getOrigin().getObject()));
+    }
     try (JsonParser parser = new Arguments(call.getArguments(), call.getFromQuery()).parser()) {
       long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser);
       return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;

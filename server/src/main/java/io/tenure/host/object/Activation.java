@@ -16,6 +16,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One object on this host, from its claim to its release: its calls, subscribers and memory. */
@@ -131,10 +132,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return hasCalls() ? runner.waiting.toList() : List.of();
   }
 
-  /** Takes calls out from behind the running one. The caller owes them their replies. */
-  public List<Request> takeQueued(Predicate<Request> which) {
-    Request running = runner.waiting.first();
-    return runner.waiting.takeOut(request -> !request.equals(running) && which.test(request));
+  /** See {@link TurnRunner#refuseQueued}. */
+  public void refuseQueued(Predicate<Request> which, Supplier<Reply.Builder> refusal) {
+    runner.refuseQueued(which, refusal);
   }
 
   public long epoch() {

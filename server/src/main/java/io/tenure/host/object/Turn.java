@@ -1,10 +1,10 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
+import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.host.outbox.OutboxRows;
 import io.tenure.host.state.CachedRange;
 import io.tenure.host.state.StateCache;
-import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
@@ -48,7 +48,7 @@ public final class Turn implements TurnState {
   private List<SocketOutput> socketOutputs = List.of();
   private List<Outgoing> posted = List.of();
   private long postedBytes;
-  private boolean mayOverfillOutbox;
+  private OutboxAllowance outboxAllowance = OutboxAllowance.NEW_WORK;
 
   /** Null until the code has called another object or read the clock. */
   private CallJournal journal;
@@ -180,22 +180,16 @@ public final class Turn implements TurnState {
   @Override
   public void post(Outgoing item) {
     OutboxHead head = new OutboxRows(this).head();
-    long room = mayOverfillOutbox ? 2 : 1;
     postedBytes += item.json().size();
-    if (head.getItems() + posted.size() >= room * Limits.OUTBOX_ITEMS
-        || head.getBytes() + postedBytes > room * Limits.OUTBOX_BYTES) {
+    if (!outboxAllowance.admits(head, posted.size() + 1, postedBytes)) {
       throw new OutboxFull();
     }
     posted = posted.isEmpty() ? new ArrayList<>() : posted;
     posted.add(item);
   }
 
-  /**
-   * For a turn that finishes earlier work. If clients could fill an outbox to its very limit, two
-   * objects that answer each other's messages could both be full, and wait for each other for ever.
-   */
-  void allowOverfullOutbox() {
-    mayOverfillOutbox = true;
+  void setOutboxAllowance(OutboxAllowance allowance) {
+    outboxAllowance = allowance;
   }
 
   public List<Outgoing> posted() {

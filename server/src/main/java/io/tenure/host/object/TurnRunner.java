@@ -26,6 +26,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -140,6 +141,28 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       }
     }
     return !dropped.isEmpty();
+  }
+
+  /**
+   * Answers calls that are queued behind a waiting turn, without running them. One that has had its
+   * turn before gets its first answer and not the refusal, and one whose key is still being looked
+   * up stays. All earlier turns must be durable.
+   */
+  void refuseQueued(Predicate<Request> which, Supplier<Reply.Builder> refusal) {
+    for (Request request : waiting.toList()) {
+      if (request.equals(waiting.first()) || !which.test(request)) {
+        continue;
+      }
+      FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
+      if (seen == null) {
+        lookUpKeyIfNeeded(request);
+        continue;
+      }
+      waiting.takeOut(request::equals);
+      Reply.Builder reply =
+          KeyCheck.isAnswerTo(request, seen) ? repeat(request, seen) : refusal.get();
+      request.reply(Replies.ifRoom(reply, tenancy.shared.context().outbox(), request.edge));
+    }
   }
 
   private int expectedBytes() {
@@ -294,7 +317,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       request.alarm.removeIn(turn);
     }
     if (request.plan != null) {
-      turn.allowOverfullOutbox();
+      turn.setOutboxAllowance(request.plan.outboxAllowance());
     }
     if (request.waitingTurn != null) {
       turn.replay(request.waitingTurn.journal);
@@ -420,6 +443,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Reply.Builder reply = Replies.of(outcome);
     Commit.Builder commit = live.nextCommit();
     boolean isFinal = !(outcome instanceof Outcome.Unavailable);
+    if (!isFinal && request.waitingTurn != null) {
+      // What its callees have done stays done, so nobody may be told that it had no effect.
+      reply.setStatus(Status.CALLEE_TIMED_OUT);
+    }
     Turn saved = turn;
     if (!(outcome instanceof Outcome.Returned)) {
       live.discardInstance();

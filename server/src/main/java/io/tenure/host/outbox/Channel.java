@@ -117,7 +117,8 @@ final class Channel {
             .setId(message.getId())
             .setPrevious(before.getLast())
             .setCountBefore(before.getCount())
-            .setIsOldest(isOldest);
+            .setIsOldest(isOldest)
+            .setOutboxFill(outbox.fill());
     return Call.newBuilder()
         .setObject(receiver)
         .setMethod(message.getMethod())

@@ -64,6 +64,13 @@ final class Completion implements TurnPlan {
     if (isEffect() ? type.hasEffectHook() : type.hasUndeliveredHook()) {
       return null;
     }
+    if (item.getExpectsHook()) {
+      log.warn(
+          "{} waits for a jar that has its {} hook",
+          OutboxDispatcher.printable(outbox.object()),
+          isEffect() ? "onEffect" : "onUndelivered");
+      return Reply.newBuilder().setStatus(Status.POSTPONED);
+    }
     logIfFailure();
     remove(turn);
     return Reply.newBuilder().setStatus(Status.OK);
@@ -74,6 +81,11 @@ final class Completion implements TurnPlan {
     if (outcome instanceof Outcome.Returned) {
       remove(turn);
     }
+  }
+
+  @Override
+  public OutboxAllowance outboxAllowance() {
+    return OutboxAllowance.HOOK;
   }
 
   @Override

@@ -111,7 +111,8 @@ final class EffectRunner {
 
     void ended(Outcome outcome) {
       CallAnswer answer = Effects.answerOf(outcome);
-      if (answer instanceof CallAnswer.Failed && ++attempts < EffectRun.MAX_ATTEMPTS) {
+      if (outcome instanceof Outcome.Unavailable
+          || (answer instanceof CallAnswer.Failed && ++attempts < EffectRun.MAX_ATTEMPTS)) {
         backoff.pauseBefore(
             () -> {
               waiting.add(this);

@@ -71,6 +71,11 @@ public final class IncomingMessage implements TurnPlan {
   }
 
   @Override
+  public OutboxAllowance outboxAllowance() {
+    return OutboxAllowance.forMessageFrom(envelope.getOutboxFill());
+  }
+
+  @Override
   public String callKey() {
     return "message %s %s %s"
         .formatted(envelope.getId().getEpoch(), envelope.getId().getNumber(), sender);

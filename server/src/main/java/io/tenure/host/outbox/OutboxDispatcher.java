@@ -71,6 +71,7 @@ public final class OutboxDispatcher {
   private long durableThrough;
   private int heldItems;
   private int heldBytes;
+  private double fill;
   private long wakeMillis;
   private long progressNanos;
 
@@ -87,7 +88,7 @@ public final class OutboxDispatcher {
 
   /** Adds the rows for what a turn has sent or started, just before that turn commits. */
   public void append(Turn turn) {
-    wakeMillis = new OutboxRows(turn).append(turn.posted(), epoch(), nextWakeMillis());
+    wakeMillis = new OutboxRows(turn).append(turn.posted(), type(), epoch(), nextWakeMillis());
     requestBookkeeping();
   }
 
@@ -125,6 +126,11 @@ public final class OutboxDispatcher {
 
   boolean maySend() {
     return !isClosed() && hasLease() && !activation.tenancy.holdsMessages();
+  }
+
+  /** How full the stored outbox was at the last bookkeeping, which follows every addition. */
+  double fill() {
+    return fill;
   }
 
   boolean isDurable(OutboxItem item) {
@@ -309,6 +315,7 @@ public final class OutboxDispatcher {
       events = effects.takeEvents();
       events.forEach(turn::emit);
       OutboxHead head = rows.head();
+      fill = OutboxAllowance.fillOf(head);
       wakeMillis = head.getWakeMillis();
       if (head.getItems() > 0 && isWakeNear()) {
         wakeMillis = nextWakeMillis();

@@ -3,6 +3,7 @@ package io.tenure.host.outbox;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.ChannelPosition;
@@ -35,7 +36,7 @@ public record OutboxRows(TurnState state) {
   }
 
   /** The time counts only if the outbox was empty. Returns the time that is stored. */
-  long append(List<Outgoing> items, long epoch, long wakeMillis) {
+  long append(List<Outgoing> items, ObjectType type, long epoch, long wakeMillis) {
     OutboxHead.Builder head = head().toBuilder();
     if (head.getItems() == 0) {
       head.setWakeMillis(wakeMillis);
@@ -48,6 +49,8 @@ public record OutboxRows(TurnState state) {
         case Outgoing.Message it -> row.setReceiver(it.receiver()).setMethod(it.method());
         case Outgoing.Effect it -> row.setEffectClass(it.className()).setEffectKey(it.key());
       }
+      row.setExpectsHook(
+          item instanceof Outgoing.Effect ? type.hasEffectHook() : type.hasUndeliveredHook());
       state.put(itemKey(number), row.build().toByteString());
       head.setLastNumber(number).setItems(head.getItems() + 1);
       head.setBytes(head.getBytes() + item.json().size());

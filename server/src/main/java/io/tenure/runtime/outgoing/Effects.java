@@ -48,15 +48,20 @@ public final class Effects {
   public Outcome run(EffectRun run) {
     Thread thread = Thread.currentThread();
     ClassLoader hostLoader = thread.getContextClassLoader();
+    Effect effect = null;
     try {
       thread.setContextClassLoader(loader);
-      Effect effect = restore(run.effect().className(), run.effect().json());
+      effect = restore(run.effect().className(), run.effect().json());
       Object value = effect.run(new RunContext(run, environment));
       return new Outcome.Returned(JsonEncoder.EFFECT_RESULTS.encode(value));
     } catch (InterruptedException _) {
       return new Outcome.Failed("the effect was interrupted");
     } catch (Throwable e) {
-      return failures.outcomeOf(e, run.object());
+      Outcome failure = failures.outcomeOf(e, run.object());
+      // An effect that could not be read back has not run, and another jar may be able to read it.
+      return effect != null
+          ? failure
+          : new Outcome.Unavailable("this jar cannot read the effect", /* hasCalledOut= */ false);
     } finally {
       thread.setContextClassLoader(hostLoader);
     }
