@@ -77,6 +77,40 @@ A timeout that the caller does not catch is not recorded under the client's key.
 Passing the chain of callers along finds a cycle within one request. It does not find two requests that make two objects call each other, which is the case that shows up only under load. For that, an object that has waited 0.1 s with another
 object's call in its queue follows the chain of waits. Nothing is sent otherwise. Several objects of a cycle may find it at once, and then several calls fail.
 
+## What a review found
+
+These were found by reading the code for places where two features meet. Each has a test that failed first.
+
+### Full outboxes stopped for good
+
+Turns for messages and turns for hooks shared one limit, twice that of clients. The reasoning was that clients could then never fill the last of the room. But other objects' messages could. Take a worker that starts an effect for each
+message, and sends the result on from `onEffect`. Once a backlog had filled its outbox, every `onEffect` was rolled back for want of room, and only those turns could have made any. In `FullOutboxTest`, none of 120 jobs ever finished.
+The same happened to an object that sends to itself, and to two objects that answer each other.
+
+| | Against |
+|---|---|
+| No limit for messages and hooks | A slow receiver would no longer hold back its senders, so nothing would bound an outbox |
+| A third limit, for hooks and for messages from an object that we also send to | It does nothing for a cycle of three |
+| A limit that rises with the number of hops since the client | A long chain reaches the last class, and stops there |
+| **A turn may exceed its limit if the outbox that it relieves is at least as full as its own** | Each message carries a number, and a ceiling is still needed for work that multiplies |
+
+We built only the last (`OutboxAllowance`). In any cycle the fullest outbox can always deliver, and a sender that is less full is held back as before. The earlier test filled an outbox only through a client, the storm never came near
+the limit, and the model has no limit at all.
+
+### Three wrong answers
+
+- **A 429 after a call.** A turn that called another object and then found its outbox full told the client that nothing had been applied. A client without a key of its own would send it afresh, and the callee would apply twice. It now gets a 504.
+  Calls and full outboxes had separate tests.
+- **`cycle` for a call that had been applied.** The callee broke a cycle by refusing a queued call without looking at its key. If that call was a retry, its caller was told of a failure in place of the first answer. The key is now
+  checked first. We do not record the refusal, because an alarm or a hook would then get it again at every attempt. So a copy that the network has delayed may still apply, as after a timeout. The ring test made no retries.
+- **An object's answer could be replayed by a client.** A call's key is a hash of things that the client knows, and the record did not say who had called. A client could so read the result of a method that serves only objects,
+  or plant a result for the object to find. The calling object is now part of the call's fingerprint. Tokens already prevented this, since they scope a client's keys.
+
+### A rolling upgrade dropped failures
+
+Whether a failure had a hook to go to was decided by the jar of whoever owned the sender at that moment. The release that adds `send` also adds `onUndelivered`, so a failover to a host with the older jar logged the failure and dropped it,
+and with it the refund. Each item now says whether its own jar had the hook, and if so waits for one that has, as an alarm does. The tests of mixed jars had covered only the receiver. [Effects](effects.md#an-owner-with-another-jar) had the same fault.
+
 ## Tests
 
 `TradingStorm` mixes messages, calls, alarms, effects and deletions under all of the simulation's faults. Its first 1,000 seeds found nothing, which made us doubt it, so we planted seven bugs, and it names each. In `torture`, money is conserved

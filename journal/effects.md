@@ -24,10 +24,19 @@ The key is random, and is stored with the effect. One derived from the object's 
 Our first thought was to report any exception at once, and leave retries to the author. But an author who then starts the effect again gets a new key, and charges twice if the first request had arrived after all. So the host tries five times under
 the same key, and `Rejected` is the way to give up at once.
 
+## An owner with another jar
+
+A review found that an effect could be lost without ever having run. After a failover in a rolling upgrade, the new owner may lack the effect's class. Failing to read it counted as an attempt, so after five it had failed, and since that jar had no
+`onEffect` either, it was dropped. Now an effect that cannot be read waits, and so does the outcome of one whose jar had the hook. The price is that an effect whose class is removed for good stays in the outbox, and is logged, until the class is back.
+No test had changed the jar under a pending effect. `OutboxUpgradeTest` does.
+
 ## Losing the lease
 
 No runtime can stop a request that is already on its way, which is why an effect gets the epoch. An owner starts no effect without a valid lease, and checks again on the effect's own thread. It does not interrupt running effects as soon as it is
 suspended, because every election would then restart every long answer. It does so after 5 s, or when it learns that it has been replaced.
+
+A backup's hold on messages was added to the very check that effects used for "has the lease". So no effect started during a hold, and one that lasted 5 s, as when the backup command dies, counted as a suspension and would have
+interrupted every running effect. A review found it. The hold had been tested with messages only. The two checks are now separate.
 
 ## Progress
 

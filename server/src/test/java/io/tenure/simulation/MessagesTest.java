@@ -14,7 +14,9 @@ import io.tenure.wire.Call;
 import io.tenure.wire.Envelope;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
+import io.tenure.wire.SnapshotOrder;
 import io.tenure.wire.Status;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
@@ -136,6 +138,32 @@ class MessagesTest {
 
     assertThat(sent).noneMatch(WakeUp.class::isInstance);
     assertThat(received("to")).containsExactly("ok1", "ok3");
+  }
+
+  @Test
+  void backupsKeepMessagesHeld_effectsAreNotHeldWithThem() {
+    post("from", "to", List.of());
+    Question takeSnapshot =
+        Question.newBuilder()
+            .setSnapshot(SnapshotOrder.newBuilder().setAction(SnapshotOrder.Action.TAKE))
+            .build();
+    for (int second = 0; second < 12; second++) {
+      for (String node : bench.cluster.network.nodes.keySet()) {
+        bench
+            .cluster
+            .network
+            .outbox(Address.backupRelay("b-host"))
+            .send(Address.replica(node, 2), takeSnapshot);
+      }
+      world.runFor(1000);
+      if (second == 1) {
+        post("from", "to", List.of("ok1"));
+        bench.call("trader/from", "start", Map.of("token", "ok2"));
+      }
+    }
+
+    assertThat(received("to")).isEmpty();
+    assertThat(diaryOf(bench, "from")).map(Note::kind).contains("finished");
   }
 
   private void post(String from, String to, List<String> tokens) {

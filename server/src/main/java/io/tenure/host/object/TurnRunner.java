@@ -149,6 +149,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
    * up stays. All earlier turns must be durable.
    */
   void refuseQueued(Predicate<Request> which, Supplier<Reply.Builder> refusal) {
+    if (tenancy.holdsMessages()) {
+      // A backup's snapshot may not have the turn whose answer this would repeat.
+      return;
+    }
     for (Request request : waiting.toList()) {
       if (request.equals(waiting.first()) || !which.test(request)) {
         continue;

@@ -69,7 +69,7 @@ final class EffectRunner {
 
   void tick() {
     long nowNanos = outbox.context.nanoTime();
-    leaseSeenNanos = outbox.maySend() ? nowNanos : leaseSeenNanos;
+    leaseSeenNanos = outbox.isOwner() ? nowNanos : leaseSeenNanos;
     for (Run run : List.copyOf(running)) {
       if (nowNanos - leaseSeenNanos > SUSPENSION_LIMIT.toNanos()) {
         run.stop();
@@ -91,7 +91,7 @@ final class EffectRunner {
     while (!waiting.isEmpty()
         && running.size() < MOST_PER_OBJECT
         && outbox.messaging.runningEffects < MOST_PER_LOOP
-        && outbox.maySend()) {
+        && outbox.isOwner()) {
       new Run(waiting.remove()).start();
     }
   }

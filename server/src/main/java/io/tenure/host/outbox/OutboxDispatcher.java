@@ -124,8 +124,13 @@ public final class OutboxDispatcher {
     return activation.tenancy.isValid();
   }
 
+  boolean isOwner() {
+    return !isClosed() && hasLease();
+  }
+
+  /** A backup holds messages back for a moment. It has no reason to hold or interrupt effects. */
   boolean maySend() {
-    return !isClosed() && hasLease() && !activation.tenancy.holdsMessages();
+    return isOwner() && !activation.tenancy.holdsMessages();
   }
 
   /** How full the stored outbox was at the last bookkeeping, which follows every addition. */
