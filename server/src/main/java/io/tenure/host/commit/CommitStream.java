@@ -8,6 +8,7 @@ import io.tenure.host.HostContext;
 import io.tenure.loop.Pacer;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Hashes;
 import io.tenure.wire.Operation;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,6 +27,7 @@ public final class CommitStream {
   private static final int BURST_BYTES = 2 << 20;
 
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long IDLE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
 
@@ -53,6 +55,7 @@ public final class CommitStream {
   private int openBytes;
   private boolean openIsAwaited;
   private long lastSealedNanos;
+  private long lastAwaitedNanos;
   private long lastProgressNanos;
   private long lastResentNanos;
   private boolean lossSuspected;
@@ -70,6 +73,7 @@ public final class CommitStream {
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
     this.renewalNanos = context.layout().timeouts().renewalNanos();
     this.lastSealedNanos = context.nanoTime() - renewalNanos;
+    this.lastAwaitedNanos = context.nanoTime();
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
   }
 
@@ -156,7 +160,7 @@ public final class CommitStream {
   public void tick(boolean renew) {
     long nowNanos = context.nanoTime();
     // Renewals that queue behind an unanswered one would be stale by the time they were applied.
-    if (renew && nowNanos - lastSealedNanos >= renewalNanos && unansweredNanos() < RESEND_NANOS) {
+    if (renew && isRenewalDue(nowNanos) && unansweredNanos() < RESEND_NANOS) {
       seal();
     }
     if (inFlight.isEmpty()) {
@@ -172,6 +176,17 @@ public final class CommitStream {
         : Math.min(sinceResentNanos, unansweredNanos()) > RESEND_NANOS) {
       resend();
     }
+  }
+
+  /**
+   * A tenancy that has been idle for a while renews at fixed moments, so that the renewals of all
+   * of a host's loops share a log entry. Hosts have different moments, to spare a shard bursts.
+   */
+  private boolean isRenewalDue(long nowNanos) {
+    long sinceNanos = nowNanos - lastSealedNanos;
+    boolean isIdle = nowNanos - lastAwaitedNanos > IDLE_NANOS;
+    long phaseNanos = Math.floorMod(nowNanos + Hashes.of(context.self().getId()), renewalNanos);
+    return isIdle ? phaseNanos < sinceNanos : sinceNanos >= renewalNanos;
   }
 
   /** The new leader may be further away, and that is no queue. */
@@ -196,6 +211,7 @@ public final class CommitStream {
 
   private void sealIfAwaited() {
     if (openIsAwaited) {
+      lastAwaitedNanos = context.nanoTime();
       pacer.restFor(Duration.ofNanos(batchClock.untilNextBeatNanos(context.nanoTime())));
       seal();
     }
