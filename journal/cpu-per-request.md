@@ -93,8 +93,8 @@ The new version also has what was added meanwhile: metrics by method, the stall 
 | &emsp;the one divided by the other | 432, 373, 414 | 394, 378, 393 |
 | &emsp;warm write above the floor, p99, ms | 29.0, 10.9, 31.6 | 21.3, 30.9, 12.3 |
 
-(`peak` was run two merges earlier, with the same changes of this file.) **So a counter write is about a tenth cheaper, and a request of `peak` perhaps 4%,** with waits that are no worse. The old version had the single cheapest run of each, when the machine was at its fastest.
-Three earlier pairs of `counters`, with 2 to 11 s stolen in each, gave 183, 186 and 187 µs for the old version and 169, 180 and 176 for the new. None of this was measured at the full `peak`, where a host's loops do not share a thread.
+(`peak` was run one merge earlier, with the same changes of this file.) **So a counter write is about a tenth cheaper, and a request of `peak` perhaps 4%,** with waits that are no worse. The old version had the single cheapest run of each, when the machine was at its fastest.
+Three earlier pairs of `counters`, with 2 to 10 s stolen in each, gave 183, 186 and 187 µs for the old version and 169, 180 and 176 for the new. None of this was measured at the full `peak`, where a host's loops do not share a thread.
 
 ## What limits it
 
