@@ -38,6 +38,10 @@ final class HeapGoal {
     this.mostBytes = mostBytes;
   }
 
+  long leastBytes() {
+    return leastBytes;
+  }
+
   long after(Second second, long liveBytes, long heapBytes) {
     Range wanted =
         second.isFlooded()

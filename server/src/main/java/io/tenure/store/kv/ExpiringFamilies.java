@@ -39,6 +39,9 @@ final class ExpiringFamilies implements AutoCloseable {
   private volatile List<Family> newestFirst;
   private long lastNumber;
 
+  /** No family has had a lower key, and nearly all other rows do. Null while there is none. */
+  private volatile byte[] lowestKey;
+
   /** The family that takes new rows, or null if the next row is to begin one. */
   private Family filling;
 
@@ -53,6 +56,7 @@ final class ExpiringFamilies implements AutoCloseable {
     }
     found.sort(Comparator.comparingLong(family -> -family.number));
     newestFirst = List.copyOf(found);
+    found.forEach(family -> family.firstPossibleKeyFrom(new byte[0]).ifPresent(this::noteKey));
     filling = found.isEmpty() ? null : found.getFirst();
     lastNumber = found.isEmpty() ? 0 : filling.number;
   }
@@ -63,7 +67,7 @@ final class ExpiringFamilies implements AutoCloseable {
 
   /** Returns null if no family has the row. */
   byte[] get(byte[] key) throws RocksDBException {
-    for (Family family : newestFirst) {
+    for (Family family : candidatesFor(key, 0, key.length)) {
       byte[] value = family.mayHold(key, 0, key.length) ? family.get(key) : null;
       if (value != null) {
         return value;
@@ -77,13 +81,15 @@ final class ExpiringFamilies implements AutoCloseable {
     if (filling == null) {
       begin();
     }
-    filling.extendTo(Arrays.copyOfRange(bytes, keyStart, keyEnd));
+    byte[] key = Arrays.copyOfRange(bytes, keyStart, keyEnd);
+    noteKey(key);
+    filling.extendTo(key);
     batch.put(filling.id, bytes, keyStart, keyEnd, valueEnd);
   }
 
   /** It looks first, since a deletion would add a file to a family that has stopped growing. */
   void delete(RocksBatch batch, byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
-    for (Family family : newestFirst) {
+    for (Family family : candidatesFor(bytes, keyStart, keyEnd)) {
       if (family.mayHold(bytes, keyStart, keyEnd)
           && family.get(Arrays.copyOfRange(bytes, keyStart, keyEnd)) != null) {
         batch.delete(family.id, bytes, keyStart, keyEnd);
@@ -124,6 +130,20 @@ final class ExpiringFamilies implements AutoCloseable {
   @Override
   public void close() {
     newestFirst.forEach(Family::close);
+  }
+
+  private List<Family> candidatesFor(byte[] bytes, int keyStart, int keyEnd) {
+    byte[] lowest = lowestKey;
+    boolean isBelowAll =
+        lowest == null
+            || Arrays.compareUnsigned(bytes, keyStart, keyEnd, lowest, 0, lowest.length) < 0;
+    return isBelowAll ? List.of() : newestFirst;
+  }
+
+  private void noteKey(byte[] key) {
+    if (lowestKey == null || Arrays.compareUnsigned(key, lowestKey) < 0) {
+      lowestKey = key;
+    }
   }
 
   private void begin() throws RocksDBException {
