@@ -1,27 +1,24 @@
 package io.tenure.node;
 
 /**
- * How large the heap should be. Touching new memory slows every thread, so the rule is to keep the
- * size that it has, as long as that lies in the range that is wanted.
+ * How large the heap should be.
  *
- * <p>The top of the range is <i>roomy</i>: room for what is alive to double, and for some seconds
- * of garbage. When the heap has become <i>tight</i>, as when load rises, nothing less will do for a
- * short spurt, and afterwards a steady load touches no new memory at all. In a flood the range is
- * as wide as it can be, and the heap grows only as far as it must.
+ * <p>A <i>roomy</i> heap, in which what is alive can double and ten seconds of garbage fit, makes
+ * collecting cheap. But a thread that needs memory which the heap has never had must wait for the
+ * kernel, and if all threads do so at once they queue for hundreds of milliseconds. So the heap
+ * grows at once only as far as it must, and goes the rest of the way gradually. After load has
+ * fallen, it keeps its size for some minutes.
  */
 final class HeapGoal {
   /** It was flooded if the node refused calls in it. */
   record Second(long allocatedBytes, boolean isFlooded) {}
 
-  private record Range(long fromBytes, long toBytes) {
-    long nearestTo(long bytes) {
-      return Math.clamp(bytes, fromBytes, toBytes);
-    }
-  }
-
   private static final int ROOMY_SECONDS = 10;
-  private static final int TIGHT_SECONDS = 3;
-  private static final int FLOODED_SECONDS = 2;
+  private static final int NEEDED_SECONDS = 2;
+
+  /** While the heap grows, one in so many allocated bytes lands in new memory. */
+  private static final int BYTES_PER_NEW_BYTE = 8;
+
   private static final long SMALLEST_BYTES = 256 << 20;
 
   /** Each second. Slow, because memory that was given back is dear to get again. */
@@ -31,43 +28,35 @@ final class HeapGoal {
   private final long mostBytes;
   private double recentRate;
   private double highestRate;
-  private int spurtSeconds;
+  private long goalBytes;
 
   HeapGoal(long leastBytes, long mostBytes) {
     this.leastBytes = Math.min(Math.max(leastBytes, SMALLEST_BYTES), mostBytes);
     this.mostBytes = mostBytes;
   }
 
-  long leastBytes() {
-    return leastBytes;
-  }
-
   long after(Second second, long liveBytes, long heapBytes) {
-    Range wanted =
-        second.isFlooded()
-            ? inFlood(second.allocatedBytes(), liveBytes)
-            : inCalm(second.allocatedBytes(), liveBytes, heapBytes);
-    return Math.clamp(wanted.nearestTo(heapBytes), leastBytes, mostBytes);
+    long neededBytes = liveBytes * 3 / 2 + second.allocatedBytes() * NEEDED_SECONDS;
+    // A flood leaves no time for growing, and its garbage says nothing of what is needed later.
+    long wantedBytes =
+        second.isFlooded() ? heapBytes : inCalm(second.allocatedBytes(), liveBytes, heapBytes);
+    goalBytes = Math.clamp(Math.max(neededBytes, wantedBytes), leastBytes, mostBytes);
+    return goalBytes;
   }
 
-  private Range inCalm(long allocatedBytes, long liveBytes, long heapBytes) {
+  private long inCalm(long allocatedBytes, long liveBytes, long heapBytes) {
     // One odd second, such as a snapshot's, should not size the heap for the next ten minutes.
     recentRate = (recentRate + allocatedBytes) / 2;
     highestRate = Math.max(recentRate, highestRate * FORGETTING);
 
-    boolean isTight = heapBytes < tightBytes(liveBytes, (long) (recentRate * TIGHT_SECONDS));
-    spurtSeconds = isTight ? ROOMY_SECONDS - TIGHT_SECONDS : Math.max(0, spurtSeconds - 1);
-    long roomyBytes = liveBytes * 2 + (long) (highestRate * ROOMY_SECONDS);
-    return new Range(spurtSeconds > 0 ? roomyBytes : 0, roomyBytes);
+    long keptBytes = Math.min(heapBytes, roomyBytes(liveBytes, highestRate));
+    long grownBytes =
+        Math.min(
+            goalBytes + allocatedBytes / BYTES_PER_NEW_BYTE, roomyBytes(liveBytes, recentRate));
+    return Math.max(keptBytes, grownBytes);
   }
 
-  /** There is no time for a spurt, and this garbage says nothing of what will be needed later. */
-  private Range inFlood(long allocatedBytes, long liveBytes) {
-    spurtSeconds = 0;
-    return new Range(tightBytes(liveBytes, allocatedBytes * FLOODED_SECONDS), Long.MAX_VALUE);
-  }
-
-  private static long tightBytes(long liveBytes, long garbageBytes) {
-    return liveBytes * 3 / 2 + garbageBytes;
+  private static long roomyBytes(long liveBytes, double bytesPerSecond) {
+    return liveBytes * 2 + (long) (bytesPerSecond * ROOMY_SECONDS);
   }
 }

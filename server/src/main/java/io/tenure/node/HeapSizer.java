@@ -6,7 +6,6 @@ import com.sun.management.VMOption;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -20,7 +19,6 @@ import java.util.function.LongSupplier;
  */
 final class HeapSizer {
   private static final String SOFT_LIMIT = "SoftMaxHeapSize";
-  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Set<VMOption.Origin> NOT_CHOSEN =
       Set.of(VMOption.Origin.DEFAULT, VMOption.Origin.ERGONOMIC);
 
@@ -48,26 +46,16 @@ final class HeapSizer {
     HeapReserve.touch(reserveBytes);
     var goal =
         new HeapGoal(Math.max(reserveBytes, bytesOf("InitialHeapSize")), HeapMonitor.CROWDED_BYTES);
-    Optional<HeapPrefaulter> prefaulter =
-        Boolean.getBoolean("tenure.noPrefault") ? Optional.empty() : HeapPrefaulter.open();
-    long goalBytes = goal.leastBytes();
     while (true) {
-      long endNanos = System.nanoTime() + SECOND_NANOS;
       long allocatedBefore = threads.getTotalThreadAllocatedBytes();
       long refusedBefore = refusedCalls.getAsLong();
-      long limitBytes = goalBytes;
-      // An idle node may never use its least size, and so should not be made to hold it.
-      if (prefaulter.isPresent() && goalBytes > goal.leastBytes()) {
-        long heapBytes = Runtime.getRuntime().totalMemory();
-        limitBytes = prefaulter.get().prepare(goalBytes, heapBytes, endNanos);
-      }
-      jvm.setVMOption(SOFT_LIMIT, Long.toString(Math.max(limitBytes, goal.leastBytes())));
-      LockSupport.parkNanos(endNanos - System.nanoTime());
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
       var second =
           new HeapGoal.Second(
               threads.getTotalThreadAllocatedBytes() - allocatedBefore,
               refusedCalls.getAsLong() > refusedBefore);
-      goalBytes = goal.after(second, heap.liveBytes(), Runtime.getRuntime().totalMemory());
+      long goalBytes = goal.after(second, heap.liveBytes(), Runtime.getRuntime().totalMemory());
+      jvm.setVMOption(SOFT_LIMIT, Long.toString(goalBytes));
     }
   }
 

@@ -25,39 +25,36 @@ class HeapGoalTest {
   }
 
   @Test
-  void tightHeap_getsRoomForTenSecondsOfGarbage() {
-    assertThat(after(10, 100, 500, 1_000)).isBetween(1_990L, 2_000L);
+  void suddenLoad_getsOnlyTheRoomThatItNeedsAtOnce() {
+    after(60, 0, 100, 256);
+
+    assertThat(after(1, 400, 100, 256)).isEqualTo(950);
   }
 
   @Test
-  void spurt_outlastsTheTightnessAndThenKeepsTheSizeReached() {
-    after(10, 100, 500, 1_000);
+  void lastingLoad_growsTheHeapByAnEighthOfWhatItAllocates_untilTenSecondsFit() {
+    after(1, 400, 100, 256);
 
-    assertThat(after(6, 100, 500, 1_600)).isGreaterThan(1_990);
-    assertThat(after(1, 100, 500, 1_600)).isEqualTo(1_600);
+    assertThat(after(10, 400, 100, 950)).isEqualTo(1_450);
+    assertThat(after(100, 400, 100, 1_450)).isEqualTo(4_200);
   }
 
   @Test
-  void flood_growsTheHeapOnlyAsFarAsItMustAndLeavesNoSpurtBehind() {
+  void flood_growsTheHeapOnlyAsFarAsItMustAndLeavesNoGrowthBehind() {
     after(10, 100, 200, 1_000);
 
     assertThat(goal.after(new Second(300 * MIB, true), 200 * MIB, 1_000 * MIB))
         .isEqualTo(1_000 * MIB);
-    assertThat(goal.after(new Second(500 * MIB, true), 200 * MIB, 1_000 * MIB))
-        .isEqualTo(1_300 * MIB);
-    assertThat(after(1, 100, 200, 1_300)).isEqualTo(1_300);
+    assertThat(goal.after(new Second(600 * MIB, true), 200 * MIB, 1_000 * MIB))
+        .isEqualTo(1_500 * MIB);
+    assertThat(after(60, 100, 200, 1_500)).isLessThanOrEqualTo(1_400);
   }
 
   @Test
-  void loadThatHasPassed_beginsNoSpurt() {
-    after(10, 400, 200, 1_000);
+  void loadThatHasPassed_growsNothing() {
+    after(10, 400, 200, 1_500);
 
-    assertThat(after(10, 100, 200, 1_000)).isEqualTo(1_000);
-  }
-
-  @Test
-  void somewhatMoreLoad_growsNothing() {
-    assertThat(after(60, 200, 600, 1_600)).isEqualTo(1_600);
+    assertThat(after(60, 100, 200, 1_500)).isEqualTo(1_500);
   }
 
   @Test
