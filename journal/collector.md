@@ -67,7 +67,7 @@ and none is above [three quarters of the heap](memory-and-quarantine.md#a-fast-l
 
 - **The first version followed that sum all the time.** Each full collection moved it, and what was in use when a collection began
   varied by 600 MiB under a steady load, so new pages could come at any time. (In the log that we read they did not: set-up had gone higher.)
-  Now it grows only when it has become tight, in one spurt, and then stays put.
+  Now it grows only when it has become tight, in one spurt, and then stays put. (The spurts proved to be [stalls of their own](stalls.md#the-heaps-growth), and it now grows gradually.)
 - Touching pages in the background was not built. ZGC gives out used memory first, so a thread that reached for new pages would
   leave the others nothing else. (At the start there is none yet, so [a node now does it then](cold-jvms.md).)
 - Compact object headers are on, for the four bytes that they take off each header. They made no difference to CPU that we could see.
