@@ -10,6 +10,8 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.object.Activation;
+import io.tenure.host.object.Activations;
+import io.tenure.host.object.Prefetcher;
 import io.tenure.host.object.Trials;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
@@ -41,6 +43,7 @@ import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,13 +72,13 @@ public final class Host implements Receiver {
   private final Function<String, Optional<ObjectType>> types;
   private final HostContext shared;
   private final HostAdmission admission;
-  private final Trials trials;
   private final GuessCheck guesses;
   private final WakeUps wakeUps;
   private final MethodMeters.Index methodMeters;
   private final HotObjects hotObjects;
   private final LongSupplier clock;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
+  private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
   private long mapVersion;
 
   /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
@@ -117,8 +120,7 @@ public final class Host implements Receiver {
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
-    this.trials = new Trials(turns, context.outbox());
-    this.guesses = new GuessCheck(shared, trials, this::residenceOf);
+    this.guesses = new GuessCheck(shared, new Trials(turns, context.outbox()), this::residenceOf);
     this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
@@ -132,6 +134,14 @@ public final class Host implements Receiver {
   /** Lets the host see how many messages wait for its loop. Call it on that loop. */
   public void watchMailbox(IntSupplier length) {
     admission.mailboxLength = length;
+  }
+
+  /**
+   * A node whose replicas are catching up has neither cores nor bandwidth to spare, so its host is
+   * handed no objects meanwhile. Call it on the host's loop.
+   */
+  public void setNodeIsCatchingUp(boolean isCatchingUp) {
+    shared.nodeIsCatchingUp().set(isCatchingUp);
   }
 
   /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
@@ -200,6 +210,22 @@ public final class Host implements Receiver {
     }
   }
 
+  @Override
+  public void expect(List<Message> coming) {
+    List<Call> calls = new ArrayList<>(coming.size());
+    for (Message message : coming) {
+      if (message instanceof Call call) {
+        calls.add(call);
+      }
+    }
+    prefetcher.prefetch(calls);
+  }
+
+  private Activations activationsIn(int shard) {
+    ShardClient shardClient = residences.get(shard);
+    return shardClient == null ? null : shardClient.activations();
+  }
+
   private void take(Address edge, Call call) {
     if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
@@ -228,7 +254,7 @@ public final class Host implements Receiver {
       request.plan = plan;
       observe(request);
       if (call.getShard() == 0) {
-        trials.run(request);
+        guesses.takeAsNew(request);
       } else if (call.getGuessed()) {
         guesses.take(request);
       } else {

@@ -60,6 +60,10 @@ public final class OpenCalls {
     }
   }
 
+  public boolean isEmpty() {
+    return open.isEmpty();
+  }
+
   long nanoTime() {
     return context.nanoTime();
   }
@@ -78,16 +82,6 @@ public final class OpenCalls {
       return false;
     }
     open.add(call);
-    return true;
-  }
-
-  /** Counts a result that the call has to keep for a while, if there is room for it. */
-  boolean tryToKeep(PendingCall call, int resultBytes) {
-    if (!limiter.hasRoomFor(resultBytes)) {
-      return false;
-    }
-    call.heldBytes += resultBytes;
-    limiter.addBytes(resultBytes);
     return true;
   }
 
