@@ -30,6 +30,8 @@ Median time of the first write, in ms, of 100 from each region. One client in ea
 A generated name now costs what a dormant object does: one round trip for the lease, and one for the write. We had expected more of a gain. The claim already ran beside the
 directory's commit, so only the part of that commit which outlasts the claim is saved.
 
+At first only the simulation put such names through faults, and it has no Raft and no real disks. Now `torture` gives them to some of its busy, sleepy and new objects, and to some of the accounts that send each other messages.
+
 ## Chosen names are no quicker
 
 The one way we found to save their third round trip is to let the caller's own replica decide. In a group of three, an entry of the current term that is on the leader's disk

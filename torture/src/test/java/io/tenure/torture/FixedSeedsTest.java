@@ -42,6 +42,10 @@ class FixedSeedsTest {
     assertThat(history.all(Call.class))
         .extracting(call -> call.answer().code())
         .contains(Answer.KEY_REUSED);
+    assertThat(history.all(Call.class))
+        .as("calls of objects with generated names")
+        .anyMatch(
+            call -> call.answer().succeeded() && call.request().object().name().contains("~"));
   }
 
   @Test

@@ -26,6 +26,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Makes one attempt at a request over HTTP, or opens a socket, and records it. */
 public final class Caller {
+  private static final Duration NAME_TIMEOUT = Duration.ofSeconds(2);
+
   private final Recorder recorder;
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
@@ -66,6 +68,19 @@ public final class Caller {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Has the edge generate a name that begins with this text, and whose home is the edge's region.
+   * If the edge cannot do that just now, the text alone serves as an ordinary name.
+   */
+  String generateName(Edge edge, String beginning) {
+    try {
+      Reply reply = new Client(edge.url()).send(Call.of("POST", "/v1/names"), NAME_TIMEOUT);
+      return reply.isOk() ? beginning + reply.json().path("name").asString() : beginning;
+    } catch (UncheckedIOException _) {
+      return beginning;
+    }
   }
 
   Session open(Edge edge, Name object, long after) {

@@ -41,7 +41,9 @@ final class Transfers implements SelfChecking {
     List<Runnable> payers = new ArrayList<>();
     for (Edge home : edges) {
       for (int longestRestMillis : LONGEST_RESTS_MILLIS) {
-        String account = prefix + "-" + home.id() + "-" + longestRestMillis;
+        String label = prefix + "-" + home.id() + "-" + longestRestMillis;
+        // Every third account has a generated name, which hosts have to route to as well.
+        String account = accounts.size() % 3 == 0 ? caller.generateName(home, label) : label;
         accounts.add(account);
         SplittableRandom dice = random.split();
         // This gives the account its home before another account's message does.

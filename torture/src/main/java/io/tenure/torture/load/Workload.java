@@ -50,8 +50,11 @@ public final class Workload {
     for (int i = 0; i < objectsPerType * TYPES.size(); i++) {
       String type = TYPES.get(i % TYPES.size());
       Edge home = edges.get(i % edges.size());
-      startBusy(subject(type, "busy-" + i), home);
-      startSleepy(subject(type, "sleepy-" + i), home);
+      // Of each pair, one has a generated name, and so no record in the directory.
+      boolean isEven = i % 2 == 0;
+      startBusy(isEven ? subject(type, "busy-" + i) : generated(type, "busy-" + i, home), home);
+      startSleepy(
+          isEven ? generated(type, "sleepy-" + i, home) : subject(type, "sleepy-" + i), home);
     }
     SplittableRandom newcomers = random.split();
     crew.start(() -> raceForNewNames(newcomers));
@@ -160,7 +163,11 @@ public final class Workload {
   /** Every region is the first to use the same name, by a write, a read or a subscription. */
   private void raceForNewNames(SplittableRandom dice) {
     for (int i = 0; crew.rest(dice.nextInt(500, 1500)); i++) {
-      Subject subject = subject(TYPES.get(dice.nextInt(TYPES.size())), "new-" + i);
+      String type = TYPES.get(dice.nextInt(TYPES.size()));
+      Subject subject =
+          i % 4 == 3
+              ? generated(type, "new-" + i, edges.get(i / 4 % edges.size()))
+              : subject(type, "new-" + i);
       if (dice.nextBoolean()) {
         subscribe(subject, edges.get(dice.nextInt(edges.size())));
       }
@@ -201,7 +208,15 @@ public final class Workload {
   }
 
   private Subject subject(String type, String label) {
-    var subject = new Subject(new Name(type, prefix + "-" + label));
+    return subject(new Name(type, prefix + "-" + label));
+  }
+
+  private Subject generated(String type, String label, Edge home) {
+    return subject(new Name(type, caller.generateName(home, prefix + "-" + label)));
+  }
+
+  private Subject subject(Name name) {
+    var subject = new Subject(name);
     subjects.add(subject);
     return subject;
   }
