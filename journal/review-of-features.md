@@ -13,8 +13,9 @@ so somebody who had written none of this read it for such places. This page list
 | Calls' keys and clients' keys | A client could replay an object's answer | the same |
 | Outboxes and mixed jars | A failed message, or an effect that had never run, was dropped | the same, and [effects.md](effects.md#an-owner-with-another-jar) |
 | Effects and a backup's hold | Effects were held too | [effects.md](effects.md#losing-the-lease) |
+| A read of an unused name and `--reload` | If the method became a write while the directory was being asked, it ran on empty state and was acknowledged, and nothing was saved | `TrialsTest`. No test had reloaded in that moment |
 
-All six are in how an outbox or a call behaves at a limit or beside another jar. The storm in the simulation has crashes and partitions, but one jar, no backups and small outboxes.
+The first six are in how an outbox or a call behaves at a limit or beside another jar. The storm in the simulation has crashes and partitions, but one jar, no backups and small outboxes.
 
 ## Cleared by reading
 

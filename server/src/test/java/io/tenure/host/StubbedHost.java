@@ -13,6 +13,7 @@ import io.tenure.quillroom.Board;
 import io.tenure.quillroom.Chat;
 import io.tenure.quillroom.Counter;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -35,8 +36,10 @@ import io.tenure.wire.Roster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A real host, whose shard takes every batch after 30 ms and stores nothing. */
 public final class StubbedHost {
@@ -61,6 +64,8 @@ public final class StubbedHost {
                       .addHosts(ID))
               .build());
   private static final Application TYPES = Application.of(Counter.class, Chat.class, Board.class);
+
+  Function<String, Optional<ObjectType>> types = TYPES::type;
 
   public final MeterRegistry meters = new SimpleMeterRegistry();
 
@@ -118,7 +123,7 @@ public final class StubbedHost {
     var memory =
         new MemoryBudget(
             () -> budgetBytes, () -> false, () -> isHeapNearlyFull, HostBudgets.of(1 << 30));
-    this.host = new Host(context, TYPES::type, turns, idleRelease, memory);
+    this.host = new Host(context, name -> types.apply(name), turns, idleRelease, memory);
   }
 
   public void take(Call call) {

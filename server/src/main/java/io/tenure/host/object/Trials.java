@@ -34,6 +34,9 @@ public record Trials(Turns turns, Outbox outbox) {
     Runnable abandoned = () -> request.reply(Replies.of(UNSTOPPABLE));
     if (needsHomeUnseen(request)) {
       request.reply(Status.NEEDS_HOME);
+    } else if (request.readOnly && !request.type.readOnlyMethods().contains(method)) {
+      // The jar was reloaded while the directory was asked, and a write here would be lost.
+      request.reply(Status.NOT_HERE);
     } else if (makesInstance(request)) {
       ObjectType.Instance instance = request.type.newInstance(request.call.getObject());
       Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
