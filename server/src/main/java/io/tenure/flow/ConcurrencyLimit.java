@@ -14,11 +14,6 @@ import java.time.Duration;
 public final class ConcurrencyLimit {
   private static final double SECOND_NANOS = 1e9;
 
-  /** Light clients may go beyond the limit by half, and by a few calls if it is tiny. */
-  private static final double ROOM_FOR_LIGHT_CLIENTS = 1.5;
-
-  private static final int SPARE_CALLS = 4;
-
   /** It is dropped once it has had no pressure and refused nothing for this long. */
   private static final long LINGER_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -40,8 +35,8 @@ public final class ConcurrencyLimit {
     this.pressedNanos = nowNanos;
   }
 
-  public boolean hasRoom(boolean isLightClient, long nowNanos) {
-    boolean hasRoom = open < (isLightClient ? ROOM_FOR_LIGHT_CLIENTS * size + SPARE_CALLS : size);
+  public boolean hasRoom(long nowNanos) {
+    boolean hasRoom = open < size;
     refusedNanos = hasRoom ? refusedNanos : nowNanos;
     return hasRoom;
   }

@@ -9,8 +9,8 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.AdmissionController;
+import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.admission.ReadDelayLimit;
-import io.tenure.flow.ByteBudget;
 import io.tenure.flow.Limiter;
 import io.tenure.telemetry.MetricCatalog;
 import java.time.Duration;
@@ -43,9 +43,10 @@ public final class OpenCalls {
   private final Timer waits;
   private final Limiter limiter;
 
-  public OpenCalls(Context context, Function<String, Hint> owners, ByteBudget budget) {
-    this.limiter = budget.newLimiter(MAX_CALLS);
-    this.admission = new AdmissionController(context, owners);
+  public OpenCalls(Context context, Function<String, Hint> owners, Budgets budgets) {
+    this.limiter = budgets.calls().newLimiter(MAX_CALLS);
+    this.admission =
+        new AdmissionController(context, owners, budgets.queued().newLimiter(MAX_CALLS));
     this.context = context;
     this.clockId = Long.hashCode(context.nanoTime());
     this.keys = new KeyMaker(context);
@@ -64,8 +65,9 @@ public final class OpenCalls {
   }
 
   /** See {@link AdmissionController#admit}. */
-  public Consumer<Result> letIn(Client client, String object, Consumer<Result> then) {
-    return admission.admit(client, object, open.size(), then);
+  public Consumer<Result> letIn(
+      Client client, String object, boolean isHttpWrite, Consumer<Result> then) {
+    return admission.admit(client, object, isHttpWrite, open.size(), then);
   }
 
   /** If there is no room, the call has been answered when this returns false. */

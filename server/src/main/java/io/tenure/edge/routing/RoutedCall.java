@@ -205,13 +205,20 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     if (renewKey(reply)) {
       retry();
     } else if (code != null) {
-      if (reply.getEpoch() != 0 && reply.getEpoch() != route.epoch()) {
-        router.hints.learn(
-            object(), new Hint(shard, route.host(), reply.getTenancy(), reply.getEpoch()));
-      }
+      learnOwner(route, reply, code == Code.OK && invocation.mayWrite());
       finish(code, reply, route.host());
     } else {
       turnedAway(route, reply);
+    }
+  }
+
+  private void learnOwner(Hint route, Reply reply, boolean isWrite) {
+    long epoch = reply.getEpoch();
+    boolean isKnown = epoch == route.epoch();
+    if (epoch != 0 && (!isKnown || (isWrite && route.awaitsFirstWrites()))) {
+      int writes = (isKnown ? route.writesTaken() : 0) + (isWrite ? 1 : 0);
+      router.hints.learn(
+          object(), new Hint(shard, route.host(), reply.getTenancy(), epoch, writes));
     }
   }
 
