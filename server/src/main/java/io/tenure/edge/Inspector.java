@@ -93,6 +93,10 @@ public final class Inspector {
         () -> !done.isDone(),
         answer -> {
           ClaimResult held = answer.getDescription();
+          if (held.getLease().getMovedTo() != 0) {
+            describe(object, held.getLease().getMovedTo(), done);
+            return;
+          }
           String owner = held.getHolder().isEmpty() ? null : held.getHolder();
           String home = context.layout().group(shard).getHome();
           done.complete(

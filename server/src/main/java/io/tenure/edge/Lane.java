@@ -48,6 +48,7 @@ public final class Lane implements Receiver {
   private final Rosters rosters;
   private final Hosts hosts;
   private final OpenCalls calls;
+  private final Homes homes;
   private final Router router;
   private final Inspector inspector;
   private final SharedReads<Consumer<Result>> gets;
@@ -59,7 +60,7 @@ public final class Lane implements Receiver {
     rosters = new Rosters(context, groupClient, this::rosterChanged);
     hosts = new Hosts(context, rosters);
     calls = new OpenCalls(context, object -> ifOwnerSeemsAlive(hints.of(object)), budgets);
-    var homes = new Homes(context, groupClient, "edge");
+    homes = new Homes(context, groupClient, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
     gets =
@@ -149,6 +150,11 @@ public final class Lane implements Receiver {
     String name = layout.generateName(home.isEmpty() ? context.self().getRegion() : home, random);
     return new Result(
         Code.OK, ByteString.copyFromUtf8("{\"name\":\"" + name + "\"}"), "", 0, false);
+  }
+
+  /** Answers once the object lives in that region, or after a minute. */
+  public void move(String object, String home, Consumer<Result> then) {
+    new ObjectMover(context, groupClient, object, home, then).start(homes);
   }
 
   public ObjectLister lister() {

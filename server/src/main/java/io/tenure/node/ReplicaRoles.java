@@ -113,7 +113,8 @@ final class ReplicaRoles {
                   parts,
                   options.store.keyWindow,
                   () -> leaseBytesPerShard,
-                  (object, isUsable) -> layout.get().crew(parts.group()).choose(object, isUsable));
+                  (object, isUsable) -> layout.get().crew(parts.group()).choose(object, isUsable),
+                  new MappedGroups(layout));
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }

@@ -36,6 +36,14 @@ public final class Keys {
     return millis;
   }
 
+  /** Whether a call that was recorded with this outcome may be made again under its key. */
+  public static boolean leavesKeyFree(Status outcome) {
+    return switch (outcome) {
+      case BAD_REQUEST, UNKNOWN_METHOD, OVERLOADED, CALLEE_TIMED_OUT -> true;
+      default -> false;
+    };
+  }
+
   private static boolean[] charactersFor(int symbol) {
     String allowed =
         switch (symbol) {

@@ -8,6 +8,7 @@ import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Lease;
 import io.tenure.wire.Question;
 import java.time.Duration;
 
@@ -38,6 +39,19 @@ final class LeaseOracle {
   String holderOf(String object) {
     ClaimResult lease = describe(object);
     return lease.getHolder().isEmpty() ? lease.getHeir() : lease.getHolder();
+  }
+
+  int movedTo(String object) {
+    return describe(object).getLease().getMovedTo();
+  }
+
+  int movesOf(String object) {
+    return (int) describe(object).getLease().getMoves();
+  }
+
+  boolean isInMidMove(String object) {
+    Lease lease = describe(object).getLease();
+    return lease.getLeavingTo() != 0 || lease.getIncomingPieces() > 0;
   }
 
   boolean hasGranted(String object) {

@@ -13,6 +13,7 @@ import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.node.MappedGroups;
 import io.tenure.raft.api.Records;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
@@ -162,9 +163,8 @@ final class SimCluster {
                     weather.eventsKept(),
                     () -> ROOM_FOR_A_FEW_LEASES,
                     (object, isUsable) ->
-                        layoutAt(network.nodes.get(parts.node()))
-                            .crew(id)
-                            .choose(object, isUsable)),
+                        layoutAt(network.nodes.get(parts.node())).crew(id).choose(object, isUsable),
+                    new MappedGroups(() -> layoutAt(network.nodes.get(parts.node())))),
             oracle::committed));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }
@@ -260,7 +260,25 @@ final class SimCluster {
   /** Null if the name has none yet. */
   private Integer homeOf(String object) {
     int generated = layout.generatedHome(object);
-    return generated != 0 ? Integer.valueOf(generated) : homes.get(object);
+    Integer first = generated != 0 ? Integer.valueOf(generated) : homes.get(object);
+    if (first == null || oracles.get(first).movedTo(object) == 0) {
+      return first;
+    }
+    // There are two shards. If the other forwards too, the object is between them.
+    return oracles.get(first).movedTo(object);
+  }
+
+  /** The region in which the object lives, by what has been committed. */
+  String regionOf(String object) {
+    return layout.group(homeOf(object)).getHome();
+  }
+
+  int movesOf(String object) {
+    return oracles.values().stream().mapToInt(oracle -> oracle.movesOf(object)).max().orElseThrow();
+  }
+
+  boolean hasMoveUnderWay(String object) {
+    return oracles.values().stream().anyMatch(oracle -> oracle.isInMidMove(object));
   }
 
   /** Whether a shard that did not become the name's home has granted a lease on it. */

@@ -30,6 +30,9 @@ public final class Simulation {
   /** From this seed on, the objects lie in only two shares, so that hosts inherit them. */
   static final long FIRST_SEED_WITH_SHARES = 11_000_000_000L;
 
+  /** From this seed on, objects also move between the shards. Every other seed has no shares. */
+  static final long FIRST_SEED_WITH_MOVES = 12_000_000_000L;
+
   private static final int STORM_MILLIS = 20_000;
   private static final int LASTING_FAULTS_MILLIS = 7_000;
   private static final int RECOVERY_MILLIS = 10_000;
@@ -46,6 +49,9 @@ public final class Simulation {
   private final boolean hasRaces;
   private final boolean hasShares;
 
+  /** Null if no object moves. */
+  private final Mover mover;
+
   private Simulation(long seed) {
     hasRaces = seed >= FIRST_SEED_WITH_RACES;
     isShortOfMemory = seed >= FIRST_SEED_SHORT_OF_MEMORY && !hasRaces;
@@ -56,7 +62,11 @@ public final class Simulation {
       cluster.splitEdgesInto(5);
     }
     clients = new Clients(world, cluster, weather);
-    hasShares = seed >= FIRST_SEED_WITH_SHARES;
+    mover =
+        seed >= FIRST_SEED_WITH_MOVES
+            ? new Mover(world, cluster, () -> List.copyOf(clients.objects))
+            : null;
+    hasShares = seed >= FIRST_SEED_WITH_SHARES && (mover == null || seed % 2 == 0);
     if (hasShares) {
       clients.useNamesOfTwoShares();
     }
@@ -103,6 +113,9 @@ public final class Simulation {
     if (hasShares) {
       clients.raceForLeases();
     }
+    if (mover != null) {
+      mover.start();
+    }
     nemesis.strikeEvery(weather.millisBetweenFaults());
     if (weather.hasFlood()) {
       world.after(world.nanosBetween(2000, 8000), () -> clients.flood(1200));
@@ -111,7 +124,13 @@ public final class Simulation {
     nemesis.mendAll();
     cluster.objectBytes = SimCluster.PLENTY_OF_BYTES;
     clients.stop();
+    if (mover != null) {
+      mover.stop();
+    }
     demandProgress();
+    if (mover != null) {
+      mover.demandAllSettled();
+    }
     clients.demandAnswers();
     for (String object : clients.objects) {
       new Verdict(

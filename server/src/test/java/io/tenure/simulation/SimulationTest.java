@@ -107,6 +107,14 @@ class SimulationTest {
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 6));
   }
 
+  @Test
+  void withObjectsMovingBetweenShards_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_MOVES;
+    assertTakes(
+        List.of("moved", "stayed", "tenure.host.claims.inherited", "claimed in vain"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 6));
+  }
+
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 

@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Reads and checks the parts of a request. */
 final class Inputs {
@@ -106,6 +108,19 @@ final class Inputs {
       throw Refusal.badRequest("'limit' is a number from 1 to 1000");
     }
     return Integer.parseInt(limit);
+  }
+
+  /** The region in the body of a request to move an object. */
+  static String homeIn(ByteString body) throws Refusal {
+    try {
+      JsonNode home = Responses.JSON.readTree(body.toByteArray()).path("home");
+      if (home.isString()) {
+        return home.asString();
+      }
+    } catch (JacksonException _) {
+      // It is refused below.
+    }
+    throw Refusal.badRequest("the body must be like {\"home\": \"REGION\"}");
   }
 
   /** Null if none was given. */

@@ -160,6 +160,11 @@ final class Routes {
       var end = Invocation.endQuarantine(Inputs.object(segments[0], segments[1]), key);
       edge().call(client.share, end, client::answer);
       return;
+    } else if (segments.length == 3 && segments[2].equals("move")) {
+      allow(request, POST);
+      String object = Inputs.object(segments[0], segments[1]);
+      edge().move(object, Inputs.homeIn(bodyOf(request)), client::answer);
+      return;
     } else if (segments.length != 2) {
       throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
     }

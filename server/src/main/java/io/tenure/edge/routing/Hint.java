@@ -1,7 +1,8 @@
 package io.tenure.edge.routing;
 
 /**
- * Where an object was last seen. The shard is certain; the rest is a guess that the host checks.
+ * Where an object was last seen. The shard has the object, or forwards to the one that it has moved
+ * to. The rest is a guess that the host checks.
  *
  * @param host empty if only the shard is known
  * @param writesTaken how many of this edge's HTTP writes the owner has answered, up to a few

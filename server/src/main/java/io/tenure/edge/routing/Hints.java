@@ -30,6 +30,13 @@ public final class Hints {
     cache.asMap().merge(object, hint, (old, fresh) -> fresh.epoch() >= old.epoch() ? fresh : old);
   }
 
+  /** The object has left one shard for another. That voids any hint at the first. */
+  public void forward(String object, int from, int to) {
+    cache
+        .asMap()
+        .merge(object, Hint.homeOnly(to), (old, fresh) -> old.shard() == from ? fresh : old);
+  }
+
   /** Keeps the shard, and keeps any hint that has arrived since. */
   public void evict(String object, Hint stale) {
     cache

@@ -271,6 +271,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       } else if (router.hosts.isCutOff(holder.host())) {
         onHolderCutOff.accept(holder);
       }
+    } else if (reply.getStatus() == Status.MOVED) {
+      shard = reply.getMovedTo();
+      router.hints.forward(object(), route.shard(), shard);
     } else if (reply.getStatus() == Status.SHARD_UNREACHABLE) {
       router.candidates.shun(shard, route.host());
     }

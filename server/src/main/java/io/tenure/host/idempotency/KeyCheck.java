@@ -1,11 +1,12 @@
 package io.tenure.host.idempotency;
 
 import io.tenure.host.Request;
+import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
-import io.tenure.wire.Status;
+import java.util.List;
 
 /**
  * Decides whether one object has seen a key before, if possible without asking storage.
@@ -15,6 +16,7 @@ import io.tenure.wire.Status;
  * certainly new.
  */
 public final class KeyCheck {
+  private final List<EarlierHome> earlierHomes;
   private long newestStoredMillis;
   private long newestRecentMillis = Keys.NO_TIME;
   private boolean hasStoredOpaqueKeys;
@@ -22,6 +24,7 @@ public final class KeyCheck {
   private int largestResultBytes;
 
   public KeyCheck(Lease lease) {
+    this.earlierHomes = lease.getEarlierHomesList();
     this.newestStoredMillis = lease.getNewestKeyMillis();
     this.hasStoredOpaqueKeys = lease.getHasOpaqueKeys();
     this.largestResultBytes = lease.getLargestResultBytes();
@@ -61,13 +64,17 @@ public final class KeyCheck {
     if (!seen.hasRecord()) {
       return seen.getExpired();
     }
-    Status status = seen.getRecord().getStatus();
-    boolean leavesKeyFree =
-        switch (status) {
-          case BAD_REQUEST, UNKNOWN_METHOD, OVERLOADED, CALLEE_TIMED_OUT -> true;
-          default -> false;
-        };
-    return !leavesKeyFree || request.call.getOrder().getMayBeOvertaken();
+    return !Keys.leavesKeyFree(seen.getRecord().getStatus())
+        || request.call.getOrder().getMayBeOvertaken();
+  }
+
+  /** The other shards that may have the result of a key with this time. */
+  public List<EarlierHome> earlierHomesOf(long keyMillis, int presentShard) {
+    return keyMillis == Keys.NO_TIME || earlierHomes.isEmpty()
+        ? List.of()
+        : earlierHomes.stream()
+            .filter(it -> it.getShard() != presentShard && keyMillis <= it.getNewestKeyMillis())
+            .toList();
   }
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */

@@ -244,7 +244,8 @@ public final class ShardClient {
       tenancy.inheritance.contest(contested.getObject());
     } else if (activation != null
         && activation.isGranted()
-        && nanoTime() - activation.lastCalledNanos() > timeouts().shardUnreachableNanos()) {
+        && (contested.getIsMoving()
+            || nanoTime() - activation.lastCalledNanos() > timeouts().shardUnreachableNanos())) {
       activation.retire();
     }
   }

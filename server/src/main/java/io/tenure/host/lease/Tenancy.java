@@ -217,7 +217,15 @@ public final class Tenancy {
     Activation activation = activations.get(claim.getObject());
     if (claim.getLease().getTenancy() == id) {
       activation.claimWon(claim);
+    } else if (claim.getLease().getMovedTo() != 0) {
+      activations.remove(activation);
+      activation.close(
+          Reply.newBuilder()
+              .setStatus(Status.MOVED)
+              .setMovedTo(claim.getLease().getMovedTo())
+              .build());
     } else if (claim.getHolder().isEmpty()) {
+      // The lease has just become free, or the object is in the last moments of a move.
       sendClaim(claim.getObject(), false);
     } else {
       activations.remove(activation);

@@ -9,6 +9,7 @@ import io.tenure.host.calls.WaitingTurn;
 import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.KeyCheck;
+import io.tenure.host.idempotency.KeyLookup;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
@@ -16,6 +17,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Commit;
+import io.tenure.wire.EarlierHome;
 import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
@@ -196,16 +198,26 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void lookUpKey(Request request, BooleanSupplier isWanted) {
     tenancy.shared.keyLookups().increment();
-    tenancy.ask(
-        Question.newBuilder().setObject(activation.object).setFindKey(request.call.getKey()),
-        isWanted,
-        answer -> {
-          request.found = answer.getKey();
-          if (!request.found.hasRecord()) {
-            request.releaseLookupPermit();
-          }
-          activation.advance();
-        });
+    List<EarlierHome> earlier = live.keys.earlierHomesOf(request.keyMillis, tenancy.shard());
+    var lookup =
+        new KeyLookup(
+            1 + earlier.size(),
+            found -> {
+              request.found = found;
+              if (!found.hasRecord()) {
+                request.releaseLookupPermit();
+              }
+              activation.advance();
+            });
+    Question.Builder question =
+        Question.newBuilder().setObject(activation.object).setFindKey(request.call.getKey());
+    tenancy.ask(question, isWanted, lookup);
+    for (EarlierHome home : earlier) {
+      tenancy
+          .shared
+          .asker()
+          .ask(home.getShard(), question.setMinIndex(home.getIndex()), isWanted, lookup);
+    }
   }
 
   private Reply.Builder repeat(Request request, FoundKey seen) {

@@ -121,6 +121,12 @@ public final class MessageRules {
     allow(Question.KindCase.RESTORE, REPLICA);
     allow(Question.KindCase.CONFIRM_MAP, REPLICA);
 
+    // Moves. An edge may ask for one, and the shards make it.
+    allow(Question.KindCase.MOVE, EDGE);
+    allow(Question.KindCase.MOVE_PIECE, REPLICA);
+    allow(Question.KindCase.MOVE_VERDICT, REPLICA);
+    allow(Question.KindCase.NEW_HOME, REPLICA);
+
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));
     allow(Question.KindCase.CONFIRM_HOME, EDGE.or(HOST));

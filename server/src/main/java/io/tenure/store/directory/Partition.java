@@ -21,15 +21,17 @@ import io.tenure.wire.WhoLeads;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * One replica of a directory partition.
  *
- * <p>A home is written once and never changes, so a hit is right on any replica, even a learner. A
- * miss is right only once an entry that was proposed after the question arrived has been applied.
+ * <p>A name's first home is written once. After a move the source updates it, and until then that
+ * shard forwards whoever asks. So a hit on any replica, even a learner, leads to the object. A miss
+ * is right only once an entry that was proposed after the question arrived has been applied.
  */
 public final class Partition implements Machine {
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(5);
@@ -71,7 +73,7 @@ public final class Partition implements Machine {
 
   private void consider(Address asker, Question question) {
     int shard = homeOf(question.getObject());
-    if (shard != 0) {
+    if (shard != 0 && !isOutOfDateFor(question)) {
       leadership.answer(asker, question.getId(), Answer.newBuilder().setHome(shard));
     } else if (!leadership.leads()) {
       leadership.decline(asker, question);
@@ -85,9 +87,20 @@ public final class Partition implements Machine {
             .setObject(question.getObject())
             .setShard(question.getCreateHome());
       }
+      if (question.hasNewHome()) {
+        nextEntry
+            .addHomesBuilder()
+            .setObject(question.getObject())
+            .setShard(question.getNewHome().getShard())
+            .setMove(question.getNewHome().getMove());
+      }
       waiters.add(new Waiter(asker, question, nextNumber));
       pacer.request();
     }
+  }
+
+  private boolean isOutOfDateFor(Question question) {
+    return question.hasNewHome() && question.getNewHome().getMove() > moveOf(question.getObject());
   }
 
   private void proposeForBackup(Address asker, Question question) {
@@ -133,11 +146,11 @@ public final class Partition implements Machine {
   @Override
   public void apply(long index, ByteString bytes) {
     DirectoryEntry entry = Records.parse(DirectoryEntry.parser(), bytes);
-    Set<String> staged = new HashSet<>();
+    Map<String, Long> stagedMoves = new HashMap<>();
     for (DirectoryEntry.Home home : entry.getHomesList()) {
-      if (homeOf(home.getObject()) == 0 && staged.add(home.getObject())) {
-        byte[] shard = ByteBuffer.allocate(Integer.BYTES).putInt(home.getShard()).array();
-        table.put(key(home.getObject()), shard);
+      if (home.getMove() > stagedMoves.computeIfAbsent(home.getObject(), this::moveOf)) {
+        stagedMoves.put(home.getObject(), home.getMove());
+        table.put(key(home.getObject()), rowOf(home));
       }
     }
     table.commit(index);
@@ -154,7 +167,7 @@ public final class Partition implements Machine {
       int shard = homeOf(question.getObject());
       if (question.hasImportPage()) {
         answerImport(waiter);
-      } else if (shard == 0 && question.hasCreateHome()) {
+      } else if ((shard == 0 && question.hasCreateHome()) || isOutOfDateFor(question)) {
         // Its own entry was dropped.
         leadership.decline(waiter.asker(), question);
       } else {
@@ -173,6 +186,22 @@ public final class Partition implements Machine {
   private int homeOf(String object) {
     byte[] shard = table.get(key(object));
     return shard == null ? 0 : ByteBuffer.wrap(shard).getInt();
+  }
+
+  /** The number of the move that gave the name its home: 0 for the first, and -1 if it has none. */
+  private long moveOf(String object) {
+    byte[] row = table.get(key(object));
+    if (row == null) {
+      return -1;
+    }
+    return row.length == Integer.BYTES ? 0 : ByteBuffer.wrap(row).getLong(Integer.BYTES);
+  }
+
+  private static byte[] rowOf(DirectoryEntry.Home home) {
+    ByteBuffer row = ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(home.getShard());
+    return home.getMove() == 0
+        ? Arrays.copyOf(row.array(), Integer.BYTES)
+        : row.putLong(home.getMove()).array();
   }
 
   private static byte[] key(String object) {

@@ -57,6 +57,11 @@ final class AlarmIndex {
     move(object, 0, wakeMillis(lease));
   }
 
+  /** The object has left the shard. */
+  void remove(String object, Lease lease) {
+    move(object, wakeMillis(lease), 0);
+  }
+
   /** The time of the object's row, or 0 if it has none. */
   private static long wakeMillis(LeaseOrBuilder lease) {
     long alarm = lease.getAlarmMillis();

@@ -58,6 +58,14 @@ final class Contents {
     }
   }
 
+  /** Deletes every row of state and every event, for an object that lives in another shard. */
+  void erase(String object, Lease lease) {
+    state.clear(object, ByteString.EMPTY, StateKeys.END, lease.toBuilder());
+    if (lease.getLastEvent() > lease.getLastDeletedEvent()) {
+      table.deleteRangeIn(Rows.events(object), Rows.event(0), Rows.event(lease.getLastEvent() + 1));
+    }
+  }
+
   /** Any thread may call this. Each key is read as of the lease, or of some later commit. */
   Page load(String object, Lease lease, Load load) {
     // Going up, a page also says how far beyond its range there is nothing. Otherwise each append

@@ -9,6 +9,7 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 
 /**
@@ -124,8 +125,20 @@ final class KeyRecords {
     return filedMillis == 0 ? found : findMarked(filedMillis, object, key);
   }
 
+  /** A mark without a result has come from a shard whose horizon was further on than this one's. */
   private FoundKey findMarked(long filedMillis, String object, String key) {
-    return read(Rows.markedKeyResult(filedMillis, object, key), filedMillis);
+    FoundKey found = read(Rows.markedKeyResult(filedMillis, object, key), filedMillis);
+    return found.hasRecord() ? found : FoundKey.newBuilder().setExpired(true).build();
+  }
+
+  /** For an object that lives in another shard. Its results here expire as usual. */
+  void eraseMarks(String object, Lease lease) {
+    if (lease.getHasOpaqueKeys()) {
+      byte[] first = Rows.keyMark(object, "");
+      byte[] end = Arrays.copyOf(first, first.length + 1);
+      end[first.length] = (byte) 0xff;
+      table.deleteRange(first, end);
+    }
   }
 
   private FoundKey read(byte[] row, long millis) {

@@ -32,6 +32,7 @@ final class Ledger {
   final NameIndex names;
 
   final ObjectImporter importer;
+  final MoveRules moves;
   private final Table table;
   private final Leases leases;
   private final Heirs heirs;
@@ -46,6 +47,7 @@ final class Ledger {
     this.names = new NameIndex(table);
     this.leases = new Leases(table, leaseCacheBytes);
     this.importer = new ObjectImporter(table, leases, keys, alarms, names);
+    this.moves = new MoveRules(table, this, leases, heirs);
   }
 
   /** The verdict on a batch that no later log entry could change, if there is one yet. */
@@ -118,7 +120,9 @@ final class Ledger {
 
   private void claim(String object, long claimant, Claim claim) {
     Lease lease = leases.of(object);
-    if (heirs.isOrphan(lease)) {
+    if (MoveRules.isBlocked(lease)) {
+      return;
+    } else if (heirs.isOrphan(lease)) {
       TenancyRecord heir = heirs.heirTo(object);
       if (heir != null && heir.getId() != claimant) {
         return;
@@ -140,6 +144,9 @@ final class Ledger {
     Lease lease = leases.of(object);
     if (holds(lease, tenancy, epoch)) {
       leases.put(object, lease.toBuilder().clearTenancy().build());
+      if (lease.getLeavingTo() != 0) {
+        moves.note(object, lease, null);
+      }
     }
   }
 
@@ -155,6 +162,9 @@ final class Ledger {
       next.setStrikes(commit.getStrikes());
     }
     leases.put(object, next.build());
+    if (lease.getLeavingTo() != 0) {
+      moves.note(object, lease, commit);
+    }
   }
 
   /** Ends a log entry, and makes what it did readable. */
@@ -168,7 +178,8 @@ final class Ledger {
   ClaimResult.Builder describe(String object) {
     Lease lease = leases.committed(object);
     TenancyRecord holder = tenancies.find(lease.getTenancy());
-    TenancyRecord heir = heirs.isOrphan(lease) ? heirs.heirTo(object) : null;
+    TenancyRecord heir =
+        heirs.isOrphan(lease) && !MoveRules.isBlocked(lease) ? heirs.heirTo(object) : null;
     return ClaimResult.newBuilder()
         .setHeir(heir == null ? "" : heir.getHost())
         .setObject(object)
@@ -198,7 +209,7 @@ final class Ledger {
     leases.fetchAhead(others);
     if (!inShares.isEmpty()) {
       // Only the heir can change an orphan, so one that is read later is still as it is now.
-      Predicate<Lease> isOrphan = heirs.orphansAsOfNow();
+      Predicate<Lease> isOrphan = heirs.orphansAsOfNow().and(lease -> !MoveRules.isBlocked(lease));
       leases.readAside(
           inShares,
           found ->
@@ -220,6 +231,8 @@ final class Ledger {
 
   /** Says on another thread whether the name has ever had a lease here. It may also never say. */
   void findAside(String object, Consumer<Boolean> then) {
-    leases.readAside(List.of(object), found -> then.accept(found.getFirst().getEpoch() > 0));
+    leases.readAside(
+        List.of(object),
+        found -> then.accept(found.getFirst().getEpoch() > 0 || found.getFirst().getMoves() > 0));
   }
 }

@@ -44,6 +44,13 @@ record NameIndex(Table table) {
     }
   }
 
+  /** The object has left the shard. */
+  void remove(String object, Lease lease) {
+    if (lease.getIsListed()) {
+      table.putIn(Rows.names(), object.getBytes(UTF_8), null);
+    }
+  }
+
   /** Any thread may call this. */
   Names list(ListNames request) {
     byte[] prefix = request.getPrefixBytes().toByteArray();

@@ -11,6 +11,7 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.Page;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -89,13 +90,16 @@ public final class ObjectImporter {
       if (piece.hasLease()) {
         addLease(piece.getObject(), Records.parse(Lease.parser(), piece.getLease()));
       }
-      for (ObjectPiece.Row row : piece.getRowsList()) {
-        addRow(row.getKey().toByteArray(), row.getValue().toByteArray());
-      }
+      addRows(piece.getRowsList());
     }
   }
 
-  private void addLease(String object, Lease lease) {
+  void addRows(List<ObjectPiece.Row> rows) {
+    rows.forEach(row -> addRow(row.getKey().toByteArray(), row.getValue().toByteArray()));
+  }
+
+  /** The object's alarms and its name come with its lease. */
+  void addLease(String object, Lease lease) {
     leases.put(object, lease);
     alarms.adopt(object, lease);
     names.adopt(object, lease);

@@ -34,6 +34,7 @@ sealed interface RowKey {
     if (Arrays.equals(key, Rows.tenancies())
         || Arrays.equals(key, Rows.keyClock())
         || startsWith(key, Rows.alarms())
+        || startsWith(key, Rows.moves())
         || startsWith(key, Rows.names())) {
       return new ShardRow();
     }
@@ -59,10 +60,9 @@ sealed interface RowKey {
       return null;
     }
     // The last byte of a series says what kind it is, and every kind is copied alike.
-    byte[] series = Rows.state(object);
-    int kindAt = series.length - 1;
-    return key.length > kindAt && Arrays.equals(key, 0, kindAt, series, 0, kindAt)
-        ? new SeriesRow(object, series.length)
+    byte[] prefix = Rows.allSeries(object);
+    return key.length > prefix.length && startsWith(key, prefix)
+        ? new SeriesRow(object, prefix.length + 1)
         : null;
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Hashes;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
 
@@ -33,6 +34,21 @@ final class Rows {
   /** A series, by "type/name". */
   static byte[] names() {
     return "names".getBytes(UTF_8);
+  }
+
+  /** A series, by {@link #move}. */
+  static byte[] moves() {
+    return "moves".getBytes(UTF_8);
+  }
+
+  static byte[] move(String object, long move) {
+    return start('m', object, Long.BYTES).putLong(move).array();
+  }
+
+  /** What all of an object's series start with. */
+  static byte[] allSeries(String object) {
+    byte[] state = state(object);
+    return Arrays.copyOf(state, state.length - 1);
   }
 
   static byte[] lease(String object) {

@@ -47,16 +47,22 @@ public final class Shard implements Machine {
   private final Watchers rosterWatchers;
   private final AlarmScheduler alarms;
   private final BackupRequests backups;
+  private final Moves moves;
   private long lastTickNanos;
 
-  /** A shard that wakes no objects for their alarms. */
+  /** A shard that wakes no objects for their alarms, and moves none. */
   public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes) {
-    this(parts, keyWindow, leaseCacheBytes, (_, _) -> Optional.empty());
+    this(parts, keyWindow, leaseCacheBytes, (_, _) -> Optional.empty(), GroupLocator.NONE);
   }
 
   /** The key window is how long the result of a call is kept under its idempotency key. */
-  public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes, HostChooser hosts) {
-    this(parts, keyWindow, Contents.EVENTS_KEPT, leaseCacheBytes, hosts);
+  public Shard(
+      Parts parts,
+      Duration keyWindow,
+      LongSupplier leaseCacheBytes,
+      HostChooser hosts,
+      GroupLocator groups) {
+    this(parts, keyWindow, Contents.EVENTS_KEPT, leaseCacheBytes, hosts, groups);
   }
 
   /** For the simulation, which keeps fewer events. Every replica must keep the same number. */
@@ -65,7 +71,8 @@ public final class Shard implements Machine {
       Duration keyWindow,
       int eventsKept,
       LongSupplier leaseCacheBytes,
-      HostChooser hosts) {
+      HostChooser hosts,
+      GroupLocator groups) {
     this.parts = parts;
     this.loop = parts.loop();
     this.ledger = new Ledger(parts.table(), eventsKept, leaseCacheBytes);
@@ -76,6 +83,7 @@ public final class Shard implements Machine {
     this.rosterWatchers = new Watchers(loop);
     this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
+    this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -87,6 +95,8 @@ public final class Shard implements Machine {
       case Batch batch -> submit(from, batch);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
+      case Question question when Moves.includes(question) -> moves.consider(from, question);
+      case Answer answer -> moves.peers.answered(from.node(), answer);
       case Question question -> consider(from, question);
       case WakeUpResult result when leadership.leads() -> alarms.answered(from.node(), result);
       case WhoLeads _ -> {
@@ -230,6 +240,7 @@ public final class Shard implements Machine {
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
+        case MOVE -> ledger.moves.apply(command.getMove());
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
@@ -237,6 +248,7 @@ public final class Shard implements Machine {
     ledger.commit(index);
     backups.entryApplied();
     batcher.applied(entry);
+    moves.entryApplied();
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
       answers.forEach(Runnable::run);
@@ -300,6 +312,7 @@ public final class Shard implements Machine {
     leadership.changed(leader, term);
     batcher.leaderChanged();
     backups.leaderChanged();
+    moves.leaderChanged();
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
@@ -324,6 +337,7 @@ public final class Shard implements Machine {
           .due(ledger.keys.clock())
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
       alarms.tick();
+      moves.tick();
     }
   }
 

@@ -1,0 +1,98 @@
+package io.tenure.edge;
+
+import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
+import io.tenure.cluster.Homes;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.MoveRequest;
+import io.tenure.wire.MoveStatus;
+import io.tenure.wire.Question;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * An operator's request that an object live in some region. The shards do the moving, and finish or
+ * undo it by themselves. This follows the object from shard to shard, and asks again after a move
+ * that was undone, until a shard in that region has logged that the object stays.
+ */
+final class ObjectMover {
+  /** Enough to copy some hundred MiB between distant regions. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(40);
+
+  private final Context context;
+  private final GroupClient groupClient;
+  private final String object;
+  private final String home;
+  private final Consumer<Result> then;
+  private int shard;
+  private boolean isAnswered;
+
+  ObjectMover(
+      Context context, GroupClient groupClient, String object, String home, Consumer<Result> then) {
+    this.context = context;
+    this.groupClient = groupClient;
+    this.object = object;
+    this.home = home;
+    this.then = then;
+  }
+
+  void start(Homes homes) {
+    Layout layout = context.layout();
+    if (!layout.canServe()) {
+      answer(Result.refusal(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet"));
+    } else if (!layout.hasOpenShardIn(home)) {
+      answer(Result.refusal(Code.BAD_REQUEST, "'home' must be a region that has a shard"));
+    } else {
+      ByteString late = ByteString.copyFromUtf8("the object has not arrived yet; ask again");
+      var timeout = new Result(Code.TIMEOUT, late, "", 0, /* mayHaveApplied= */ true);
+      context.loop().after(PATIENCE.toNanos(), () -> answer(timeout));
+      // For a name that has a home, this only finds it.
+      homes.create(object, layout.homeForNew(object, home), () -> !isAnswered, this::lookAt);
+    }
+  }
+
+  private void lookAt(int newShard) {
+    shard = newShard;
+    ask(MoveRequest.getDefaultInstance());
+  }
+
+  private void ask(MoveRequest request) {
+    groupClient.ask(
+        shard,
+        Question.newBuilder().setObject(object).setMove(request),
+        () -> !isAnswered,
+        answer -> heard(request, answer.getMoveStatus()));
+  }
+
+  private void heard(MoveRequest request, MoveStatus status) {
+    boolean isThere = context.layout().group(shard).getHome().equals(home);
+    if (status.getMovedTo() != 0 && status.getIncomingPieces() == 0) {
+      lookAt(status.getMovedTo());
+    } else if (status.getIsLeaving() || status.getIncomingPieces() > 0) {
+      // A copy that is arriving may yet be aborted, and its object be wherever the record points.
+      pauseAndLookAt(status.getMovedTo() != 0 ? status.getMovedTo() : shard);
+    } else if (!request.hasMoves()) {
+      int target = isThere ? 0 : context.layout().shardForNew(object, home);
+      ask(MoveRequest.newBuilder().setToShard(target).setMoves(status.getMoves()).build());
+    } else if (isThere && status.getMoves() > request.getMoves()) {
+      String json = "{\"home\":\"%s\",\"shard\":%d}".formatted(home, shard);
+      answer(new Result(Code.OK, ByteString.copyFromUtf8(json), "", 0, true));
+    } else {
+      pauseAndLookAt(shard);
+    }
+  }
+
+  private void pauseAndLookAt(int next) {
+    context.loop().after(POLL_INTERVAL.toNanos(), () -> lookAt(next));
+  }
+
+  private void answer(Result result) {
+    if (!isAnswered) {
+      isAnswered = true;
+      then.accept(result);
+    }
+  }
+}

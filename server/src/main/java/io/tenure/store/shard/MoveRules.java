@@ -1,0 +1,240 @@
+package io.tenure.store.shard;
+
+import com.google.protobuf.ByteString;
+import io.tenure.raft.api.Records;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Lease;
+import io.tenure.wire.LeaseOrBuilder;
+import io.tenure.wire.MoveCommand;
+import io.tenure.wire.MovePiece;
+import io.tenure.wire.MoveRecord;
+import io.tenure.wire.MoveRecord.Step;
+import io.tenure.wire.MoveRequest;
+import io.tenure.wire.MoveVerdict;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the log's commands for moves do, in the source and in the target. No rule reads a clock.
+ *
+ * <p>The source copies the object while it still runs, then freezes it, copies the rest, and logs
+ * {@code MOVED}. That entry is the one commit point: before it the source may abort, and after it
+ * never. The target neither opens nor discards its copy except on the source's verdict. The source
+ * keeps the lease as a forwarding record, so every shard that was ever the home leads to the
+ * object.
+ *
+ * <p>An object's moves are numbered, and the count travels in its lease. Each shard takes nothing
+ * from a move with a lower number than it has seen. {@code models/migration.pml} checks these
+ * rules.
+ */
+final class MoveRules {
+  record Id(String object, long move) {
+    static Id of(MoveRecord record) {
+      return new Id(record.getObject(), record.getMove());
+    }
+  }
+
+  /** Something has happened to an outgoing move. The commit is null unless it was a commit. */
+  record News(Id id, Commit commit) {}
+
+  private final Table table;
+  private final Ledger ledger;
+  private final Leases leases;
+  private final Heirs heirs;
+  private final Map<Id, MoveRecord> outgoing = new LinkedHashMap<>();
+  private List<News> news = new ArrayList<>(0);
+
+  MoveRules(Table table, Ledger ledger, Leases leases, Heirs heirs) {
+    this.table = table;
+    this.ledger = ledger;
+    this.leases = leases;
+    this.heirs = heirs;
+    table.scan(
+        Rows.moves(),
+        new byte[0],
+        new byte[] {(byte) 0xff},
+        /* downwards= */ false,
+        (_, value) -> {
+          MoveRecord record = Records.parse(MoveRecord.parser(), value);
+          outgoing.put(Id.of(record), record);
+          return true;
+        });
+  }
+
+  /** Whether no host may be granted this lease, by a claim or by a share. */
+  static boolean isBlocked(LeaseOrBuilder lease) {
+    return lease.getMovedTo() != 0 || lease.getIsFrozen() || lease.getIncomingPieces() > 0;
+  }
+
+  Collection<MoveRecord> outgoing() {
+    return outgoing.values();
+  }
+
+  /** Returns null once the move is finished. */
+  MoveRecord find(Id id) {
+    return outgoing.get(id);
+  }
+
+  /** To be called for each commit or release of an object that is leaving. */
+  void note(String object, LeaseOrBuilder lease, Commit commit) {
+    news.add(new News(new Id(object, lease.getMoves()), commit));
+  }
+
+  /** What has happened since this was last called, in order. */
+  List<News> takeNews() {
+    if (news.isEmpty()) {
+      return List.of();
+    }
+    List<News> taken = news;
+    news = new ArrayList<>(0);
+    return taken;
+  }
+
+  void apply(MoveCommand command) {
+    String object = command.getObject();
+    Lease lease = leases.of(object);
+    switch (command.getKindCase()) {
+      case REQUEST -> begin(object, lease, command.getRequest());
+      case STEP -> take(object, lease, command.getStep());
+      case PIECE -> add(object, lease, command.getPiece());
+      case VERDICT -> settle(object, lease, command.getVerdict());
+      case KIND_NOT_SET -> throw new IllegalStateException("a move of a later version");
+    }
+  }
+
+  /** A request to stay is counted too, so that it voids every request that was made before it. */
+  private void begin(String object, Lease lease, MoveRequest request) {
+    if (isBlocked(lease) || lease.getLeavingTo() != 0 || request.getMoves() != lease.getMoves()) {
+      return;
+    }
+    long move = lease.getMoves() + 1;
+    leases.put(object, lease.toBuilder().setMoves(move).setLeavingTo(request.getToShard()).build());
+    if (request.getToShard() != 0) {
+      save(
+          MoveRecord.newBuilder().setObject(object).setMove(move).setToShard(request.getToShard()));
+    }
+  }
+
+  private void take(String object, Lease lease, MoveRecord next) {
+    MoveRecord record = outgoing.get(Id.of(next));
+    if (record == null || !follows(next.getStep(), record.getStep())) {
+      return;
+    }
+    switch (next.getStep()) {
+      case FROZEN -> {
+        if (hasHeir(object, lease)) {
+          return;
+        }
+        // An orphan would fall to whoever inherits its share next.
+        long holder = heirs.isOrphan(lease) ? 0 : lease.getTenancy();
+        leases.put(object, lease.toBuilder().setIsFrozen(true).setTenancy(holder).build());
+      }
+      case MOVED -> {
+        ledger.alarms.remove(object, lease);
+        ledger.names.remove(object, lease);
+        leases.put(object, erased(object, lease).setMovedTo(record.getToShard()).build());
+      }
+      case ABORTED ->
+          leases.put(object, lease.toBuilder().clearIsFrozen().clearLeavingTo().build());
+      default -> {}
+    }
+    save(record.toBuilder().setStep(next.getStep()));
+  }
+
+  private static boolean follows(Step next, Step present) {
+    return switch (present) {
+      case COPYING -> next == Step.FROZEN || next == Step.ABORTED;
+      case FROZEN -> next == Step.MOVED || next == Step.ABORTED;
+      default -> next == Step.FINISHED;
+    };
+  }
+
+  /** An heir may be running the object although the log does not show that yet. */
+  private boolean hasHeir(String object, Lease lease) {
+    return heirs.isOrphan(lease) && heirs.heirTo(object) != null;
+  }
+
+  private void save(MoveRecord.Builder builder) {
+    MoveRecord record = builder.build();
+    byte[] key = Rows.move(record.getObject(), record.getMove());
+    if (record.getStep() == Step.FINISHED) {
+      outgoing.remove(Id.of(record));
+      table.putIn(Rows.moves(), key, null);
+    } else {
+      outgoing.put(Id.of(record), record);
+      table.putIn(Rows.moves(), key, record.toByteArray());
+    }
+    news.add(new News(Id.of(record), null));
+  }
+
+  private void add(String object, Lease lease, MovePiece piece) {
+    Lease.Builder next;
+    if (piece.getNumber() == 1 && piece.getMove() > lease.getMoves()) {
+      // A host that has claimed the name ahead would go on serving the empty state that it got.
+      if (ledger.tenancies.find(lease.getTenancy()) != null || hasHeir(object, lease)) {
+        return;
+      }
+      // Whatever is here belongs to an earlier move, and that one must have been aborted.
+      next = arriving(erased(object, lease), piece);
+    } else if (piece.getMove() == lease.getMoves()
+        && lease.getIncomingPieces() > 0
+        && piece.getNumber() == lease.getIncomingPieces() + 1) {
+      next = lease.toBuilder();
+    } else {
+      return;
+    }
+    ledger.importer.addRows(piece.getRowsList());
+    for (ByteString bytes : piece.getCommitsList()) {
+      Commit commit = Records.parse(Commit.parser(), bytes);
+      ledger.contents.write(object, commit, next);
+      if (commit.hasKey()) {
+        ledger.keys.add(object, commit.getKey(), next);
+      }
+    }
+    if (piece.getNumber() > 1 && piece.hasLease()) {
+      next = arriving(next, piece);
+    }
+    leases.put(object, next.setIncomingPieces(piece.getNumber()).build());
+  }
+
+  /** The source's lease, but until the object opens here, any forwarding record still holds. */
+  private static Lease.Builder arriving(LeaseOrBuilder own, MovePiece piece) {
+    Lease theirs = Records.parse(Lease.parser(), piece.getLease());
+    return theirs.toBuilder()
+        .clearTenancy()
+        .clearLeavingTo()
+        .clearIsFrozen()
+        .setEpoch(Math.max(theirs.getEpoch(), own.getEpoch()))
+        .setMovedTo(own.getMovedTo());
+  }
+
+  private void settle(String object, Lease lease, MoveVerdict verdict) {
+    boolean isAwaited = verdict.getMove() == lease.getMoves() && lease.getIncomingPieces() > 0;
+    if (isAwaited && verdict.getHasMoved()) {
+      Lease open = lease.toBuilder().clearIncomingPieces().clearMovedTo().build();
+      ledger.importer.addLease(object, open);
+    } else if (isAwaited || verdict.getMove() > lease.getMoves()) {
+      // Noting the number refuses a first piece that is still on its way.
+      Lease.Builder left =
+          lease.getIncomingPieces() > 0 ? erased(object, lease) : lease.toBuilder();
+      leases.put(object, left.setMoves(verdict.getMove()).build());
+    }
+  }
+
+  /** Deletes the object's rows, and returns what must outlast them. */
+  private Lease.Builder erased(String object, Lease lease) {
+    ledger.contents.erase(object, lease);
+    ledger.keys.eraseMarks(object, lease);
+    return Lease.newBuilder()
+        .setEpoch(lease.getEpoch())
+        .setMoves(lease.getMoves())
+        .setMovedTo(lease.getMovedTo())
+        // An edge that still asks here for events then gets none, and is not told to reload.
+        .setLastEvent(lease.getLastEvent())
+        .setLastDeletedEvent(lease.getLastDeletedEvent());
+  }
+}

@@ -1,0 +1,223 @@
+package io.tenure.store.shard;
+
+import io.tenure.raft.api.Leadership;
+import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Command;
+import io.tenure.wire.Contested;
+import io.tenure.wire.Lease;
+import io.tenure.wire.MoveCommand;
+import io.tenure.wire.MoveRecord;
+import io.tenure.wire.MoveStatus;
+import io.tenure.wire.Question;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A shard leader's part in moves. It logs what edges and other shards ask of it, and answers from
+ * the lease as the log has left it. It also drives each {@link OutgoingMove}.
+ */
+final class Moves {
+  /** Each may have a page on its way. Further requests are asked again later. */
+  private static final int MOST_OUTGOING = 256;
+
+  /** For the commits that objects make while their rows are being copied. */
+  private static final long MOST_COMMIT_BYTES = 32 << 20;
+
+  final Ledger ledger;
+  final GroupLocator groups;
+  final PeerClient peers;
+  private final Machine.Parts parts;
+  private final Leadership leadership;
+  private final ProposalBatcher batcher;
+  private final BooleanSupplier isHeldForBackup;
+  private final Map<MoveRules.Id, OutgoingMove> outgoing = new LinkedHashMap<>();
+  private long commitBytes;
+
+  /** While a backup's snapshots are taken, shards tell each other nothing, so that those agree. */
+  Moves(
+      Machine.Parts parts,
+      Leadership leadership,
+      Ledger ledger,
+      ProposalBatcher batcher,
+      GroupLocator groups,
+      BooleanSupplier isHeldForBackup) {
+    this.parts = parts;
+    this.leadership = leadership;
+    this.ledger = ledger;
+    this.batcher = batcher;
+    this.groups = groups;
+    this.isHeldForBackup = isHeldForBackup;
+    this.peers = new PeerClient(parts, groups, () -> !isHeldForBackup.getAsBoolean());
+  }
+
+  static boolean includes(Question question) {
+    return question.hasMove() || question.hasMovePiece() || question.hasMoveVerdict();
+  }
+
+  void consider(Address asker, Question question) {
+    if (!leadership.leads()) {
+      leadership.decline(asker, question);
+      return;
+    }
+    MoveCommand.Builder command = MoveCommand.newBuilder().setObject(question.getObject());
+    if (question.hasMovePiece()) {
+      if (question.getMovePiece().getNumber() == 1) {
+        makeWayFor(question);
+      }
+      propose(command.setPiece(question.getMovePiece()));
+    } else if (question.hasMoveVerdict()) {
+      propose(command.setVerdict(question.getMoveVerdict()));
+    } else if (question.getMove().hasMoves() && mayBegin(question.getMove().getToShard())) {
+      propose(command.setRequest(question.getMove()));
+    }
+    batcher.afterNextEntry(() -> answer(asker, question));
+  }
+
+  private boolean mayBegin(int target) {
+    return target == 0
+        || (target != shard()
+            && outgoing.size() < MOST_OUTGOING
+            && !groups.membersOf(target).isEmpty());
+  }
+
+  /** A host may have claimed the name here, ahead of a home that went to another shard. */
+  private void makeWayFor(Question first) {
+    if (first.getMovePiece().getMove() > ledger.lease(first.getObject()).getMoves()) {
+      askHolderToLetGo(first.getObject());
+      askHeirToLetGo(first.getObject());
+    }
+  }
+
+  private void answer(Address asker, Question question) {
+    if (!question.hasMove() && isHeldForBackup.getAsBoolean()) {
+      leadership.decline(asker, question);
+      return;
+    }
+    Lease lease = ledger.lease(question.getObject());
+    MoveStatus.Builder status =
+        MoveStatus.newBuilder()
+            .setMoves(lease.getMoves())
+            .setMovedTo(lease.getMovedTo())
+            .setIncomingPieces(lease.getIncomingPieces())
+            .setIsLeaving(lease.getLeavingTo() != 0);
+    leadership.answer(asker, question.getId(), Answer.newBuilder().setMoveStatus(status));
+  }
+
+  /** To be called on every replica, once the table has committed an entry. */
+  void entryApplied() {
+    List<MoveRules.News> news = ledger.moves.takeNews();
+    if (news.isEmpty() || !leadership.leads()) {
+      return;
+    }
+    Set<MoveRules.Id> touched = new LinkedHashSet<>();
+    for (MoveRules.News item : news) {
+      touched.add(item.id());
+      // A move that began in this entry gets its commits from the snapshot, which is taken below.
+      if (item.commit() != null && outgoing.containsKey(item.id())) {
+        outgoing.get(item.id()).add(item.commit());
+      }
+    }
+    touched.forEach(this::follow);
+  }
+
+  private void follow(MoveRules.Id id) {
+    MoveRecord record = ledger.moves.find(id);
+    OutgoingMove move = outgoing.get(id);
+    if (record == null) {
+      if (move != null) {
+        outgoing.remove(id).stopCopying();
+      }
+      return;
+    }
+    if (move == null) {
+      move = new OutgoingMove(this, id);
+      outgoing.put(id, move);
+      if (record.getStep() == MoveRecord.Step.COPYING) {
+        move.beginCopy(record.getToShard());
+      }
+    }
+    move.advance();
+  }
+
+  void leaderChanged() {
+    outgoing.values().forEach(OutgoingMove::stopCopying);
+    outgoing.clear();
+    peers.startTerm(leadership.term());
+    if (leadership.leads()) {
+      for (MoveRecord record : ledger.moves.outgoing()) {
+        var id = MoveRules.Id.of(record);
+        outgoing.put(id, new OutgoingMove(this, id));
+      }
+      tick();
+    }
+  }
+
+  void tick() {
+    peers.tick();
+    outgoing.values().forEach(OutgoingMove::advance);
+  }
+
+  boolean isHeld(String object) {
+    return ledger.tenancies.find(ledger.lease(object).getTenancy()) != null;
+  }
+
+  void askHolderToLetGo(String object) {
+    ClaimResult.Builder held = ledger.describe(object);
+    tell(held.getHolder(), Contested.newBuilder().setObject(object).setIsMoving(true));
+  }
+
+  void askHeirToLetGo(String object) {
+    ClaimResult.Builder held = ledger.describe(object);
+    tell(held.getHeir(), Contested.newBuilder().setObject(object).setIsShare(true));
+  }
+
+  private void tell(String host, Contested.Builder contested) {
+    if (!host.isEmpty()) {
+      parts.outbox().send(Address.host(host), contested.setShard(shard()).build());
+    }
+  }
+
+  void propose(MoveCommand.Builder command) {
+    batcher.add(Command.newBuilder().setMove(command));
+  }
+
+  /** The result arrives on the loop, or never. */
+  <T> void readAside(Supplier<T> read, Consumer<T> then) {
+    table()
+        .readAside(
+            () -> {
+              T result = read.get();
+              parts.loop().execute(() -> then.accept(result));
+            });
+  }
+
+  void countCommitBytes(long change) {
+    commitBytes += change;
+  }
+
+  boolean keepsTooManyCommits() {
+    return commitBytes > MOST_COMMIT_BYTES;
+  }
+
+  Table table() {
+    return parts.table();
+  }
+
+  int shard() {
+    return parts.group();
+  }
+
+  long nanoTime() {
+    return parts.loop().nanoTime();
+  }
+}

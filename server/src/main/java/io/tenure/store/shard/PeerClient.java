@@ -1,0 +1,127 @@
+package io.tenure.store.shard;
+
+import io.tenure.raft.api.Machine;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Question;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Puts a shard leader's questions to the leaders of other groups, until an answer is accepted or
+ * the question is cancelled.
+ */
+final class PeerClient {
+  private static final long RESEND_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** After an answer that was not accepted, or from a group that has no leader. */
+  private static final long RESEND_SOON_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final class Open {
+    int group;
+    Question question;
+    Predicate<Answer> accept;
+    String sentTo = "";
+    long resendNanos;
+    boolean wasAnswered;
+  }
+
+  private final Machine.Parts parts;
+  private final GroupLocator groups;
+  private final BooleanSupplier maySend;
+  private final Map<Long, Open> open = new LinkedHashMap<>();
+  private final Map<Integer, String> leaders = new HashMap<>();
+  private long nextId;
+
+  PeerClient(Machine.Parts parts, GroupLocator groups, BooleanSupplier maySend) {
+    this.parts = parts;
+    this.groups = groups;
+    this.maySend = maySend;
+  }
+
+  /** Cancels every question. No replica leads twice in one term, so no id is ever used again. */
+  void startTerm(long term) {
+    open.clear();
+    nextId = Math.max(nextId, term << Integer.SIZE);
+  }
+
+  /** Returns the id by which to cancel the question. */
+  long ask(int group, Question.Builder question, Predicate<Answer> accept) {
+    var asked = new Open();
+    asked.group = group;
+    asked.question = question.setId(++nextId).build();
+    asked.accept = accept;
+    open.put(nextId, asked);
+    send(asked);
+    return asked.question.getId();
+  }
+
+  void cancel(long id) {
+    open.remove(id);
+  }
+
+  void answered(String node, Answer answer) {
+    Open asked = open.get(answer.getId());
+    if (asked == null) {
+      return;
+    }
+    String named = answer.hasDeclined() ? answer.getDeclined().getNode() : node;
+    if (!named.isEmpty()) {
+      leaders.put(asked.group, named);
+    }
+    if (!answer.hasDeclined() && asked.accept.test(answer)) {
+      open.remove(answer.getId());
+    } else if (node.equals(asked.sentTo)) {
+      // Two replicas may each name the other, so only a first redirect is followed at once.
+      boolean isFirstRedirect = !asked.wasAnswered && !named.isEmpty() && !named.equals(node);
+      asked.wasAnswered = true;
+      if (named.isEmpty()) {
+        passOver(asked);
+      }
+      asked.sentTo = "";
+      asked.resendNanos = parts.loop().nanoTime() + RESEND_SOON_NANOS;
+      if (isFirstRedirect) {
+        send(asked);
+      }
+    }
+  }
+
+  void tick() {
+    long nowNanos = parts.loop().nanoTime();
+    for (Open asked : open.values()) {
+      if (nowNanos - asked.resendNanos >= 0) {
+        passOver(asked);
+        send(asked);
+      }
+    }
+  }
+
+  /** Many questions may have gone to one silent node, and only the first moves on from it. */
+  private void passOver(Open asked) {
+    List<String> members = groups.membersOf(asked.group);
+    if (!members.isEmpty() && asked.sentTo.equals(leaders.get(asked.group))) {
+      leaders.put(asked.group, members.get((members.indexOf(asked.sentTo) + 1) % members.size()));
+    }
+  }
+
+  private void send(Open asked) {
+    List<String> members = groups.membersOf(asked.group);
+    asked.sentTo = "";
+    asked.resendNanos = parts.loop().nanoTime() + RESEND_SOON_NANOS;
+    if (members.isEmpty() || !maySend.getAsBoolean()) {
+      return;
+    }
+    String node = leaders.computeIfAbsent(asked.group, _ -> members.getFirst());
+    Address replica = Address.replica(node, asked.group);
+    if (parts.outbox().hasRoomFor(replica, asked.question.getSerializedSize())) {
+      asked.sentTo = node;
+      asked.resendNanos = parts.loop().nanoTime() + RESEND_NANOS;
+      parts.outbox().send(replica, asked.question);
+    }
+  }
+}
