@@ -1,5 +1,5 @@
 /*
- * Moving one object between two shards: MoveRules, OutgoingMove and IncomingMoves.
+ * Moving one object between two shards: MoveRules and OutgoingMove.
  *
  * Each shard's log is a single step here. Messages between the shards are never consumed, so each
  * may arrive at any later time, any number of times, or never. A change of leader is an abort at

@@ -62,10 +62,10 @@ public final class StateReader {
 
   private final class Reading {
     private final String object;
-    private final int shard;
     private final int limit;
     private final CompletableFuture<StatePage> done;
     private final List<StateEntry> entries = new ArrayList<>();
+    private int shard;
 
     Reading(String object, int shard, int limit, CompletableFuture<StatePage> done) {
       this.object = object;
@@ -85,6 +85,11 @@ public final class StateReader {
 
     /** A shard may give more than was asked for at the start, and less at the end. */
     private void loaded(ByteString from, Page page) {
+      if (page.getMovedTo() != 0) {
+        shard = page.getMovedTo();
+        loadFrom(from);
+        return;
+      }
       for (Entry entry : page.getEntriesList()) {
         if (ByteString.unsignedLexicographicalComparator().compare(entry.getKey(), from) < 0) {
           continue;

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import io.tenure.backup.Manifest.Chunk;
 import io.tenure.backup.Manifest.Source;
 import io.tenure.backup.storage.BackupStorage;
+import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ExportPage;
 import java.io.IOException;
 import java.util.List;
@@ -35,8 +36,10 @@ final class BackupReader {
   }
 
   /** Reads every file, and fails at the first that is missing or damaged. */
-  void verify() throws BackupException, IOException, InterruptedException {
-    forEachPage(manifest.sources(), (_, _) -> {});
+  MovedObjects verify() throws BackupException, IOException, InterruptedException {
+    var moved = new MovedObjects();
+    forEachPage(manifest.sources(), (source, page) -> moved.note(source.group(), page));
+    return moved;
   }
 
   /** Visits several files at a time, in no particular order. */

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.tenure.backup.Manifest.Source;
 import io.tenure.cluster.Layout;
+import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.ExportPage.Home;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 
 /** Deals a backup's pages out to the groups of a new cluster. Any thread may use it. */
-record PageSender(ClusterClient cluster, Layout layout, RestorePlan plan) {
+record PageSender(ClusterClient cluster, Layout layout, RestorePlan plan, MovedObjects moved) {
   private static final int ROWS_BYTES = 512 << 10;
 
   /** Less, since a partition looks up each name as it applies the entry. */
@@ -30,12 +31,17 @@ record PageSender(ClusterClient cluster, Layout layout, RestorePlan plan) {
    * that, since it may be a moment older than the shard's.
    */
   void sendObjects(Source shard, ExportPage page) throws BackupException, InterruptedException {
-    List<ObjectPiece> pieces = page.getPiecesList().stream().map(this::inNewGeneration).toList();
-    ToIntFunction<ObjectPiece> shardOf = piece -> plan.shardOf(piece.getObject(), shard.group());
+    List<ObjectPiece> pieces =
+        page.getPiecesList().stream()
+            .map(piece -> moved.settled(shard.group(), piece))
+            .map(this::inNewGeneration)
+            .toList();
+    ToIntFunction<ObjectPiece> shardOf =
+        piece -> plan.shardOf(piece.getObject(), moved.homeOf(piece.getObject(), shard.group()));
     for (List<ObjectPiece> batch : batches(pieces, shardOf, ROWS_BYTES)) {
       send(
           shardOf.applyAsInt(batch.getFirst()),
-          ExportPage.newBuilder().setKeyClock(page.getKeyClock()).addAllPieces(batch));
+          ExportPage.newBuilder().setKeyClock(moved.keyClock()).addAllPieces(batch));
     }
     List<Home> homes =
         pieces.stream()

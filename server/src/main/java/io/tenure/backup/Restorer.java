@@ -1,6 +1,7 @@
 package io.tenure.backup;
 
 import io.tenure.cluster.Layout;
+import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -30,16 +31,18 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     Layout layout = cluster.layout();
     requireLaterGeneration(layout.map());
     Restore begun = layout.map().getRestore();
-    if (begun.getBackup().isEmpty()) {
-      Restore proposed = RestorePlan.propose(manifest, awaitShards(), renaming);
-      // Nothing is begun with a damaged backup, so the cluster can still take another.
-      backup.verify();
-      progress.accept("The backup is sound: " + manifest.summary() + ".");
-      begun = request(proposed, state -> !state.getBackup().isEmpty());
+    boolean hasBegun = !begun.getBackup().isEmpty();
+    Restore wanted = hasBegun ? begun : RestorePlan.propose(manifest, awaitShards(), renaming);
+    RestorePlan.requireSame(wanted, manifest, renaming);
+    // Nothing is begun with a damaged backup, so the cluster can still take another.
+    MovedObjects moved = backup.verify();
+    progress.accept("The backup is sound: " + manifest.summary() + ".");
+    if (!hasBegun) {
+      begun = request(wanted, state -> !state.getBackup().isEmpty());
     }
     RestorePlan.requireSame(begun, manifest, renaming);
     if (!begun.getIsComplete()) {
-      fill(begun);
+      fill(begun, moved);
       long reloadUntilMillis = System.currentTimeMillis() + reloadSocketsFor.toMillis();
       request(
           begun.toBuilder().setIsComplete(true).setReloadUntilMillis(reloadUntilMillis).build(),
@@ -94,14 +97,16 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     return shards.stream().allMatch(shard -> shard.getHostsCount() > 0);
   }
 
-  private void fill(Restore begun) throws BackupException, IOException, InterruptedException {
+  private void fill(Restore begun, MovedObjects moved)
+      throws BackupException, IOException, InterruptedException {
     for (Restore.Destination to : begun.getDestinationsList()) {
       progress.accept(
           "Region %s goes to region %s, shards %s."
               .formatted(to.getOldRegion(), to.getRegion(), to.getShardsList()));
     }
     Manifest manifest = backup.manifest;
-    var sender = new PageSender(cluster, cluster.currentLayout(), new RestorePlan(manifest, begun));
+    var sender =
+        new PageSender(cluster, cluster.currentLayout(), new RestorePlan(manifest, begun), moved);
     backup.forEachPage(manifest.shards(), sender::sendObjects);
     progress.accept("The objects are in place.");
     // A name keeps its first home, so the shard that has an object outranks the old directory.

@@ -42,6 +42,18 @@ class MessagesTest {
   }
 
   @Test
+  void underAnyFaultsAndWithObjectsMoving_messagesCallsEffectsAndAlarmsKeepTheirPromises() {
+    long first = TradingStorm.FIRST_SEED_WITH_MOVES;
+    LongStream.range(first, first + Long.getLong("seeds", 150) / 3)
+        .parallel()
+        .forEach(
+            seed ->
+                assertThatCode(() -> TradingStorm.run(seed))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException());
+  }
+
+  @Test
   void sendersRegionIsLostAndNobodyCalls_aStandbyDeliversWithinTenSeconds() {
     bench.home = "c";
     bench.call("trader/to", "post", Map.of("to", "to", "tokens", List.of()));

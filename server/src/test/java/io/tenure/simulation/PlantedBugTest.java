@@ -62,6 +62,13 @@ class PlantedBugTest {
         scratch);
   }
 
+  @ParameterizedTest
+  @CsvSource({"MOVE_DROPS_COMMITS, P1", "MOVE_BEFORE_RELEASE, P0", "MOVE_FORGETS_KEYS, P4"})
+  void withABugInMoves_someSeedBreaksThePromise(
+      PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
+    assertBreaks(Simulation.class, bug, promise, Simulation.FIRST_SEED_WITH_MOVES, scratch);
+  }
+
   private static void assertBreaks(
       Class<?> simulation, PlantedBug bug, String promise, long firstSeed, Path scratch)
       throws Exception {

@@ -20,6 +20,9 @@ import tools.jackson.core.type.TypeReference;
  * fault of the simulation. Then it holds their diaries against each other and the outside world.
  */
 public final class TradingStorm {
+  /** From this seed on, the traders also move between the shards. */
+  static final long FIRST_SEED_WITH_MOVES = 1_000_000_000;
+
   private static final List<String> TRADERS = List.of("a", "b", "c", "d");
   private static final List<String> KINDS =
       List.of("ok", "ok", "ok", "ok", "ok", "ok", "ok", "refuse", "break", "misname", "consult");
@@ -32,10 +35,12 @@ public final class TradingStorm {
 
   private final List<Note> notes = new ArrayList<>();
   private final boolean keysExpire;
+  private final boolean hasMoves;
   private int tokens;
 
   private TradingStorm(long seed) {
     // Faults outlast the short window, and messages must not mind.
+    hasMoves = seed >= FIRST_SEED_WITH_MOVES;
     keysExpire = seed % 3 == 0;
     bench = new Workbench(seed, Duration.ofSeconds(keysExpire ? 6 : 3600), Trader.class);
     world = bench.world;
@@ -50,12 +55,19 @@ public final class TradingStorm {
   private void run() {
     var nemesis = new Nemesis(world, bench.cluster);
     nemesis.strikeEvery(world.pick(List.of(1000, 3000)));
+    List<String> movable =
+        Stream.concat(TRADERS.stream(), Stream.of("clock")).map(name -> "trader/" + name).toList();
+    var mover = new Mover(world, bench.cluster, () -> movable);
+    if (hasMoves) {
+      mover.start();
+    }
     for (int i = 0; i < 120; i++) {
       bench.home = world.pick(List.of("a", "c"));
       act(world.pick(TRADERS));
       world.runFor(world.chance(0.5) ? 0 : world.random.nextInt(700));
     }
     nemesis.mendAll();
+    mover.stop();
     // Nobody calls meanwhile, so only the shards can wake an object whose owner has gone.
     world.runFor(120_000);
     if (world.diary.stream().filter(line -> line.contains("ms  jump the wall")).count() > 1) {

@@ -34,6 +34,17 @@ public enum PlantedBug {
 
   KEYS_NOT_SAVED("store/shard/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
 
+  /** What an object commits while its rows are being copied never reaches the target. */
+  MOVE_DROPS_COMMITS(
+      "store/shard/MoveRules.java", "ledger.contents.write(object, commit, next);", ""),
+
+  /** A move ends while the object's last owner still runs it. */
+  MOVE_BEFORE_RELEASE(
+      "store/shard/OutgoingMove.java", "isFrozen && !moves.isHeld(id.object())", "isFrozen"),
+
+  /** A key's result is not looked for in the shards that its object has left. */
+  MOVE_FORGETS_KEYS("host/idempotency/KeyCheck.java", "lease.getEarlierHomesList()", "List.of()"),
+
   /** A GET takes the answer of an identical one that was already out. */
   READ_JOINS_EARLIER_CALL(
       "edge/Lane.java",

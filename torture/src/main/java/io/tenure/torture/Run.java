@@ -86,6 +86,7 @@ record Run(
         load.startScratchpads();
         load.startBetweenObjects();
         load.startYjs();
+        load.startMoves();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(List.of());
       }

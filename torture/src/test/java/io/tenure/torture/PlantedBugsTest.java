@@ -34,6 +34,7 @@ class PlantedBugsTest {
     "REPLY_BEFORE_COMMIT, ISOLATE_REGION, SAVED",
     "READ_AFTER_LEASE,    ISOLATE_REGION, ONE_COPY LINEARIZABLE",
     "KEYS_NOT_SAVED,      RESTART_ALL,    AT_MOST_ONCE",
+    "MOVE_DROPS_COMMITS,  ISOLATE_REGION, SAVED",
     "MESSAGE_APPLIED_AGAIN, RESTART_ALL,  MESSAGES"
   })
   void withAPlantedBug_theBrokenPromisesAreNamed(PlantedBug bug, Fault fault, String promises)

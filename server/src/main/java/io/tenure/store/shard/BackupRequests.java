@@ -55,7 +55,7 @@ final class BackupRequests {
     this.leadership = leadership;
     this.ledger = ledger;
     this.batcher = batcher;
-    this.snapshots = new HeldSnapshots(parts, leadership, ObjectExporter.ALL_OBJECTS);
+    this.snapshots = new HeldSnapshots(parts, leadership, new ObjectExporter());
   }
 
   static boolean includes(Question question) {

@@ -10,17 +10,9 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Predicate;
 
-/**
- * Reads all that a shard knows of some objects, in the form that {@link ObjectImporter} takes.
- *
- * <p>It passes over the whole snapshot, however few objects are wanted, because the results of
- * idempotency keys are sorted by time and not by object.
- */
-record ObjectExporter(Predicate<String> isWanted) implements Exporter {
-  static final ObjectExporter ALL_OBJECTS = new ObjectExporter(_ -> true);
-
+/** Reads all that a shard knows of its objects, in the form that {@link ObjectImporter} takes. */
+final class ObjectExporter implements Exporter {
   @Override
   public Optional<ExportPage> read(Snapshot snapshot, ByteString from) {
     ExportPage.Builder page = ExportPage.newBuilder();
@@ -38,11 +30,10 @@ record ObjectExporter(Predicate<String> isWanted) implements Exporter {
         : Optional.empty();
   }
 
-  private void add(byte[] key, byte[] value, ExportPage.Builder page) {
+  private static void add(byte[] key, byte[] value, ExportPage.Builder page) {
     switch (RowKey.of(key)) {
       case RowKey.Unknown _ -> throw new UnknownRowException(key);
       case RowKey.ShardRow _ -> {}
-      case RowKey.Owned row when !isWanted.test(row.object()) -> {}
       case RowKey.LeaseRow row ->
           addLease(row.object(), Records.parse(Lease.parser(), value), page);
       case RowKey.Owned row ->
@@ -56,7 +47,8 @@ record ObjectExporter(Predicate<String> isWanted) implements Exporter {
 
   /**
    * A lease without a commit is left out. It has no rows, and may have been claimed in a shard that
-   * never became the name's home, where it must not pass for the object.
+   * never became the name's home, where it must not pass for the object. A forwarding record has no
+   * commit either.
    */
   private static void addLease(String object, Lease lease, ExportPage.Builder page) {
     if (lease.getSequence() > 0) {

@@ -112,7 +112,7 @@ public final class ObjectImporter {
               Arrays.copyOf(key, seriesBytes),
               Arrays.copyOfRange(key, seriesBytes, key.length),
               value);
-      case RowKey.KeyResultRow(_, long millis) -> keys.adoptResult(millis, key, value);
+      case RowKey.KeyResultRow(_, long millis, _) -> keys.adoptResult(millis, key, value);
       case RowKey.KeyMarkRow _ -> table.put(key, value);
       default -> throw new IllegalStateException("a row of a later version");
     }

@@ -52,7 +52,9 @@ record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
    */
   private void load(String object, Load load, Consumer<Page> reply) {
     Lease lease = ledger.lease(object);
-    if (StateRows.holdsStartOf(lease, load)) {
+    if (lease.getMovedTo() != 0) {
+      reply.accept(Page.newBuilder().setMovedTo(lease.getMovedTo()).build());
+    } else if (StateRows.holdsStartOf(lease, load)) {
       reply.accept(StateRows.inLease(lease));
     } else {
       table.readAside(() -> reply.accept(ledger.contents.load(object, lease, load)));

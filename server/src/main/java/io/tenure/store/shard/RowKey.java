@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -22,7 +23,7 @@ sealed interface RowKey {
 
   record KeyMarkRow(String object) implements Owned {}
 
-  record KeyResultRow(String object, long millis) implements Owned {}
+  record KeyResultRow(String object, long millis, boolean isOfTimedKey) implements Owned {}
 
   /** The shard's own records, and its indexes, which follow from the objects' leases. */
   record ShardRow() implements RowKey {}
@@ -86,7 +87,8 @@ sealed interface RowKey {
     return objectAt < key.length
         ? new KeyResultRow(
             new String(key, objectAt, key.length - objectAt, UTF_8),
-            ByteBuffer.wrap(key).getLong(1))
+            ByteBuffer.wrap(key).getLong(1),
+            key[keyAt] != '"' || Keys.timeOf(textAt(key, keyAt + 1)) != Keys.NO_TIME)
         : null;
   }
 

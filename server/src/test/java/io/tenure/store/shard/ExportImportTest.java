@@ -73,19 +73,6 @@ class ExportImportTest {
   }
 
   @Test
-  void onlyOneObjectIsWanted_noPieceOfAnotherIsExported() {
-    source.write(OBJECT, keyed("mine").addWrites(entry("key", "v")));
-    source.write(OBJECT + "2", keyed("other").addWrites(entry("key", "v")));
-
-    ExportPage page =
-        new ObjectExporter(OBJECT::equals).read(source.table.snapshot(), ByteString.EMPTY).get();
-
-    assertThat(page.getPiecesList()).extracting(ObjectPiece::getObject).containsOnly(OBJECT);
-    target.importPage(page);
-    assertThat(find(target, "mine").hasRecord()).isTrue();
-  }
-
-  @Test
   void theSourceHasForgottenAResultThatTheTargetWouldStillKeep_theKeyIsRefusedThereToo() {
     String timed = Keys.timed(Instant.ofEpochMilli(source.loop.wallMillis()));
     source.write(OBJECT, keyed(timed));

@@ -2,6 +2,7 @@ package io.tenure.system.backup;
 
 import static io.tenure.system.Quillroom.add;
 
+import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
@@ -18,7 +19,8 @@ import java.util.concurrent.Executors;
 
 /**
  * Keeps adding 1 to scratchpads in every region, one call at a time for each. A scratchpad answers
- * -1 unless its map agrees with the number of its last event, so it shows a copy that is torn.
+ * -1 unless its map agrees with the number of its last event, so it shows a copy that is torn. Half
+ * of them keep moving between the regions.
  */
 final class Writers implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(20);
@@ -36,6 +38,17 @@ final class Writers implements AutoCloseable {
       List<String> used = new CopyOnWriteArrayList<>();
       keys.put(object, used);
       writers.add(CompletableFuture.runAsync(() -> keepAdding(edge, object, home, used), threads));
+      if (keys.size() % 2 == 0) {
+        writers.add(CompletableFuture.runAsync(() -> keepMoving(edge, object), threads));
+      }
+    }
+  }
+
+  private void keepMoving(Client edge, Name object) {
+    for (int round = 0; !isFinishing; round++) {
+      String home = "{\"home\": \"%c\"}".formatted("abc".charAt(round % 3));
+      edge.send(Call.of("POST", object.adminPath() + "/move").withBody(home));
+      Patience.letPass(PAUSE.multipliedBy(25));
     }
   }
 

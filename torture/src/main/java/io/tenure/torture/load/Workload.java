@@ -136,6 +136,20 @@ public final class Workload {
     }
   }
 
+  /** Adds busy objects that keep moving between regions, for a cluster with the mill's jar. */
+  public void startMoves() {
+    for (String type : List.of(Name.COUNTER, Name.CHAT, Name.SCRATCHPAD, Name.TIMER)) {
+      Subject subject = subject(type, "moving");
+      if (type.equals(Name.TIMER)) {
+        repeat(subject, 500, user -> user.write(user.anyEdge()));
+      } else {
+        startBusy(subject, edges.getFirst());
+      }
+      var mover = new Mover(caller, subject.name(), edges, random.split());
+      crew.start(() -> mover.run(crew));
+    }
+  }
+
   public void startYjs() {
     start(new YjsEditors(caller.recorder(), prefix + "-document"));
   }
