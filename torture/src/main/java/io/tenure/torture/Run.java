@@ -88,7 +88,7 @@ record Run(
         load.startYjs();
         load.startMoves();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
-        load.finish(List.of());
+        load.finish(cluster.lostIds());
       }
     }
     return new Result(conclude(evidence), injected);
