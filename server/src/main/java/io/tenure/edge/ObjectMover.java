@@ -14,7 +14,10 @@ import java.util.function.Consumer;
 /**
  * An operator's request that an object live in some region. The shards do the moving, and finish or
  * undo it by themselves. This follows the object from shard to shard, and asks again after a move
- * that was undone, until a shard in that region has logged that the object stays.
+ * that was undone, until the object is in that region by a request that is no older than this.
+ *
+ * <p>It gives way to a later request for another region. Two that both insisted would pass the
+ * object to and fro, and keep its callers waiting.
  */
 final class ObjectMover {
   /** Enough to copy some hundred MiB between distant regions. */
@@ -29,6 +32,9 @@ final class ObjectMover {
   private final Consumer<Result> then;
   private int shard;
   private boolean isAnswered;
+
+  /** The object's count of moves when it was first found. */
+  private long firstMoves = Long.MAX_VALUE;
 
   ObjectMover(
       Context context, GroupClient groupClient, String object, String home, Consumer<Result> then) {
@@ -68,21 +74,37 @@ final class ObjectMover {
   }
 
   private void heard(MoveRequest request, MoveStatus status) {
-    boolean isThere = context.layout().group(shard).getHome().equals(home);
-    if (status.getMovedTo() != 0 && status.getIncomingPieces() == 0) {
-      lookAt(status.getMovedTo());
-    } else if (status.getIsLeaving() || status.getIncomingPieces() > 0) {
+    if (status.getIncomingPieces() > 0) {
       // A copy that is arriving may yet be aborted, and its object be wherever the record points.
       pauseAndLookAt(status.getMovedTo() != 0 ? status.getMovedTo() : shard);
-    } else if (!request.hasMoves()) {
-      int target = isThere ? 0 : context.layout().shardForNew(object, home);
-      ask(MoveRequest.newBuilder().setToShard(target).setMoves(status.getMoves()).build());
-    } else if (isThere && status.getMoves() > request.getMoves()) {
+    } else if (status.getMovedTo() != 0) {
+      lookAt(status.getMovedTo());
+    } else {
+      found(request, status);
+    }
+  }
+
+  private void found(MoveRequest request, MoveStatus status) {
+    firstMoves = Math.min(firstMoves, status.getMoves());
+    boolean hasNewRequest = status.getMoves() > firstMoves;
+    boolean isWantedThere = isThere(status.getRequestedShard());
+    if (hasNewRequest && !isWantedThere) {
+      ByteString why = ByteString.copyFromUtf8("another request wants the object elsewhere");
+      answer(new Result(Code.UNAVAILABLE, why, "", 0, /* mayHaveApplied= */ true));
+    } else if (hasNewRequest && isThere(shard) && !status.getIsLeaving()) {
       String json = "{\"home\":\"%s\",\"shard\":%d}".formatted(home, shard);
       answer(new Result(Code.OK, ByteString.copyFromUtf8(json), "", 0, true));
-    } else {
+    } else if (request.hasMoves() || (status.getIsLeaving() && isWantedThere)) {
       pauseAndLookAt(shard);
+    } else {
+      int target = isThere(shard) ? shard : context.layout().shardForNew(object, home);
+      MoveRequest.Builder next = MoveRequest.newBuilder().setToShard(target);
+      ask(next.setStays(target == shard).setMoves(status.getMoves()).build());
     }
+  }
+
+  private boolean isThere(int anyShard) {
+    return context.layout().group(anyShard).getHome().equals(home);
   }
 
   private void pauseAndLookAt(int next) {

@@ -45,10 +45,6 @@ final class LeaseOracle {
     return describe(object).getLease().getMovedTo();
   }
 
-  int movesOf(String object) {
-    return (int) describe(object).getLease().getMoves();
-  }
-
   boolean isInMidMove(String object) {
     Lease lease = describe(object).getLease();
     return lease.getLeavingTo() != 0 || lease.getIncomingPieces() > 0;

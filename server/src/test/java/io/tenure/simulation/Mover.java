@@ -38,7 +38,7 @@ final class Mover {
     String home = world.pick(REGIONS);
     if (edge.isRunning()) {
       world.note("move %s to %s".formatted(object, home));
-      int before = cluster.movesOf(object);
+      boolean wasThere = home.equals(cluster.regionOf(object));
       cluster
           .laneOf(edge)
           .move(
@@ -48,7 +48,7 @@ final class Mover {
                 if (result.code() == Code.OK) {
                   cluster
                       .meters
-                      .counter(cluster.movesOf(object) > before + 1 ? "moved" : "stayed")
+                      .counter(wasThere ? "stayed" : "moved")
                       .increment();
                 }
               });

@@ -270,11 +270,8 @@ final class SimCluster {
 
   /** The region in which the object lives, by what has been committed. */
   String regionOf(String object) {
-    return layout.group(homeOf(object)).getHome();
-  }
-
-  int movesOf(String object) {
-    return oracles.values().stream().mapToInt(oracle -> oracle.movesOf(object)).max().orElseThrow();
+    Integer home = homeOf(object);
+    return home == null ? "" : layout.group(home).getHome();
   }
 
   boolean hasMoveUnderWay(String object) {

@@ -108,14 +108,20 @@ final class MoveRules {
 
   /** A request to stay is counted too, so that it voids every request that was made before it. */
   private void begin(String object, Lease lease, MoveRequest request) {
-    if (isBlocked(lease) || lease.getLeavingTo() != 0 || request.getMoves() != lease.getMoves()) {
+    if (lease.getMovedTo() != 0
+        || lease.getIncomingPieces() > 0
+        || request.getMoves() != lease.getMoves()) {
       return;
     }
+    if (lease.getLeavingTo() != 0) {
+      save(outgoing.get(new Id(object, lease.getMoves())).toBuilder().setStep(Step.ABORTED));
+    }
     long move = lease.getMoves() + 1;
-    leases.put(object, lease.toBuilder().setMoves(move).setLeavingTo(request.getToShard()).build());
-    if (request.getToShard() != 0) {
-      save(
-          MoveRecord.newBuilder().setObject(object).setMove(move).setToShard(request.getToShard()));
+    int target = request.getToShard();
+    Lease.Builder next = lease.toBuilder().setMoves(move).setRequestedShard(target).clearIsFrozen();
+    leases.put(object, next.setLeavingTo(request.getStays() ? 0 : target).build());
+    if (!request.getStays()) {
+      save(MoveRecord.newBuilder().setObject(object).setMove(move).setToShard(target));
     }
   }
 

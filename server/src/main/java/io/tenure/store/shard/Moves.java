@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.MoveRequest;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.kv.Table;
@@ -77,17 +78,19 @@ final class Moves {
       propose(command.setPiece(question.getMovePiece()));
     } else if (question.hasMoveVerdict()) {
       propose(command.setVerdict(question.getMoveVerdict()));
-    } else if (question.getMove().hasMoves() && mayBegin(question.getMove().getToShard())) {
+    } else if (question.getMove().hasMoves() && mayBegin(question.getMove())) {
       propose(command.setRequest(question.getMove()));
     }
     batcher.afterNextEntry(() -> answer(asker, question));
   }
 
-  private boolean mayBegin(int target) {
-    return target == 0
-        || (target != shard()
+  private boolean mayBegin(MoveRequest request) {
+    int target = request.getToShard();
+    return target == shard()
+        ? request.getStays()
+        : !request.getStays()
             && outgoing.size() < MOST_OUTGOING
-            && !groups.membersOf(target).isEmpty());
+            && !groups.membersOf(target).isEmpty();
   }
 
   /** A host may have claimed the name here, ahead of a home that went to another shard. */
@@ -109,7 +112,7 @@ final class Moves {
             .setMoves(lease.getMoves())
             .setMovedTo(lease.getMovedTo())
             .setIncomingPieces(lease.getIncomingPieces())
-            .setIsLeaving(lease.getLeavingTo() != 0);
+            .setRequestedShard(lease.getRequestedShard()).setIsLeaving(lease.getLeavingTo() != 0);
     leadership.answer(asker, question.getId(), Answer.newBuilder().setMoveStatus(status));
   }
 
