@@ -176,6 +176,24 @@ paths:
       responses:
         "200": {description: Its methods run again.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/move:
+    post:
+      summary: Move an object to another region
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [home]
+              properties:
+                home: {type: string}
+      responses:
+        "200": {description: It lives in that region. The request is safe to repeat.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/shards:
     get:
       summary: List the shards and the directory's partitions

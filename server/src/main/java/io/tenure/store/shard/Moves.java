@@ -81,7 +81,9 @@ final class Moves {
     } else if (question.getMove().hasMoves() && mayBegin(question.getMove())) {
       propose(command.setRequest(question.getMove()));
     }
-    batcher.afterNextEntry(() -> answer(asker, question));
+    // The question may be large, and the log slow.
+    Question brief = question.hasMove() ? question : question.toBuilder().clearKind().build();
+    batcher.afterNextEntry(() -> answer(asker, brief));
   }
 
   private boolean mayBegin(MoveRequest request) {
