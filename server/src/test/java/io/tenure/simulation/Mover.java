@@ -46,10 +46,7 @@ final class Mover {
               home,
               result -> {
                 if (result.code() == Code.OK) {
-                  cluster
-                      .meters
-                      .counter(wasThere ? "stayed" : "moved")
-                      .increment();
+                  cluster.meters.counter(wasThere ? "stayed" : "moved").increment();
                 }
               });
     }

@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.MoveRequest;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.kv.Table;
@@ -12,6 +11,7 @@ import io.tenure.wire.Contested;
 import io.tenure.wire.Lease;
 import io.tenure.wire.MoveCommand;
 import io.tenure.wire.MoveRecord;
+import io.tenure.wire.MoveRequest;
 import io.tenure.wire.MoveStatus;
 import io.tenure.wire.Question;
 import java.util.LinkedHashMap;
@@ -114,7 +114,8 @@ final class Moves {
             .setMoves(lease.getMoves())
             .setMovedTo(lease.getMovedTo())
             .setIncomingPieces(lease.getIncomingPieces())
-            .setRequestedShard(lease.getRequestedShard()).setIsLeaving(lease.getLeavingTo() != 0);
+            .setRequestedShard(lease.getRequestedShard())
+            .setIsLeaving(lease.getLeavingTo() != 0);
     leadership.answer(asker, question.getId(), Answer.newBuilder().setMoveStatus(status));
   }
 
