@@ -52,6 +52,8 @@ The price is paid by restores, which must collect an object's results from sever
 **Two requests fought.** A request kept asking until its object was in place. Two for different regions passed the object to and fro sixteen times and more, and a write waited over 10 s (one seed in 1,500). Each move was correct, so the model could not have shown it.
 The lease now records where the latest request wanted the object. A later request aborts an earlier move, and the earlier request gives up.
 
+**Results expired early.** Opaque keys were copied with the time under which the source had filed them. But a key clock never makes up for time that it has missed, so the target's can be well ahead, and it dropped results within their window (two seeds in 3,000). They now travel with their age.
+
 ## Measured
 
 With `./tenure dev --rtt 30,80,150`, on a machine that was overloaded by other work (a load average of 90 to 170 on 32 cores). One client in the target region wrote to a board all the time, and no write failed.

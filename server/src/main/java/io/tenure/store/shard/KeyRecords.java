@@ -7,6 +7,7 @@ import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
+import io.tenure.wire.OpaqueKey;
 import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -125,10 +126,21 @@ final class KeyRecords {
     return filedMillis == 0 ? found : findMarked(filedMillis, object, key);
   }
 
-  /** A mark without a result has come from a shard whose horizon was further on than this one's. */
+  /** A mark without a result has come from a shard that had already forgotten that result. */
   private FoundKey findMarked(long filedMillis, String object, String key) {
     FoundKey found = read(Rows.markedKeyResult(filedMillis, object, key), filedMillis);
     return found.hasRecord() ? found : FoundKey.newBuilder().setExpired(true).build();
+  }
+
+  /** Files a key that has moved here, for what was left of its window in the other shard. */
+  void adopt(String object, OpaqueKey key) {
+    long filedMillis = Math.max(0, KeyClockKeeper.latestNextMillis(clock) - key.getAgeMillis());
+    byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(filedMillis).array();
+    table.put(Rows.keyMark(object, key.getKey()), mark);
+    if (key.hasResult()) {
+      KeyRecord record = Records.parse(KeyRecord.parser(), key.getResult());
+      file(Rows.markedKeyResult(filedMillis, object, key.getKey()), filedMillis, record, table::put);
+    }
   }
 
   /** For an object that lives in another shard. Its results here expire as usual. */

@@ -181,7 +181,9 @@ final class MoveRules {
     Lease.Builder next;
     if (piece.getNumber() == 1 && piece.getMove() > lease.getMoves()) {
       // A host that has claimed the name ahead would go on serving the empty state that it got.
-      if (ledger.tenancies.find(lease.getTenancy()) != null || hasHeir(object, lease)) {
+      boolean isTaken = ledger.tenancies.find(lease.getTenancy()) != null || hasHeir(object, lease);
+      // A new shard cannot file the object's keys until its first leader has set its clock.
+      if (isTaken || ledger.keys.clock().getNowMillis() == 0) {
         return;
       }
       // Whatever is here belongs to an earlier move, and that one must have been aborted.
@@ -194,6 +196,7 @@ final class MoveRules {
       return;
     }
     ledger.importer.addRows(piece.getRowsList());
+    piece.getKeysList().forEach(key -> ledger.keys.adopt(object, key));
     for (ByteString bytes : piece.getCommitsList()) {
       Commit commit = Records.parse(Commit.parser(), bytes);
       ledger.contents.write(object, commit, next);

@@ -7,11 +7,12 @@ import io.tenure.store.export.Exporter;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Lease;
+import io.tenure.wire.MovePiece;
 import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.OpaqueKey;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Reads one object's rows from a snapshot, a page at a time, on a reader thread. It leaves out the
@@ -20,7 +21,7 @@ import java.util.List;
 record ObjectReader(Table table, Snapshot snapshot, String object) {
   /** {@code next} is where the following page begins, or null after the last. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
-  record RowPage(List<ObjectPiece.Row> rows, byte[] next) {}
+  record RowPage(MovePiece contents, byte[] next) {}
 
   /** Most small objects lie wholly in their lease, and need no snapshot. */
   static boolean hasRows(Lease lease) {
@@ -30,23 +31,42 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
         || lease.getLastEvent() > lease.getLastDeletedEvent();
   }
 
-  /** The first page begins at an empty key. What a closed snapshot gives is of no use. */
-  RowPage read(byte[] from) {
+  /**
+   * The first page begins at an empty key. What a closed snapshot gives is of no use.
+   *
+   * @param keyClockMillis the shard's key clock, by which the ages of keys are taken
+   */
+  RowPage read(byte[] from, long keyClockMillis) {
     var page = new Gathering();
     byte[] marks = Rows.keyMark(object, "");
-    page.scan(marks, from, /* areMarks= */ true);
+    page.scan(
+        marks,
+        from,
+        (row, mark) -> {
+          var key = new String(row, marks.length, row.length - marks.length, UTF_8);
+          page.add(opaqueKey(key, ByteBuffer.wrap(mark).getLong(), keyClockMillis));
+        });
     if (page.next == null) {
-      page.scan(Rows.allSeries(object), from, /* areMarks= */ false);
+      page.scan(Rows.allSeries(object), from, page::add);
     }
-    return new RowPage(page.rows, page.next);
+    return new RowPage(page.piece.build(), page.next);
+  }
+
+  /** A key's mark says under which time its result is filed. */
+  private OpaqueKey opaqueKey(String key, long filedMillis, long nowMillis) {
+    OpaqueKey.Builder opaque =
+        OpaqueKey.newBuilder().setKey(key).setAgeMillis(Math.max(0, nowMillis - filedMillis));
+    byte[] result = table.get(Rows.markedKeyResult(filedMillis, object, key));
+    return (result == null ? opaque : opaque.setResult(UnsafeByteOperations.unsafeWrap(result)))
+        .build();
   }
 
   private final class Gathering {
-    final List<ObjectPiece.Row> rows = new ArrayList<>();
+    final MovePiece.Builder piece = MovePiece.newBuilder();
     byte[] next;
     private long bytes;
 
-    void scan(byte[] prefix, byte[] from, boolean areMarks) {
+    void scan(byte[] prefix, byte[] from, BiConsumer<byte[], byte[]> visitor) {
       snapshot.scan(
           Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix,
           (key, value) -> {
@@ -57,30 +77,22 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
               next = key;
               return false;
             }
-            add(key, value);
-            if (areMarks) {
-              addResultOf(new String(key, prefix.length, key.length - prefix.length, UTF_8), value);
-            }
+            visitor.accept(key, value);
             return true;
           });
     }
 
-    /** An opaque key's mark says under which time its result is filed, unless that has expired. */
-    private void addResultOf(String key, byte[] mark) {
-      byte[] row = Rows.markedKeyResult(ByteBuffer.wrap(mark).getLong(), object, key);
-      byte[] result = table.get(row);
-      if (result != null) {
-        add(row, result);
-      }
+    void add(OpaqueKey key) {
+      bytes += key.getSerializedSize();
+      piece.addKeys(key);
     }
 
-    private void add(byte[] key, byte[] value) {
+    void add(byte[] key, byte[] value) {
       bytes += key.length + value.length;
-      rows.add(
+      piece.addRows(
           ObjectPiece.Row.newBuilder()
               .setKey(UnsafeByteOperations.unsafeWrap(key))
-              .setValue(UnsafeByteOperations.unsafeWrap(value))
-              .build());
+              .setValue(UnsafeByteOperations.unsafeWrap(value)));
     }
   }
 }

@@ -139,11 +139,12 @@ final class OutgoingMove {
   private void sendRows(int target, MovePiece.Builder piece, byte[] from) {
     isWaiting = true;
     ObjectReader used = reader;
+    long keyClockMillis = moves.ledger.keys.clock().getNowMillis();
     moves.readAside(
-        () -> used.read(from),
+        () -> used.read(from, keyClockMillis),
         page -> {
           if (reader != null) {
-            send(target, piece.addAllRows(page.rows()), () -> rowsSent(target, page.next()));
+            send(target, piece.mergeFrom(page.contents()), () -> rowsSent(target, page.next()));
           }
         });
   }
