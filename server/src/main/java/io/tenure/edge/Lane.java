@@ -19,6 +19,7 @@ import io.tenure.edge.routing.Rosters;
 import io.tenure.edge.routing.RoutedCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
+import io.tenure.loop.Ticker;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -44,6 +45,7 @@ public final class Lane implements Receiver {
   private static final Duration TICK = Duration.ofMillis(50);
 
   private final Context context;
+  private final Ticker ticker;
   private final GroupClient groupClient;
   private final Rosters rosters;
   private final Hosts hosts;
@@ -65,11 +67,12 @@ public final class Lane implements Receiver {
     inspector = new Inspector(context, groupClient, homes);
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
-    context.loop().every(TICK, this::tick);
+    ticker = new Ticker(context.loop(), TICK, this::tick);
   }
 
   /** Answers exactly once, after any wait for admission and the time that a failover may take. */
   public void call(Client client, Invocation invocation, Consumer<Result> answer) {
+    ticker.noteWork();
     admit(client, invocation, CallSpans.endingAfter(invocation, answer));
   }
 
@@ -107,7 +110,9 @@ public final class Lane implements Receiver {
     new RoutedCall(router, invocation, null, (result, _, _) -> then.accept(result)).start();
   }
 
+  /** For a call that is about to be made. */
   Router router() {
+    ticker.noteWork();
     return router;
   }
 
@@ -117,6 +122,7 @@ public final class Lane implements Receiver {
    * @param after the last event that the subscriber has; if empty, it wants only new ones
    */
   public RoomMember join(String object, String home, OptionalLong after, Subscriber subscriber) {
+    ticker.noteWork();
     return rooms
         .computeIfAbsent(
             object, _ -> new Room(object, router, groupClient, () -> rooms.remove(object)))
@@ -158,6 +164,7 @@ public final class Lane implements Receiver {
   }
 
   public ObjectLister lister() {
+    ticker.noteWork();
     return new ObjectLister(context, groupClient);
   }
 
@@ -166,6 +173,7 @@ public final class Lane implements Receiver {
   }
 
   public Inspector inspector() {
+    ticker.noteWork();
     return inspector;
   }
 
@@ -196,8 +204,11 @@ public final class Lane implements Receiver {
     router.unpark();
   }
 
-  private void tick() {
-    calls.tick(TICK);
+  private void tick(Duration untilNext) {
+    if (!rooms.isEmpty() || !calls.isEmpty()) {
+      ticker.noteWork();
+    }
+    calls.tick(untilNext);
     groupClient.tick();
     hosts.tick();
     router.unpark();

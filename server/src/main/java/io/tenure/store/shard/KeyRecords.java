@@ -139,7 +139,8 @@ final class KeyRecords {
     table.put(Rows.keyMark(object, key.getKey()), mark);
     if (key.hasResult()) {
       KeyRecord record = Records.parse(KeyRecord.parser(), key.getResult());
-      file(Rows.markedKeyResult(filedMillis, object, key.getKey()), filedMillis, record, table::put);
+      file(
+          Rows.markedKeyResult(filedMillis, object, key.getKey()), filedMillis, record, table::put);
     }
   }
 
