@@ -7,8 +7,10 @@ import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
+import io.tenure.wire.OpaqueKey;
 import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 
 /**
@@ -124,8 +126,32 @@ final class KeyRecords {
     return filedMillis == 0 ? found : findMarked(filedMillis, object, key);
   }
 
+  /** A mark without a result has come from a shard that had already forgotten that result. */
   private FoundKey findMarked(long filedMillis, String object, String key) {
-    return read(Rows.markedKeyResult(filedMillis, object, key), filedMillis);
+    FoundKey found = read(Rows.markedKeyResult(filedMillis, object, key), filedMillis);
+    return found.hasRecord() ? found : FoundKey.newBuilder().setExpired(true).build();
+  }
+
+  /** Files a key that has moved here, for what was left of its window in the other shard. */
+  void adopt(String object, OpaqueKey key) {
+    long filedMillis = Math.max(0, KeyClockKeeper.latestNextMillis(clock) - key.getAgeMillis());
+    byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(filedMillis).array();
+    table.put(Rows.keyMark(object, key.getKey()), mark);
+    if (key.hasResult()) {
+      KeyRecord record = Records.parse(KeyRecord.parser(), key.getResult());
+      file(
+          Rows.markedKeyResult(filedMillis, object, key.getKey()), filedMillis, record, table::put);
+    }
+  }
+
+  /** For an object that lives in another shard. Its results here expire as usual. */
+  void eraseMarks(String object, Lease lease) {
+    if (lease.getHasOpaqueKeys()) {
+      byte[] first = Rows.keyMark(object, "");
+      byte[] end = Arrays.copyOf(first, first.length + 1);
+      end[first.length] = (byte) 0xff;
+      table.deleteRange(first, end);
+    }
   }
 
   private FoundKey read(byte[] row, long millis) {

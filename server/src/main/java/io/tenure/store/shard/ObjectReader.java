@@ -1,0 +1,98 @@
+package io.tenure.store.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.store.export.Exporter;
+import io.tenure.store.kv.Snapshot;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Lease;
+import io.tenure.wire.MovePiece;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.OpaqueKey;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+
+/**
+ * Reads one object's rows from a snapshot, a page at a time, on a reader thread. It leaves out the
+ * results of UUIDv7 keys, which are sorted by time and so cannot be found by object.
+ */
+record ObjectReader(Table table, Snapshot snapshot, String object) {
+  /** {@code next} is where the following page begins, or null after the last. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
+  record RowPage(MovePiece contents, byte[] next) {}
+
+  /** Most small objects lie wholly in their lease, and need no snapshot. */
+  static boolean hasRows(Lease lease) {
+    return lease.getHasEagerRows()
+        || lease.getHasLazyRows()
+        || lease.getHasOpaqueKeys()
+        || lease.getLastEvent() > lease.getLastDeletedEvent();
+  }
+
+  /**
+   * The first page begins at an empty key. What a closed snapshot gives is of no use.
+   *
+   * @param keyClockMillis the shard's key clock, by which the ages of keys are taken
+   */
+  RowPage read(byte[] from, long keyClockMillis) {
+    var page = new Gathering();
+    byte[] marks = Rows.keyMark(object, "");
+    page.scan(
+        marks,
+        from,
+        (row, mark) -> {
+          var key = new String(row, marks.length, row.length - marks.length, UTF_8);
+          page.add(opaqueKey(key, ByteBuffer.wrap(mark).getLong(), keyClockMillis));
+        });
+    if (page.next == null) {
+      page.scan(Rows.allSeries(object), from, page::add);
+    }
+    return new RowPage(page.piece.build(), page.next);
+  }
+
+  /** A key's mark says under which time its result is filed. */
+  private OpaqueKey opaqueKey(String key, long filedMillis, long nowMillis) {
+    OpaqueKey.Builder opaque =
+        OpaqueKey.newBuilder().setKey(key).setAgeMillis(Math.max(0, nowMillis - filedMillis));
+    byte[] result = table.get(Rows.markedKeyResult(filedMillis, object, key));
+    return (result == null ? opaque : opaque.setResult(UnsafeByteOperations.unsafeWrap(result)))
+        .build();
+  }
+
+  private final class Gathering {
+    final MovePiece.Builder piece = MovePiece.newBuilder();
+    byte[] next;
+    private long bytes;
+
+    void scan(byte[] prefix, byte[] from, BiConsumer<byte[], byte[]> visitor) {
+      snapshot.scan(
+          Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix,
+          (key, value) -> {
+            if (key.length < prefix.length
+                || !Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)) {
+              return false;
+            } else if (bytes >= Exporter.PAGE_BYTES) {
+              next = key;
+              return false;
+            }
+            visitor.accept(key, value);
+            return true;
+          });
+    }
+
+    void add(OpaqueKey key) {
+      bytes += key.getSerializedSize();
+      piece.addKeys(key);
+    }
+
+    void add(byte[] key, byte[] value) {
+      bytes += key.length + value.length;
+      piece.addRows(
+          ObjectPiece.Row.newBuilder()
+              .setKey(UnsafeByteOperations.unsafeWrap(key))
+              .setValue(UnsafeByteOperations.unsafeWrap(value)));
+    }
+  }
+}
