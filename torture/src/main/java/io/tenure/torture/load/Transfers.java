@@ -20,8 +20,13 @@ import tools.jackson.databind.JsonNode;
 final class Transfers implements SelfChecking {
   private static final int REFUSED_EVERY = 11;
 
-  /** In each region one account is busy, and one is mostly dormant. */
-  private static final List<Integer> LONGEST_RESTS_MILLIS = List.of(300, 7_000);
+  private record Habit(int payers, int longestRestMillis) {}
+
+  /**
+   * In each region one account is mostly dormant. The other is so busy that any crash finds one of
+   * its messages applied, and still in its outbox.
+   */
+  private static final List<Habit> HABITS = List.of(new Habit(3, 20), new Habit(1, 7_000));
 
   private record Pair(String from, String to) {}
 
@@ -40,21 +45,23 @@ final class Transfers implements SelfChecking {
   public void start(Crew crew, List<Edge> edges, SplittableRandom random) {
     List<Runnable> payers = new ArrayList<>();
     for (Edge home : edges) {
-      for (int longestRestMillis : LONGEST_RESTS_MILLIS) {
-        String label = prefix + "-" + home.id() + "-" + longestRestMillis;
+      for (Habit habit : HABITS) {
+        String label = prefix + "-" + home.id() + "-" + habit.longestRestMillis;
         // Every third account has a generated name, which hosts have to route to as well.
         String account = accounts.size() % 3 == 0 ? caller.generateName(home, label) : label;
         accounts.add(account);
-        SplittableRandom dice = random.split();
         // This gives the account its home before another account's message does.
         transfer(home, new Pair(account, account), 1);
-        payers.add(
-            () -> {
-              while (crew.rest(dice.nextInt(longestRestMillis))) {
-                String to = accounts.get(dice.nextInt(accounts.size()));
-                transfer(home, new Pair(account, to), dice.nextInt(1, 1000));
-              }
-            });
+        for (int payer = 0; payer < habit.payers; payer++) {
+          SplittableRandom dice = random.split();
+          payers.add(
+              () -> {
+                while (crew.rest(dice.nextInt(habit.longestRestMillis))) {
+                  String to = accounts.get(dice.nextInt(accounts.size()));
+                  transfer(home, new Pair(account, to), dice.nextInt(1, 1000));
+                }
+              });
+        }
       }
     }
     payers.forEach(crew::start);
