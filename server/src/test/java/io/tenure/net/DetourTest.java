@@ -19,7 +19,6 @@ import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Role;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,10 +61,7 @@ class DetourTest {
     volatile String lastSender = "";
 
     Node(String id, Role... roles) throws Exception {
-      int port;
-      try (var probe = new ServerSocket(0)) {
-        port = probe.getLocalPort();
-      }
+      int port = FreePorts.next();
       info =
           NodeInfo.newBuilder()
               .setId(id)

@@ -149,9 +149,7 @@ class LinkTest {
   }
 
   private static NodeInfo node(String id) throws IOException {
-    try (var probe = new ServerSocket(0)) {
-      String address = "127.0.0.1:" + probe.getLocalPort();
-      return NodeInfo.newBuilder().setId(id).setRegion(id).setAddress(address).build();
-    }
+    String address = "127.0.0.1:" + FreePorts.next();
+    return NodeInfo.newBuilder().setId(id).setRegion(id).setAddress(address).build();
   }
 }

@@ -18,7 +18,6 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Role;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -219,14 +218,12 @@ class MutualTlsTest {
   }
 
   static NodeInfo node(String id, Role role) throws IOException {
-    try (var probe = new ServerSocket(0)) {
-      String address = "127.0.0.1:" + probe.getLocalPort();
-      return NodeInfo.newBuilder()
-          .setId(id)
-          .setRegion("a")
-          .addRoles(role)
-          .setAddress(address)
-          .build();
-    }
+    String address = "127.0.0.1:" + FreePorts.next();
+    return NodeInfo.newBuilder()
+        .setId(id)
+        .setRegion("a")
+        .addRoles(role)
+        .setAddress(address)
+        .build();
   }
 }

@@ -40,14 +40,14 @@ class TrafficClassTest {
 
   @BeforeEach
   void connect() throws IOException {
-    int farPort = freePort();
+    int farPort = FreePorts.next();
     relay = new ServerSocket(0);
     NodeInfo far = node("far", relay.getLocalPort());
     var receiver = new Transport(far, loops.next(), _ -> 0);
     receiver.register(Address.raft("far"), (_, message) -> arrivals.add(message));
     receiver.listen(Sockets.parse("127.0.0.1:" + farPort));
     Thread.ofPlatform().daemon().start(() -> relayTo(farPort));
-    var sender = new Transport(node("near", freePort()), loops.next(), _ -> 0);
+    var sender = new Transport(node("near", FreePorts.next()), loops.next(), _ -> 0);
     sender.locate(far);
     outbox = sender.outbox(Address.raft("near"));
   }
@@ -139,12 +139,6 @@ class TrafficClassTest {
       jammed.release();
     } catch (IOException _) {
       // The test is over.
-    }
-  }
-
-  private static int freePort() throws IOException {
-    try (var probe = new ServerSocket(0)) {
-      return probe.getLocalPort();
     }
   }
 

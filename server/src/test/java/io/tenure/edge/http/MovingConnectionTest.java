@@ -12,11 +12,11 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.admin.ClusterControls;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.net.FreePorts;
 import io.tenure.net.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -88,10 +88,7 @@ class MovingConnectionTest {
   }
 
   private int listen() throws IOException {
-    int port;
-    try (var probe = new ServerSocket(0)) {
-      port = probe.getLocalPort();
-    }
+    int port = FreePorts.next();
     var initializer =
         new ChannelInitializer<>() {
           @Override
