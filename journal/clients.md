@@ -60,3 +60,21 @@ without sending one call at a time, which a caller can do over HTTP just as well
 Scripted edges give each sequence of failures on demand. `ClientsTest` then has each client post to a chat and listen to it
 on a real cluster, while its edge is killed, the owner is killed, and the remaining edges are frozen in turn. Every post must
 be applied once, and be heard under the number that its caller was given.
+
+## Bytes that the JDK loses
+
+Torture's seed 4 once saw event 1171 with the data of event 1683, followed by event 1684. Each of those frames had 64 bytes, so exactly 32 KiB were missing from the stream, from the middle of one frame to
+the middle of another. The edge only ever writes whole frames. It happened on a socket that had just opened and was being sent a backlog.
+
+We reproduced it without any of Tenure: a server of ten lines answered the upgrade and wrote 256 KB of frames within half a millisecond. The WebSocket client of JDK 25.0.3 went wrong on 88 of 15,805 connections, and the five
+that we printed had each lost 512 frames. When one read fills several buffers, it queues them one by one, while another thread may already be taking that queue over for the WebSocket.
+
+So the fault was in torture's client, but our own Java client uses the same class, and would have handed its user that event. Checking the numbers would not have helped, since the gap shows only at the next one.
+
+| Option | Verdict |
+|---|---|
+| Another WebSocket library in the Java client | A large dependency, and no help to others who use the JDK's |
+| The edge always pauses after an upgrade | Slows every client, and no pause is long enough on a busy machine |
+| The edge waits for the client's first frame, if the client asks for that (`StartGate`) | Chosen. It costs those clients one round trip to their edge |
+
+The Java client and torture's sockets now ask. The other tests and `bench` still get their first frames at once. The earlier tests missed it because it needs a read of more than one buffer at the very moment of the upgrade.

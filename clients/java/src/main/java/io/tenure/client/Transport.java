@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -110,7 +111,11 @@ final class Transport {
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
-    return socket.buildAsync(url, listener);
+    // The JDK may lose bytes that follow the upgrade at once, so the edge is to wait for a ping.
+    CompletableFuture<WebSocket> opening =
+        socket.header("Tenure-Start", "after-first-frame").buildAsync(url, listener);
+    var _ = opening.thenAccept(open -> open.sendPing(ByteBuffer.allocate(0)));
+    return opening;
   }
 
   private Optional<String> authorization() {

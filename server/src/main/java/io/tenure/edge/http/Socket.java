@@ -159,9 +159,11 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       pipeline.remove(connection);
       pipeline.addLast(new FrameAggregator(MAX_FRAME_BYTES, holding), this);
       channel.config().setAutoRead(true);
-      writer =
-          new SocketWriter(
-              pipeline.context(WebSocketFrameEncoder.class), flusher, holding, this::drained);
+      ChannelHandlerContext encoder = pipeline.context(WebSocketFrameEncoder.class);
+      if (StartGate.isWantedBy(upgrade.headers())) {
+        pipeline.addBefore(encoder.name(), null, new StartGate());
+      }
+      writer = new SocketWriter(encoder, flusher, holding, this::drained);
       firstWords.run();
       session.begin(() -> dismiss(SocketSession.EXPIRED));
     }

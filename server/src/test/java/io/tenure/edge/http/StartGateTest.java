@@ -1,0 +1,58 @@
+package io.tenure.edge.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.edge.admission.Budgets;
+import io.tenure.fuzz.Wire;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class StartGateTest {
+  private static final String PING = (char) 0x89 + "" + (char) 0x80 + "\0\0\0\0";
+
+  private final OneNode node = new OneNode();
+  private final Wire wire = new Wire();
+
+  @AfterEach
+  void hangUp() {
+    wire.hangUp();
+  }
+
+  @Test
+  void clientAsksTheEdgeToWait_nothingFollowsTheUpgradeUntilItsFirstFrame() {
+    assertThat(upgrade("Tenure-Start: after-first-frame\r\n"))
+        .startsWith("HTTP/1.1 101")
+        .endsWith("\r\n\r\n");
+
+    assertThat(send(PING)).contains("\"hello\"");
+  }
+
+  @Test
+  void clientDoesNotAsk_itIsGreetedAtOnce() {
+    assertThat(upgrade("")).contains("\"hello\"");
+  }
+
+  private String upgrade(String furtherHeader) {
+    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    HttpServer.install(wire.channel, routes, () -> routes);
+    return send(
+        """
+        GET /v1/objects/counter/c HTTP/1.1\r
+        Connection: Upgrade\r
+        Upgrade: websocket\r
+        Sec-WebSocket-Version: 13\r
+        Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+        """
+            + furtherHeader
+            + "\r\n");
+  }
+
+  /** Returns all that has come back. */
+  private String send(String bytes) {
+    wire.send(bytes.getBytes(ISO_8859_1));
+    node.loop.runFor(1100);
+    wire.settle();
+    return new String(wire.received(), ISO_8859_1);
+  }
+}
