@@ -142,3 +142,8 @@ Torture's first check of calls could hardly fail. A forwarder was judged as a pl
 recognises an addition that comes twice.
 
 Its first audits also failed when they should not have. They took the edges in turn, one for each object, so after a region was lost for good the same objects were always read through its edge. Each read now tries every edge.
+
+## A gap that was not there
+
+Seed 1081 of the storm reported a gap, although every message had arrived once and in order. A sender that had been replaced, and did not know it yet, resent a message whose failure its successor had long settled, and
+was told that the outcome was forgotten. It could commit nothing, but it could log. The report now waits until the confirmation is durable, so only a true owner makes it. The suite plays 150 seeds, and this was one in 4,000.

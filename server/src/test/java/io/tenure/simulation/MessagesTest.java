@@ -43,6 +43,12 @@ class MessagesTest {
                     .doesNotThrowAnyException());
   }
 
+  /** In this seed a replaced owner hears that the outcome of its old message is forgotten. */
+  @Test
+  void aReplacedOwnerResendsWhatItsSuccessorHasSettled_noGapIsReported() {
+    assertThatCode(() -> TradingStorm.run(1081)).doesNotThrowAnyException();
+  }
+
   @Test
   void underAnyFaultsAndWithObjectsMoving_messagesCallsEffectsAndAlarmsKeepTheirPromises() {
     long first = TradingStorm.FIRST_SEED_WITH_MOVES;

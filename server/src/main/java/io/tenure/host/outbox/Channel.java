@@ -152,13 +152,9 @@ final class Channel {
   /** Returns whether the reply lets the oldest message go. */
   private boolean confirm(Reply reply) {
     if (reply.getStatus() == Status.OUTCOME_FORGOTTEN) {
-      outbox.messaging.gaps.increment();
-      log.error(
-          "Message {} from {} to {} has had its turn, but the receiver no longer knows whether it"
-              + " refused it. Their states are of different moments, as after a restore",
-          position.getCount() + 1,
-          OutboxDispatcher.printable(outbox.object()),
-          OutboxDispatcher.printable(receiver));
+      // An owner that has been replaced, and does not know it yet, may get this answer too.
+      long number = position.getCount() + 1;
+      outbox.onceConfirmationsAreSaved(() -> reportForgotten(number));
     } else if (reply.getStatus() == Status.OK) {
       outbox.messaging.delivered.increment();
     } else {
@@ -167,6 +163,16 @@ final class Channel {
     confirmed.add(unconfirmed.removeFirst());
     position = after(position, confirmed.getLast());
     return true;
+  }
+
+  private void reportForgotten(long number) {
+    outbox.messaging.gaps.increment();
+    log.error(
+        "Message {} from {} to {} has had its turn, but the receiver no longer knows whether it"
+            + " refused it. Their states are of different moments, as after a restore",
+        number,
+        OutboxDispatcher.printable(outbox.object()),
+        OutboxDispatcher.printable(receiver));
   }
 
   /** The receiver has recorded these, so no copy of the message can succeed. */

@@ -62,6 +62,7 @@ public final class OutboxDispatcher {
   private final Set<Channel> withConfirmed = new LinkedHashSet<>();
   private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
   private final List<Runnable> awaitingBookkeeping = new ArrayList<>(0);
+  private List<Runnable> awaitingSave = new ArrayList<>(0);
   private int rounds;
   private boolean isBookkeepingRequested;
 
@@ -175,6 +176,11 @@ public final class OutboxDispatcher {
     requestBookkeeping();
   }
 
+  /** Runs the task once the next bookkeeping is durable, which no replaced owner's ever is. */
+  void onceConfirmationsAreSaved(Runnable task) {
+    awaitingSave.add(task);
+  }
+
   void dropIfEmpty(Channel channel) {
     if (channel.isEmpty()) {
       channels.remove(channel.receiver);
@@ -268,6 +274,7 @@ public final class OutboxDispatcher {
     private List<OutboxItem> read;
 
     private List<ByteString> events;
+    private List<Runnable> onceSaved;
 
     void enqueue() {
       OutboxDispatcher.this.enqueue("outbox()", ByteString.EMPTY, this, _ -> ended());
@@ -317,6 +324,8 @@ public final class OutboxDispatcher {
         dropIfEmpty(channel);
       }
       withConfirmed.clear();
+      onceSaved = awaitingSave;
+      awaitingSave = new ArrayList<>(0);
       events = effects.takeEvents();
       events.forEach(turn::emit);
       OutboxHead head = rows.head();
@@ -335,6 +344,7 @@ public final class OutboxDispatcher {
         return;
       }
       effects.saved(events);
+      onceSaved.forEach(Runnable::run);
       if (!read.isEmpty()) {
         durableThrough = Math.max(durableThrough, read.getLast().getId().getNumber());
       }
