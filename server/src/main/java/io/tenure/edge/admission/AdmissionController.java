@@ -260,7 +260,7 @@ public final class AdmissionController {
     var loop = new HostLoop(host, reply.getTenancy());
     adjust(object, reply.getObjectPressure(), LEAST_FOR_OBJECT);
     if (reply.getTenancy() != 0) {
-      adjust(loop, reply.getHostPressure(), LEAST_FOR_HOST);
+      adjust(loop, patience.discount(reply.getHostPressure()), LEAST_FOR_HOST);
     }
     if (reply.getStatus() != Status.OVERLOADED) {
       for (Object key : List.of(object, loop, Priority.NEW_WORK, Priority.RECOVERY)) {
@@ -285,8 +285,8 @@ public final class AdmissionController {
     long nowNanos = context.nanoTime();
     lane.observe(callsOpen, delayNanos(nowNanos), nowNanos);
     int pressure = lane.pressure(delayNanos(nowNanos));
-    adjust(Priority.NEW_WORK, pressure, LEAST_FOR_LANE);
-    adjust(Priority.RECOVERY, pressure / RECOVERY_TOLERANCE, LEAST_FOR_RECOVERY);
+    adjust(Priority.NEW_WORK, patience.discount(pressure), LEAST_FOR_LANE);
+    adjust(Priority.RECOVERY, patience.discount(pressure / RECOVERY_TOLERANCE), LEAST_FOR_RECOVERY);
   }
 
   /** A late tick means that one pass over the sockets takes that long. */

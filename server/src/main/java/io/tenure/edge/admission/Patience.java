@@ -33,6 +33,14 @@ final class Patience {
     allCalls *= kept;
   }
 
+  /**
+   * A shared queue may be as many times longer as calls may wait. To keep it short would only move
+   * the wait to the edge, and leave too few calls in flight to share packets and log entries.
+   */
+  int discount(int pressure) {
+    return (int) Math.ceilDiv(pressure * LEAST_NANOS, nanos());
+  }
+
   long nanos() {
     double share = recoveryCalls / Math.max(1, allCalls);
     return Math.clamp((long) (MOST_NANOS * share / FULL_SHARE), LEAST_NANOS, MOST_NANOS);
