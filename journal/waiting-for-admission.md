@@ -59,6 +59,22 @@ In seed 1207 a frozen edge woke with a flood for one object, and a write behind 
 With two attempts out, the edge could no longer replace the key. It now sends nothing again while a host is answering calls that are themselves seconds old. The flaw is older than this change, which only shifted the seeds' draws.
 The unit test of that rule had set the host's pressure by hand, so it never met a host that is behind and reports none.
 
+## At full peak, everybody else pays
+
+When a region was lost at 100,000 requests a second on a machine whose cores were full, its objects came back a little sooner than at `0476bc1`, but the other objects' p99 was three to four times as long.
+The limits close because the lane is late, and we suspected that too few calls were then in flight. So we built a variant (`680f4ca`) whose limits tolerate as much more delay as `Patience` allows more waiting.
+
+| Each figure is one run, in turns | Limits as they are | Patient limits |
+|---|---|---|
+| 100,000/s on 24 cores: last object back, s | 15.0, 10.6; 21.1 when it was far behind before the fault | 17.8, 17.3, 15.1 |
+| &emsp;other objects' p99, s | 13.0, 11.9; 25.5 | 5.2, 5.5, 3.2 |
+| &emsp;goodput in seconds 6 to 10, thousands a second | 58 to 96 | 85 to 111 |
+| 12,000/s with two cores for each region, on a quick machine: last object back, s | 6.7, 4.6, 4.8 | 4.7, 4.7, 4.9 |
+| The same on a slow machine | 10.5, 11.0 | 22.4, 22.6, with more processor time stolen |
+
+It is a real trade. The limits buy the lost objects a few seconds with about a quarter of the goodput. We kept them, because P5 is a promise and the others' wait is not. Neither variant keeps P5 there, and both use the same cores,
+so a call costs more under a tight limit. Finding out why is the next step: a limit that lost no goodput would be better than both.
+
 ## What is left
 
 - **P5 is at its limit on this rig, and is broken when the machine is disturbed.** No object is back in the first 2.5 s, and the next three go mostly to reconnecting sockets and compiling. Admission can only choose who waits.
