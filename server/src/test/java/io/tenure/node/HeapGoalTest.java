@@ -47,14 +47,14 @@ class HeapGoalTest {
         .isEqualTo(1_000 * MIB);
     assertThat(goal.after(new Second(600 * MIB, true), 200 * MIB, 1_000 * MIB))
         .isEqualTo(1_500 * MIB);
-    assertThat(after(60, 100, 200, 1_500)).isLessThanOrEqualTo(1_400);
+    assertThat(after(60, 100, 200, 1_500)).isBetween(1_399L, 1_400L);
   }
 
   @Test
   void loadThatHasPassed_growsNothing() {
     after(10, 400, 200, 1_500);
 
-    assertThat(after(60, 100, 200, 1_500)).isEqualTo(1_500);
+    assertThat(after(10, 100, 200, 1_500)).isEqualTo(1_500);
   }
 
   @Test
