@@ -51,7 +51,8 @@ public final class Workload {
       String type = TYPES.get(i % TYPES.size());
       Edge home = edges.get(i % edges.size());
       // Of each pair, one has a generated name, and so no record in the directory.
-      boolean isEven = i % 2 == 0;
+      // The two swap with each further object of a type, so that every type has both kinds.
+      boolean isEven = (i + i / TYPES.size()) % 2 == 0;
       startBusy(isEven ? subject(type, "busy-" + i) : generated(type, "busy-" + i, home), home);
       startSleepy(
           isEven ? generated(type, "sleepy-" + i, home) : subject(type, "sleepy-" + i), home);
