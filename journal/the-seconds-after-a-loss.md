@@ -144,3 +144,6 @@ A check from outside killed a node with all roles for 90 s, and started it again
 and five took 10 to 12 s, which is worse than any crash in that run. Our own runs had the node away for only 15 to 20 s.
 
 A host already tells its shards when it is too far behind to be handed objects. It now says the same while any replica of its own node is catching up. The price is that objects stay with their far standbys for that long.
+
+We thought that this closed the matter, and it did not. A later check from outside saw a plain return cost at most 3.7 s, but writes waited 19.6 s for a node that came back with an old disk, and 15.6 s after all nodes had lost power.
+The change covers objects that standbys hand back. An edge can still choose such a node for an object that has no owner, and we take that to be the cause. It is not fixed.
