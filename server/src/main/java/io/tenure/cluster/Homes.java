@@ -2,6 +2,7 @@ package io.tenure.cluster;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.wire.Question;
+import io.tenure.wire.TrialLease;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,18 @@ public final class Homes {
         Question.newBuilder().setConfirmHome(Question.Plain.getDefaultInstance()),
         wanted,
         then);
+  }
+
+  /**
+   * Like {@link #confirm}, and after a miss the name stays unused while the lease lasts. Asking
+   * again renews the lease, or with a length of 0 releases it.
+   */
+  public void hold(String object, TrialLease lease, BooleanSupplier wanted, IntConsumer then) {
+    Question.Builder question =
+        Question.newBuilder()
+            .setConfirmHome(Question.Plain.getDefaultInstance())
+            .setTrialLease(lease);
+    ask(object, question, wanted, then);
   }
 
   private void share(Lookup lookup, Question.Builder question, Waiter waiter) {

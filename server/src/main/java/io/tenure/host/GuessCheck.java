@@ -9,8 +9,6 @@ import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /**
@@ -20,15 +18,11 @@ import java.util.function.IntFunction;
  *
  * <p>It also takes the calls for which a replica of the directory knew no home. That replica may be
  * behind, and an instance on empty state would then be a second copy of a living object. So a read
- * runs only once the directory's leader has confirmed the miss.
+ * runs only under a trial lease from the directory's leader.
  */
 final class GuessCheck {
   /** Time to try a second replica. After that the edge may have better luck with the directory. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(1500).toNanos();
-
-  private interface Lookup {
-    void ask(String object, BooleanSupplier wanted, IntConsumer then);
-  }
 
   private final Context context;
   private final Homes homes;
@@ -38,10 +32,10 @@ final class GuessCheck {
   private final Counter known;
   private final Counter givenUp;
 
-  GuessCheck(HostContext shared, Trials trials, IntFunction<ShardClient> residences) {
+  GuessCheck(HostContext shared, IntFunction<ShardClient> residences) {
     this.context = shared.context();
     this.homes = new Homes(context, shared.asker(), "host");
-    this.trials = trials;
+    this.trials = new Trials(context, homes, shared.turns(), this::found);
     this.residences = residences;
     this.known = context.meters().counter("tenure.host.guesses.known");
     this.givenUp = context.meters().counter("tenure.host.guesses.given.up");
@@ -54,25 +48,21 @@ final class GuessCheck {
       known.increment();
       found(request, guess);
     } else {
-      ask(homes::find, request, () -> takeAsNew(request));
+      find(request);
     }
   }
 
   void takeAsNew(Request request) {
-    if (Trials.makesInstance(request)) {
-      ask(homes::confirm, request, () -> trials.run(request));
-    } else {
-      trials.run(request);
-    }
+    trials.run(request);
   }
 
-  private void ask(Lookup lookup, Request request, Runnable ifMissing) {
+  private void find(Request request) {
     if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);
       return;
     }
     askedNanos.put(request, context.nanoTime());
-    lookup.ask(
+    homes.find(
         request.call.getObject(),
         () -> askedNanos.containsKey(request),
         home -> {
@@ -80,7 +70,7 @@ final class GuessCheck {
             return;
           }
           if (home == 0) {
-            ifMissing.run();
+            takeAsNew(request);
           } else {
             found(request, home);
           }
@@ -97,6 +87,7 @@ final class GuessCheck {
   }
 
   void tick() {
+    trials.tick();
     long nowNanos = context.nanoTime();
     while (!askedNanos.isEmpty()
         && nowNanos - askedNanos.firstEntry().getValue() > PATIENCE_NANOS) {

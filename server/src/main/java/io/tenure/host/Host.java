@@ -12,7 +12,6 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.Prefetcher;
-import io.tenure.host.object.Trials;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
@@ -120,7 +119,7 @@ public final class Host implements Receiver {
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
-    this.guesses = new GuessCheck(shared, new Trials(turns, context.outbox()), this::residenceOf);
+    this.guesses = new GuessCheck(shared, this::residenceOf);
     this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);

@@ -71,6 +71,9 @@ final class SimCluster {
   /** Null unless a test runs the effects itself. */
   EffectThreads effectThreads;
 
+  /** How long each turn takes that starts from now on, or 0 to leave it to chance. */
+  long fixedTurnNanos;
+
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
 
@@ -192,7 +195,7 @@ final class SimCluster {
 
   private Host newHost(SimNode node, Address address, int number) {
     Context context = context(node, address);
-    ObjectType watched = new WatchedType(TAPE, object -> turnStarts(node, object));
+    ObjectType watched = watch(TAPE, node);
     // A turn takes time, and the host may be frozen before it starts or before it has finished.
     Turns turns =
         (_, code, finished, _) ->
@@ -203,9 +206,11 @@ final class SimCluster {
                     () -> {
                       var outcome = code.get();
                       long turnNanos =
-                          weather.hasFlood()
-                              ? world.nanosBetween(5, 15)
-                              : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
+                          fixedTurnNanos > 0
+                              ? fixedTurnNanos
+                              : weather.hasFlood()
+                                  ? world.nanosBetween(5, 15)
+                                  : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
                       context.loop().after(turnNanos, () -> finished.accept(outcome));
                     });
     // An effect takes up to a few seconds, and cannot be interrupted.
@@ -223,16 +228,17 @@ final class SimCluster {
             switch (type) {
               case "lobby" -> Optional.of(LOBBY);
               case "tape" -> Optional.of(watched);
-              default ->
-                  otherTypes
-                      .apply(type)
-                      .map(it -> new WatchedType(it, object -> turnStarts(node, object)));
+              default -> otherTypes.apply(type).map(it -> watch(it, node));
             },
         turns,
         IdleRelease.after(weather.idleRelease()),
         MemoryBudget.of(() -> objectBytes),
         newHostLane(node, number, context),
         threads);
+  }
+
+  private ObjectType watch(ObjectType type, SimNode host) {
+    return new WatchedType(type, it -> turnStarts(host, it), it -> emptyReadStarts(host, it));
   }
 
   /** Whatever an object sends is held against the leases, as its turns are. */
@@ -306,6 +312,19 @@ final class SimCluster {
       throw new AssertionError(
           "P0: %s acted for %s without its lease".formatted(host.id(), object));
     }
+  }
+
+  /** It needs no ordinary lease only while nobody else can have one. */
+  private void emptyReadStarts(SimNode host, String object) {
+    if (isInUse(object) && weather.clocksAreSound()) {
+      turnStarts(host, object);
+    }
+  }
+
+  /** Whether the name has a home or, if it is a generated one, has ever had a lease. */
+  boolean isInUse(String object) {
+    int generated = layout.generatedHome(object);
+    return generated == 0 ? homes.containsKey(object) : oracles.get(generated).hasGranted(object);
   }
 
   private Context context(SimNode node, Address address) {

@@ -8,8 +8,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Tells of every turn as it starts, except reads of empty state, which need no lease. */
-record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectType {
+/** Tells of every turn as it starts. Reads of empty state may run under a trial lease instead. */
+record WatchedType(ObjectType type, Consumer<String> onTurn, Consumer<String> onEmptyRead)
+    implements ObjectType {
   @Override
   public Set<String> methods() {
     return type.methods();
@@ -62,6 +63,8 @@ record WatchedType(ObjectType type, Consumer<String> onTurn) implements ObjectTy
     return (method, arguments, state) -> {
       if (state.lastEvent() > 0 || !readOnlyMethods().contains(method)) {
         onTurn.accept(object);
+      } else {
+        onEmptyRead.accept(object);
       }
       return instance.run(method, arguments, state);
     };

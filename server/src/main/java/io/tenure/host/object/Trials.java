@@ -1,64 +1,65 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Homes;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
-import io.tenure.host.state.StateCache;
-import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Methods;
-import io.tenure.wire.Outbox;
 import io.tenure.wire.Status;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.ObjIntConsumer;
 
 /**
- * Calls to names that have no home yet. A read is answered from empty state, and a write is only
- * checked, so that neither a read nor a mistake leaves anything behind in the directory.
+ * Calls to names that seem to have no home yet. A read is {@linkplain Trial answered from empty
+ * state}, and a write is only checked, so that neither a read nor a mistake leaves anything behind.
  */
-public record Trials(Turns turns, Outbox outbox) {
-  private static final Outcome UNSTOPPABLE = new Outcome.Failed("its code would not stop");
+public final class Trials {
+  static final Outcome UNSTOPPABLE =
+      new Outcome.Harmed("its code would not stop", /* stillRuns= */ true);
+
   private static final Outcome NOTHING = new Outcome.Returned(ByteString.EMPTY);
+  private static final int MOST_QUARANTINES = 1024;
 
-  /** Such a call may be tried only once the name is confirmed to be unused. */
-  public static boolean makesInstance(Request request) {
-    return !needsHomeUnseen(request) && request.readOnly && !request.isKeyed();
-  }
+  final Context context;
+  final Homes homes;
+  final Turns turns;
+  final ObjIntConsumer<Request> found;
 
-  private static boolean needsHomeUnseen(Request request) {
-    String method = request.call.getMethod();
-    return method.isEmpty() || Methods.isOperators(method) || request.plan != null;
+  private final Map<String, Trial> byName = new LinkedHashMap<>();
+
+  /** Such a name has no stored lease to keep its strikes in, so only this host knows of them. */
+  private final SequencedMap<String, Quarantine> quarantines = new LinkedHashMap<>();
+
+  /** {@code found} takes back a read whose name turns out to have a home, with that shard. */
+  public Trials(Context context, Homes homes, Turns turns, ObjIntConsumer<Request> found) {
+    this.context = context;
+    this.homes = homes;
+    this.turns = turns;
+    this.found = found;
   }
 
   public void run(Request request) {
     String method = request.call.getMethod();
-    Runnable abandoned = () -> request.reply(Replies.of(UNSTOPPABLE));
-    if (needsHomeUnseen(request)) {
+    if (method.isEmpty() || Methods.isOperators(method) || request.plan != null) {
       request.reply(Status.NEEDS_HOME);
-    } else if (request.readOnly && !request.type.readOnlyMethods().contains(method)) {
-      // The jar was reloaded while the directory was asked, and a write here would be lost.
+    } else if (!request.readOnly || request.isKeyed()) {
+      checkArguments(request);
+    } else if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);
-    } else if (makesInstance(request)) {
-      ObjectType.Instance instance = request.type.newInstance(request.call.getObject());
-      Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
-      turns.run(
-          request.kind(),
-          () -> instance.run(method, request.arguments(), turn),
-          outcome -> {
-            if (turn.wantedCall() != null) {
-              // Only an object with a lease may call another.
-              request.reply(Status.NEEDS_HOME);
-            } else {
-              request.reply(Replies.ifRoom(Replies.of(outcome), outbox, request.edge));
-            }
-          },
-          abandoned);
     } else {
-      checkArguments(request, abandoned);
+      byName.computeIfAbsent(request.call.getObject(), it -> new Trial(this, it)).offer(request);
     }
   }
 
   /** Binding them may run the user's code, so it takes a turn, which returns nothing. */
-  private void checkArguments(Request request, Runnable abandoned) {
+  private void checkArguments(Request request) {
     turns.run(
         request.kind(),
         () ->
@@ -74,6 +75,28 @@ public record Trials(Turns turns, Outbox outbox) {
             request.reply(Status.NEEDS_HOME);
           }
         },
-        abandoned);
+        () -> request.reply(Replies.of(UNSTOPPABLE)));
+  }
+
+  public void tick() {
+    List.copyOf(byName.values()).forEach(Trial::tick);
+  }
+
+  void ended(String object) {
+    byName.remove(object);
+  }
+
+  Optional<Outcome> quarantineRefusal(String object) {
+    return quarantines.getOrDefault(object, Quarantine.NONE).refusal(0, context.nanoTime());
+  }
+
+  void strike(String object, Outcome.Harmed harm) {
+    Quarantine after =
+        quarantines.getOrDefault(object, Quarantine.NONE).after(harm, 0, context.nanoTime());
+    after.logTermOf(object);
+    quarantines.putLast(object, after);
+    if (quarantines.size() > MOST_QUARANTINES) {
+      quarantines.pollFirstEntry();
+    }
   }
 }

@@ -11,12 +11,14 @@ import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
 import io.tenure.store.export.HeldSnapshots;
 import io.tenure.store.kv.Table;
+import io.tenure.store.trial.TrialLeases;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Imported;
 import io.tenure.wire.Question;
+import io.tenure.wire.TrialLease;
 import io.tenure.wire.WhoLeads;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -45,6 +47,7 @@ public final class Partition implements Machine {
   private final Pacer pacer;
   private final Lookups lookups;
   private final HeldSnapshots snapshots;
+  private final TrialLeases trials;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final DirectoryEntry.Builder nextEntry = DirectoryEntry.newBuilder();
   private long nextNumber = 1;
@@ -56,12 +59,14 @@ public final class Partition implements Machine {
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
     this.lookups = new Lookups(parts, leadership, this::homeOf);
     this.snapshots = new HeldSnapshots(parts, leadership, HomeExporter::read);
+    this.trials = new TrialLeases(parts, leadership, this::proposeTrial, this::answerTrial);
   }
 
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
       case Question question when question.hasFindHome() -> lookups.add(from, question);
+      case Question question when question.hasTrialLease() -> trials.consider(from, question);
       case Question question when question.hasReadSnapshot() -> snapshots.read(from, question);
       case Question question when question.hasSnapshot() || question.hasImportPage() ->
           proposeForBackup(from, question);
@@ -75,7 +80,8 @@ public final class Partition implements Machine {
     int shard = homeOf(question.getObject());
     if (shard != 0 && !isOutOfDateFor(question)) {
       leadership.answer(asker, question.getId(), Answer.newBuilder().setHome(shard));
-    } else if (!leadership.leads()) {
+    } else if (!leadership.leads()
+        || (question.hasCreateHome() && !trials.admitsWriter(question.getObject()))) {
       leadership.decline(asker, question);
     } else {
       if (waiters.size() == MAX_WAITING) {
@@ -97,6 +103,16 @@ public final class Partition implements Machine {
       waiters.add(new Waiter(asker, question, nextNumber));
       pacer.request();
     }
+  }
+
+  private void proposeTrial(TrialLease lease) {
+    nextEntry.addTrialLeases(lease);
+    pacer.request();
+  }
+
+  private void answerTrial(TrialLease lease) {
+    Answer.Builder answer = Answer.newBuilder().setHome(homeOf(lease.getObject()));
+    leadership.answer(Address.host(lease.getHost()), lease.getQuestion(), answer);
   }
 
   private boolean isOutOfDateFor(Question question) {
@@ -155,6 +171,7 @@ public final class Partition implements Machine {
     }
     table.commit(index);
     snapshots.follow(entry.getSnapshotsList());
+    trials.applied(entry.getTerm(), entry.getTrialLeasesList());
     if (leadership.leads() && entry.getTerm() == leadership.term()) {
       answerUpTo(entry.getNumber());
     }
@@ -181,6 +198,8 @@ public final class Partition implements Machine {
     leadership.changed(leader, term);
     waiters.forEach(waiter -> leadership.decline(waiter.asker(), waiter.question()));
     waiters.clear();
+    // What was decided in one term must not be proposed in another.
+    nextEntry.clear();
   }
 
   private int homeOf(String object) {

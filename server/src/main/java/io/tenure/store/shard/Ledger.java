@@ -232,8 +232,10 @@ final class Ledger {
 
   /** Says on another thread whether the name has ever had a lease here. It may also never say. */
   void findAside(String object, Consumer<Boolean> then) {
-    leases.readAside(
-        List.of(object),
-        found -> then.accept(found.getFirst().getEpoch() > 0 || found.getFirst().getMoves() > 0));
+    leases.readAside(List.of(object), found -> then.accept(isInUse(found.getFirst())));
+  }
+
+  static boolean isInUse(Lease lease) {
+    return lease.getEpoch() > 0 || lease.getMoves() > 0;
   }
 }

@@ -7,6 +7,7 @@ import io.tenure.raft.api.Log;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Command;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.TrialLease;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -48,12 +49,14 @@ final class ProposalBatcher {
   }
 
   /** Returns false if a batch before this one is missing, and the host should send them again. */
-  boolean offer(String host, Batch batch, long lastApplied) {
+  boolean offer(Command.Builder command, long lastApplied) {
+    Batch batch = command.getBatch();
     Logged latest = latestByTenancy.get(batch.getTenancy());
     long expected = Math.max(lastApplied, latest == null ? 0 : latest.batch()) + 1;
     if (batch.getNumber() == expected) {
-      latestByTenancy.put(batch.getTenancy(), new Logged(host, expected, next.getNumber()));
-      add(Command.newBuilder().setHost(host).setBatch(batch));
+      latestByTenancy.put(
+          batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));
+      add(command);
     } else {
       // Once any later entry is applied, even an empty one, we know whether the first was dropped.
       pacer.request();
@@ -71,6 +74,11 @@ final class ProposalBatcher {
       // The batches that are waiting behind this one may be all that there is to wait for.
       loop.execute(this::scheduleEntry);
     }
+  }
+
+  void add(TrialLease lease) {
+    next.addTrialLeases(lease);
+    pacer.request();
   }
 
   private void scheduleEntry() {
@@ -119,11 +127,14 @@ final class ProposalBatcher {
   void leaderChanged() {
     latestByTenancy.clear();
     barriers.clear();
+    // What was decided in one term must not be proposed in another.
+    next.clearCommands().clearTrialLeases();
+    nextBytes = 0;
   }
 
   private void propose() {
     log.propose(next.setTerm(leadership.term()).build().toByteString());
-    next.clearCommands().setNumber(next.getNumber() + 1);
+    next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);
     nextBytes = 0;
   }
 }

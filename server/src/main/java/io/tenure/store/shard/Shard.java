@@ -48,6 +48,7 @@ public final class Shard implements Machine {
   private final AlarmScheduler alarms;
   private final BackupRequests backups;
   private final Moves moves;
+  private final UnusedNames unused;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms, and moves none. */
@@ -84,6 +85,7 @@ public final class Shard implements Machine {
     this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
+    this.unused = new UnusedNames(parts, leadership, ledger, batcher);
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -95,6 +97,10 @@ public final class Shard implements Machine {
       case Batch batch -> submit(from, batch);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
+      case Question question when question.hasTrialLease() ->
+          unused.trials.consider(from, question);
+      case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
+          leadership.decline(from, question);
       case Question question when Moves.includes(question) -> moves.consider(from, question);
       case Answer answer -> moves.peers.answered(from.node(), answer);
       case Question question -> consider(from, question);
@@ -124,7 +130,7 @@ public final class Shard implements Machine {
     if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());
     } else if (!batcher.offer(
-        host.node(), batch, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
+        unused.commandFor(host.node(), batch), ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
       report(host.node(), batch, Verdict.GAP);
     } else {
       ledger.prepare(batch, earlyAnswerTo(host, batch));
@@ -183,13 +189,8 @@ public final class Shard implements Machine {
     }
   }
 
-  /** For a generated name, a shard answers what the directory would for another. */
   private void sayWhetherInUse(Address asker, Question question) {
-    ledger.findAside(
-        question.getObject(),
-        isInUse ->
-            leadership.answer(
-                asker, question.getId(), Answer.newBuilder().setHome(isInUse ? parts.group() : 0)));
+    unused.sayWhetherInUse(question.getObject(), asker, question.getId());
   }
 
   /** Any thread may call this. An asker that is declined for want of room asks again soon. */
@@ -227,7 +228,7 @@ public final class Shard implements Machine {
           if (verdict == Verdict.GAP) {
             batcher.forget(command.getBatch().getTenancy());
           }
-          answers.add(() -> report(host, command.getBatch(), verdict));
+          answers.add(() -> report(host, UnusedNames.withDeferredClaims(command), verdict));
         }
         case OPEN -> {
           var answer =
@@ -249,6 +250,7 @@ public final class Shard implements Machine {
     backups.entryApplied();
     batcher.applied(entry);
     moves.entryApplied();
+    unused.trials.applied(entry.getTerm(), entry.getTrialLeasesList());
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
       answers.forEach(Runnable::run);

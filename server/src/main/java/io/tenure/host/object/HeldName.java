@@ -1,0 +1,110 @@
+package io.tenure.host.object;
+
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Homes;
+import io.tenure.wire.Timeouts;
+import io.tenure.wire.TrialLease;
+import java.time.Duration;
+import java.util.function.IntConsumer;
+
+/**
+ * This host's trial lease on a name that was never written, from the asking to the release. It is
+ * timed as a tenancy is: from when it was asked for, and a tenth short.
+ */
+final class HeldName {
+  private final Context context;
+  private final Homes homes;
+  private final String object;
+  private final Timeouts timeouts;
+  private final TrialLease lease;
+
+  private volatile long validUntilNanos;
+  private volatile long validUntilWallMillis;
+  private boolean isGranted;
+  private long grantedNanos;
+  private long askedNanos;
+  private boolean isReleased;
+
+  HeldName(Context context, Homes homes, String object) {
+    this.context = context;
+    this.homes = homes;
+    this.object = object;
+    this.timeouts = context.layout().timeouts();
+    this.lease =
+        TrialLease.newBuilder()
+            .setId(context.random().nextLong())
+            .setLengthMillis((int) Duration.ofNanos(timeouts.tenancyNanos()).toMillis())
+            .build();
+    this.validUntilNanos = context.nanoTime();
+  }
+
+  /** Passes on the name's home, or 0 once the lease is valid. */
+  void take(IntConsumer then) {
+    ask(
+        (home, extend) -> {
+          extend.run();
+          if (home == 0 && !isValid()) {
+            // It waited for another host's lease, and its own has all but run out by its clock.
+            take(then);
+          } else {
+            isGranted = true;
+            grantedNanos = context.nanoTime();
+            then.accept(home);
+          }
+        });
+  }
+
+  /** One that has lapsed stays so, since the name may have been put to use meanwhile. */
+  void renewIfDue() {
+    if (isValid() && context.nanoTime() - askedNanos >= timeouts.renewalNanos()) {
+      ask(
+          (home, extend) -> {
+            if (home == 0 && isValid()) {
+              extend.run();
+            }
+          });
+    }
+  }
+
+  private interface Answered {
+    void accept(int home, Runnable extend);
+  }
+
+  private void ask(Answered then) {
+    askedNanos = context.nanoTime();
+    long reliedOnNanos = timeouts.tenancyNanos() * 9 / 10;
+    long untilNanos = askedNanos + reliedOnNanos;
+    long untilWallMillis = context.loop().wallMillis() + Duration.ofNanos(reliedOnNanos).toMillis();
+    Runnable extend =
+        () -> {
+          validUntilWallMillis = untilWallMillis;
+          validUntilNanos = untilNanos;
+        };
+    homes.hold(object, lease, () -> !isReleased, home -> then.accept(home, extend));
+  }
+
+  boolean isGranted() {
+    return isGranted;
+  }
+
+  /** Any thread may ask. */
+  boolean isValid() {
+    return context.nanoTime() - validUntilNanos < 0
+        && context.loop().wallMillis() < validUntilWallMillis;
+  }
+
+  /** Other hosts and writers may be waiting, so one lease serves reads only for so long. */
+  boolean hasHadItsShare() {
+    return context.nanoTime() - grantedNanos >= timeouts.renewalNanos();
+  }
+
+  void release() {
+    isReleased = true;
+    long uselessAfterNanos = context.nanoTime() + timeouts.tenancyNanos();
+    homes.hold(
+        object,
+        lease.toBuilder().clearLengthMillis().build(),
+        () -> context.nanoTime() - uselessAfterNanos < 0,
+        _ -> {});
+  }
+}

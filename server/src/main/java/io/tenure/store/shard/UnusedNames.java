@@ -1,0 +1,75 @@
+package io.tenure.store.shard;
+
+import io.tenure.raft.api.Leadership;
+import io.tenure.raft.api.Machine;
+import io.tenure.store.trial.TrialLeases;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.Command;
+import io.tenure.wire.Operation;
+
+/**
+ * For a generated name, a shard does what the directory would for another. It says whether the name
+ * is in use, and keeps it unused while it is read under a {@linkplain TrialLeases trial lease}.
+ */
+final class UnusedNames {
+  final TrialLeases trials;
+
+  private final int shard;
+  private final Leadership leadership;
+  private final Ledger ledger;
+
+  UnusedNames(Machine.Parts parts, Leadership leadership, Ledger ledger, ProposalBatcher batcher) {
+    this.shard = parts.group();
+    this.leadership = leadership;
+    this.ledger = ledger;
+    this.trials =
+        new TrialLeases(
+            parts,
+            leadership,
+            batcher::add,
+            it -> sayWhetherInUse(it.getObject(), Address.host(it.getHost()), it.getQuestion()));
+  }
+
+  void sayWhetherInUse(String object, Address asker, long question) {
+    ledger.findAside(
+        object,
+        isInUse ->
+            leadership.answer(asker, question, Answer.newBuilder().setHome(isInUse ? shard : 0)));
+  }
+
+  /** Whether a claim or a move, which would put the name to use, has to wait for a trial. */
+  boolean mustWait(String object) {
+    return !trials.admitsWriter(object) && !Ledger.isInUse(ledger.lease(object));
+  }
+
+  /** The command that logs a batch, without those of its claims that must wait. */
+  Command.Builder commandFor(String host, Batch batch) {
+    Command.Builder command = Command.newBuilder().setHost(host);
+    if (!trials.mayHoldAny()) {
+      return command.setBatch(batch);
+    }
+    Batch.Builder rest = batch.toBuilder().clearOperations();
+    for (Operation operation : batch.getOperationsList()) {
+      if (operation.hasClaim() && mustWait(operation.getObject())) {
+        command.addDeferredClaims(operation.getObject());
+      } else {
+        rest.addOperations(operation);
+      }
+    }
+    return command.setBatch(rest);
+  }
+
+  /** The batch of such a command with all of its claims, since its host awaits their outcomes. */
+  static Batch withDeferredClaims(Command command) {
+    if (command.getDeferredClaimsCount() == 0) {
+      return command.getBatch();
+    }
+    Batch.Builder batch = command.getBatch().toBuilder();
+    for (String object : command.getDeferredClaimsList()) {
+      batch.addOperationsBuilder().setObject(object).getClaimBuilder();
+    }
+    return batch.build();
+  }
+}
