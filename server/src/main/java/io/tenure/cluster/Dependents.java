@@ -39,6 +39,10 @@ final class Dependents {
     dependent.version = reports.getMapVersion();
     var route = new Route(from, dependent.heardNanos);
     for (Report report : reports.getReportsList()) {
+      if (report.getSerializedSize() > ReportCheck.LARGEST_REPORT_BYTES) {
+        // It would be refused anyway, and could make the others too large to send.
+        continue;
+      }
       waiting.put(report.getNode().getId(), report);
       routes.put(report.getNode().getId(), route);
     }

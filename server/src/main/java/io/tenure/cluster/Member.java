@@ -159,7 +159,8 @@ public final class Member implements Receiver {
   }
 
   private void relay(Address from, Reports reports) {
-    if (copy.version() > 0) {
+    // An edge or a host may not pass on reports, and its own would be dropped along with them.
+    if (copy.version() > 0 && mayPassOnMap(context.self())) {
       dependents.receive(from, reports);
     }
     if (context.layout().node(from.node()).filter(Member::mayPassOnMap).isPresent()) {

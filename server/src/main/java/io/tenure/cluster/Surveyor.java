@@ -54,9 +54,14 @@ final class Surveyor {
       return;
     }
     String region = context.layout().regionOf(from.node());
+    long roundTripNanos = context.nanoTime() - echo.getSentNanos();
+    if (region.isEmpty() || roundTripNanos < 0) {
+      // No echo of ours comes back like this.
+      return;
+    }
     byRegion.merge(
         region,
-        new Samples(1, context.nanoTime() - echo.getSentNanos()),
+        new Samples(1, roundTripNanos),
         (old, fresh) ->
             new Samples(old.count() + 1, Math.min(old.leastNanos(), fresh.leastNanos())));
     if (!isMeasured(region)) {

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.tenure.cluster.Cadence;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.MapChanges;
+import io.tenure.cluster.ReportCheck;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Inquiry;
 import io.tenure.coordinator.membership.OperatorRequests;
@@ -102,13 +103,13 @@ public final class Coordinator implements Machine {
   private ReportAnswer.Builder hear(Report report) {
     ReportAnswer.Builder answer = ReportAnswer.newBuilder();
     Optional<String> objection =
-        operatorRequests
-            .objectionToReturnOf(report.getNode().getId(), layout)
+        ReportCheck.objectionTo(report)
+            .or(() -> operatorRequests.objectionToReturnOf(report.getNode().getId(), layout))
             .or(() -> census.objectionTo(report.getNode(), layout));
     if (objection.isPresent()) {
       return answer.setRefusal(objection.get());
     }
-    census.note(report);
+    census.note(ReportCheck.crediblePartOf(report, layout));
     return answer;
   }
 

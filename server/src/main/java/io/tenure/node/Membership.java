@@ -10,6 +10,7 @@ import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Vitals;
@@ -107,8 +108,14 @@ final class Membership implements Member.Owner {
     wiring.transport.belongTo(map.getCluster());
     for (NodeInfo node : map.getNodesList()) {
       // An entry that has not changed may be older than what the node has told us itself.
-      if (!wiring.layout().node(node.getId()).equals(Optional.of(node))) {
+      if (wiring.layout().node(node.getId()).equals(Optional.of(node))) {
+        continue;
+      }
+      if (NodeAddresses.isWellFormed(node.getAddress())) {
         wiring.transport.locate(node);
+      } else {
+        // Earlier versions put any address into the map. The node's next report replaces it.
+        log.warn("The cluster map has no usable address for {}", node.getId());
       }
     }
   }

@@ -46,6 +46,9 @@ public final class OperatorRequests {
   }
 
   private Optional<WishAnswer> consider(Wish wish, Layout layout, Census census) {
+    if (wish.getState() == State.UNRECOGNIZED) {
+      return Optional.of(WishAnswer.newBuilder().setRefusal("there is no such state").build());
+    }
     Optional<NodeInfo> node = layout.node(wish.getNode());
     boolean wasRemoved = wasRemoved(wish.getNode());
     if (node.isEmpty() && !wasRemoved) {

@@ -19,6 +19,9 @@ import java.util.TreeMap;
  * neither, so a restart moves nothing.
  */
 public final class Workforce {
+  /** A node may claim any number, and planning takes time in proportion to it. */
+  private static final int MOST_CORES = 1024;
+
   public final Layout layout;
 
   private final Census census;
@@ -81,7 +84,7 @@ public final class Workforce {
   }
 
   public int cores(String node) {
-    return Math.max(1, layout.node(node).orElseThrow().getCores());
+    return Math.clamp(layout.node(node).orElseThrow().getCores(), 1, MOST_CORES);
   }
 
   public boolean areHostsSilentFor(String region, Duration time) {

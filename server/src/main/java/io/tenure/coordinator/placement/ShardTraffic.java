@@ -37,7 +37,7 @@ public final class ShardTraffic {
   private long sampledNanos;
 
   static long loadOf(Group.Builder shard) {
-    return TRIFLE + shard.getCallsPerSecond();
+    return TRIFLE + Math.max(0, shard.getCallsPerSecond());
   }
 
   public void note(ClusterMap.Builder map, Census census, Workforce workforce) {
