@@ -102,6 +102,10 @@ public final class Layout {
     return groups.getOrDefault(id, Group.getDefaultInstance());
   }
 
+  public boolean isShard(int id) {
+    return group(id).getKind() == Group.Kind.SHARD;
+  }
+
   public Crew crew(int shard) {
     return crews.computeIfAbsent(shard, id -> new Crew(this, group(id)));
   }

@@ -13,6 +13,11 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   }
 
   @Override
+  public boolean isShard(int group) {
+    return layout.get().isShard(group);
+  }
+
+  @Override
   public int partitionOf(String object) {
     return layout.get().partitionOf(object);
   }

@@ -106,7 +106,7 @@ final class ReplicaRoles {
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
     return switch (group.getKind()) {
       case MAP -> parts -> new Coordinator(parts, options.coordinator.policy(), map);
-      case PARTITION -> Partition::new;
+      case PARTITION -> parts -> new Partition(parts, id -> layout.get().isShard(id));
       case SHARD ->
           parts ->
               new Shard(

@@ -19,6 +19,15 @@ public final class StateKeys {
   /** Its value is an {@link OutboxHead}. */
   public static final ByteString OUTBOX_HEAD = LASTING;
 
+  /** The first byte of the key of an {@link OutboxItem}. */
+  public static final byte OUTBOX_ITEM = (byte) 0xf1;
+
+  /** The first byte of the key of a sender's {@link ChannelPosition}. */
+  public static final byte LAST_SENT = (byte) 0xf2;
+
+  /** The first byte of the key of a receiver's {@link ChannelPosition}. */
+  public static final byte LAST_RECEIVED = (byte) 0xf3;
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

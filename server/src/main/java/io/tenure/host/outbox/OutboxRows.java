@@ -27,9 +27,9 @@ import java.util.List;
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.
  */
 public record OutboxRows(TurnState state) {
-  private static final byte ITEM = (byte) 0xf1;
-  private static final byte SENT = (byte) 0xf2;
-  private static final byte RECEIVED = (byte) 0xf3;
+  private static final byte ITEM = StateKeys.OUTBOX_ITEM;
+  private static final byte SENT = StateKeys.LAST_SENT;
+  private static final byte RECEIVED = StateKeys.LAST_RECEIVED;
 
   public OutboxHead head() {
     return parse(OutboxHead.parser(), state.get(StateKeys.OUTBOX_HEAD));

@@ -16,6 +16,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Imported;
+import io.tenure.wire.Lengths;
 import io.tenure.wire.Question;
 import io.tenure.wire.WhoLeads;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * One replica of a directory partition.
@@ -41,6 +43,7 @@ public final class Partition implements Machine {
 
   private final Table table;
   private final Log log;
+  private final IntPredicate isShard;
   private final Leadership leadership;
   private final Pacer pacer;
   private final Lookups lookups;
@@ -49,7 +52,14 @@ public final class Partition implements Machine {
   private final DirectoryEntry.Builder nextEntry = DirectoryEntry.newBuilder();
   private long nextNumber = 1;
 
+  /** A partition that takes any number for a shard's. */
   public Partition(Parts parts) {
+    this(parts, _ -> true);
+  }
+
+  /** A name's first home is for ever, so it has to be a shard in this node's map. */
+  public Partition(Parts parts, IntPredicate isShard) {
+    this.isShard = isShard;
     this.table = parts.table();
     this.log = parts.log();
     this.leadership = new Leadership(parts);
@@ -61,6 +71,7 @@ public final class Partition implements Machine {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
+      case Question question when !Lengths.fits(question.getObject()) -> {}
       case Question question when question.hasFindHome() -> lookups.add(from, question);
       case Question question when question.hasReadSnapshot() -> snapshots.read(from, question);
       case Question question when question.hasSnapshot() || question.hasImportPage() ->
@@ -75,7 +86,8 @@ public final class Partition implements Machine {
     int shard = homeOf(question.getObject());
     if (shard != 0 && !isOutOfDateFor(question)) {
       leadership.answer(asker, question.getId(), Answer.newBuilder().setHome(shard));
-    } else if (!leadership.leads()) {
+    } else if (!leadership.leads()
+        || (question.hasCreateHome() && !isShard.test(question.getCreateHome()))) {
       leadership.decline(asker, question);
     } else {
       if (waiters.size() == MAX_WAITING) {

@@ -91,7 +91,7 @@ final class AlarmScheduler {
       if (open.size() == WINDOW / 2) {
         searchIfNeeded();
       }
-    } else if (!result.getHolder().isEmpty()) {
+    } else if (tenancies.alive().stream().anyMatch(it -> it.getHost().equals(result.getHolder()))) {
       send(object, result.getHolder());
     } else {
       suspectedNanos.put(host, loop.nanoTime());

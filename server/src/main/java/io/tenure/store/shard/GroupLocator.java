@@ -13,6 +13,11 @@ public interface GroupLocator {
         }
 
         @Override
+        public boolean isShard(int group) {
+          return false;
+        }
+
+        @Override
         public int partitionOf(String object) {
           return 0;
         }
@@ -20,6 +25,9 @@ public interface GroupLocator {
 
   /** Empty if this node's map does not have the group yet. */
   List<String> membersOf(int group);
+
+  /** False too if this node's map does not have the group yet. */
+  boolean isShard(int group);
 
   int partitionOf(String object);
 }

@@ -75,6 +75,9 @@ final class Ledger {
     if (batch.getNumber() > tenancy.getLastBatch() + 1) {
       return Verdict.GAP;
     }
+    if (!BatchCheck.canBeApplied(batch)) {
+      return Verdict.FENCED;
+    }
     leases.openAll(batch.getOperationsList());
     if (!passesFence(batch)) {
       return Verdict.FENCED;

@@ -90,9 +90,7 @@ final class Moves {
     int target = request.getToShard();
     return target == shard()
         ? request.getStays()
-        : !request.getStays()
-            && outgoing.size() < MOST_OUTGOING
-            && !groups.membersOf(target).isEmpty();
+        : !request.getStays() && outgoing.size() < MOST_OUTGOING && groups.isShard(target);
   }
 
   /** A host may have claimed the name here, ahead of a home that went to another shard. */

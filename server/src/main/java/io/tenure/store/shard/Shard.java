@@ -16,6 +16,7 @@ import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Leader;
+import io.tenure.wire.Lengths;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
@@ -48,6 +49,7 @@ public final class Shard implements Machine {
   private final AlarmScheduler alarms;
   private final BackupRequests backups;
   private final Moves moves;
+  private final TenancyAdmission admission;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms, and moves none. */
@@ -84,6 +86,7 @@ public final class Shard implements Machine {
     this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
+    this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -93,6 +96,7 @@ public final class Shard implements Machine {
   public void receive(Address from, Message message) {
     switch (message) {
       case Batch batch -> submit(from, batch);
+      case Question question when !Lengths.fits(question.getObject()) -> {}
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
       case Question question when Moves.includes(question) -> moves.consider(from, question);
@@ -114,14 +118,18 @@ public final class Shard implements Machine {
       leadership.tell(host);
       return;
     }
-    if (isAnothers(batch.getTenancy(), host)) {
+    // One that does not exist yet may be another host's by the time that the batch is applied.
+    if (isAnothers(batch.getTenancy(), host) || batch.getTenancy() > ledger.tenancies.last()) {
       return;
     }
     if (batch.getHostIsFull()) {
       expiry.unsettle(batch.getTenancy(), loop.nanoTime());
     }
     Optional<Verdict> verdict = ledger.settled(batch);
-    if (verdict.isPresent()) {
+    if (!BatchCheck.mayBeLogged(batch)) {
+      // The host gives up its tenancy, and tells its callers that their outcomes are unknown.
+      report(host.node(), batch, Verdict.FENCED);
+    } else if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());
     } else if (!batcher.offer(
         host.node(), batch, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
@@ -170,6 +178,9 @@ public final class Shard implements Machine {
       leadership.decline(asker, question);
     } else if (question.hasConfirmHome()) {
       batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
+    } else if (question.hasOpenTenancy()
+        && !admission.admits(asker.node(), question.getOpenTenancy())) {
+      leadership.decline(asker, question);
     } else if (question.hasOpenTenancy()) {
       batcher.add(
           Command.newBuilder()

@@ -10,6 +10,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
+import io.tenure.wire.Command;
 import io.tenure.wire.Commit;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Lease;
@@ -17,6 +18,7 @@ import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadSnapshot;
+import io.tenure.wire.ShardEntry;
 import io.tenure.wire.SnapshotOrder;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -87,7 +89,14 @@ public final class LoneShard {
 
   void openTenancy(long epochFloor) {
     var terms = OpenTenancy.newBuilder().setLengthMillis(3_600_000).setEpochFloor(epochFloor);
-    tenancy = ask(Question.newBuilder().setOpenTenancy(terms)).getTenancy();
+    // No host may ask for so long a tenancy, so it is put straight into the log.
+    Command.Builder open = Command.newBuilder().setHost("host").setOpen(terms);
+    proposed.add(ShardEntry.newBuilder().addCommands(open).build().toByteString());
+    pass(Duration.ofMillis(5));
+    tenancy =
+        ask(Question.newBuilder().setRoster(Question.Plain.getDefaultInstance()))
+            .getRoster()
+            .getLastTenancy();
   }
 
   Lease claim(String object) {

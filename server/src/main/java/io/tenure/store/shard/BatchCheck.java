@@ -1,0 +1,138 @@
+package io.tenure.store.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.tenure.wire.Batch;
+import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Lengths;
+import io.tenure.wire.Operation;
+import io.tenure.wire.OutboxHead;
+import io.tenure.wire.OutboxItem;
+import io.tenure.wire.StateKeys;
+import io.tenure.wire.Status;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Checks the form of a host's batch. Hosts run application code, so a batch may hold anything, and
+ * what is once in the log is applied by every replica, and again after every restart.
+ *
+ * <p>There are two checks. The leader makes the strict one before it logs a batch, and that one may
+ * change from version to version. Every replica makes the narrow one as it applies a batch. That
+ * one must never change, or replicas of two versions would come to different states.
+ */
+final class BatchCheck {
+  /** A turn's writes, result and messages fit, and the log entry still fits into a frame. */
+  private static final int LARGEST_BATCH_BYTES = 56 << 20;
+
+  /** The answer, which describes each claimed lease, has to fit into a frame too. */
+  private static final int MOST_OPERATIONS = 8 << 10;
+
+  /** As in a UUIDv7. */
+  private static final long LATEST_MILLIS = 1L << 48;
+
+  private BatchCheck() {}
+
+  /** The strict check. */
+  static boolean mayBeLogged(Batch batch) {
+    return batch.getOperationsCount() <= MOST_OPERATIONS
+        && batch.getSerializedSize() <= LARGEST_BATCH_BYTES
+        && all(batch.getOperationsList(), BatchCheck::mayBeLogged);
+  }
+
+  /**
+   * The narrow check, for logs that were written before there was a strict one. It fails only a
+   * batch that no earlier version could apply. It passes one with an operation of a later version,
+   * which has to stop the replica, because other replicas may have applied it.
+   */
+  static boolean canBeApplied(Batch batch) {
+    return all(batch.getOperationsList(), BatchCheck::canBeApplied)
+        || batch.getOperationsList().stream().anyMatch(BatchCheck::isOfALaterVersion);
+  }
+
+  private static boolean isOfALaterVersion(Operation operation) {
+    return hasNoKind(operation) && !operation.getUnknownFields().asMap().isEmpty();
+  }
+
+  private static boolean hasNoKind(Operation operation) {
+    return operation.getKindCase() == Operation.KindCase.KIND_NOT_SET;
+  }
+
+  private static boolean canBeApplied(Operation operation) {
+    return !hasNoKind(operation)
+        && all(operation.getCommit().getWritesList(), BatchCheck::canBeIndexed);
+  }
+
+  /** The {@link AlarmIndex} reads these two rows. */
+  private static boolean canBeIndexed(Entry write) {
+    if (write.getKey().equals(StateKeys.ALARMS)) {
+      return !write.hasValue() || write.getValue().size() >= Long.BYTES;
+    }
+    return !write.getKey().equals(StateKeys.OUTBOX_HEAD)
+        || holds(write.getValue(), OutboxHead.parser(), _ -> true);
+  }
+
+  private static boolean mayBeLogged(Operation operation) {
+    Commit commit = operation.getCommit();
+    return canBeApplied(operation)
+        && Lengths.fits(operation.getObject())
+        && all(commit.getWritesList(), BatchCheck::mayBeLogged)
+        && all(commit.getClearsList(), it -> Lengths.fits(it.getFrom()) && Lengths.fits(it.getTo()))
+        && mayBeLogged(commit.getKey());
+  }
+
+  /** The object's next host reads the lasting rows on its loop, and not in a turn. */
+  private static boolean mayBeLogged(Entry write) {
+    ByteString key = write.getKey();
+    if (!Lengths.fits(key) || key.startsWith(StateKeys.END)) {
+      return false;
+    }
+    return switch (key.isEmpty() ? 0 : key.byteAt(0)) {
+      case StateKeys.OUTBOX_ITEM ->
+          !write.hasValue() || holds(write.getValue(), OutboxItem.parser(), it -> isAt(key, it));
+      case StateKeys.LAST_SENT, StateKeys.LAST_RECEIVED ->
+          holds(write.getValue(), ChannelPosition.parser(), it -> isKnown(it.getFailure()));
+      default -> true;
+    };
+  }
+
+  private static boolean mayBeLogged(KeyRecord record) {
+    return Lengths.fits(record.getKey())
+        && isKnown(record.getStatus())
+        && record.getRecordedMillis() >= 0
+        && record.getRecordedMillis() < LATEST_MILLIS
+        && record.getFiledMillis() == 0;
+  }
+
+  private static boolean isAt(ByteString key, OutboxItem item) {
+    return key.size() == 1 + Long.BYTES
+        && key.substring(1).asReadOnlyByteBuffer().getLong() == item.getId().getNumber()
+        && Lengths.fits(item.getReceiver());
+  }
+
+  private static boolean isKnown(Status status) {
+    return status != Status.UNRECOGNIZED;
+  }
+
+  private static <T> boolean holds(ByteString row, Parser<T> parser, Predicate<T> isSound) {
+    try {
+      return isSound.test(parser.parseFrom(row));
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
+  }
+
+  /** This runs for every write on every replica, so it makes no stream. */
+  private static <T> boolean all(List<T> items, Predicate<T> isSound) {
+    for (int i = 0; i < items.size(); i++) {
+      if (!isSound.test(items.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

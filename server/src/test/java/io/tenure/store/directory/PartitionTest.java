@@ -1,0 +1,42 @@
+package io.tenure.store.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.loop.ManualLoop;
+import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.wire.Address;
+import io.tenure.wire.Question;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PartitionTest {
+  private static final int SHARD = 7;
+
+  private final ManualLoop loop = new ManualLoop();
+  private final List<ByteString> proposed = new ArrayList<>();
+  private final Partition partition =
+      new Partition(
+          new Machine.Parts(1, "store", new MemoryTable(), proposed::add, loop, (_, _) -> {}),
+          group -> group == SHARD);
+
+  @Test
+  void aHomeIsNoShardOrANameIsTooLong_nothingIsLogged() {
+    partition.leaderChanged("store", 1);
+
+    create("counter/x", SHARD + 1);
+    create("x".repeat(70_000), SHARD);
+    assertThat(proposed).isEmpty();
+
+    create("counter/x", SHARD);
+    assertThat(proposed).hasSize(1);
+  }
+
+  private void create(String object, int shard) {
+    Question question = Question.newBuilder().setObject(object).setCreateHome(shard).build();
+    partition.receive(Address.edgeLane("edge", 0), question);
+    loop.runFor(20);
+  }
+}

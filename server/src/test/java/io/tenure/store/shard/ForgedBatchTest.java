@@ -1,0 +1,183 @@
+package io.tenure.store.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import io.tenure.loop.ManualLoop;
+import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.BatchResult.Verdict;
+import io.tenure.wire.Claim;
+import io.tenure.wire.Command;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.OpenTenancy;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Question;
+import io.tenure.wire.ShardEntry;
+import io.tenure.wire.StateKeys;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What whoever has a host's key can send to a shard's leader. */
+class ForgedBatchTest {
+  private static final String OBJECT = "counter/x";
+  private static final ByteString GARBAGE = ByteString.copyFrom(new byte[] {-1});
+  private static final Operation CLAIM =
+      Operation.newBuilder().setObject(OBJECT).setClaim(Claim.getDefaultInstance()).build();
+  private static final Operation OF_A_LATER_VERSION =
+      Operation.newBuilder()
+          .setUnknownFields(
+              UnknownFieldSet.newBuilder()
+                  .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                  .build())
+          .build();
+
+  private final ManualLoop loop = new ManualLoop();
+  private final MemoryTable table = new MemoryTable();
+  private final ArrayDeque<ByteString> proposed = new ArrayDeque<>();
+  private final List<Message> sent = new ArrayList<>();
+  private final Shard shard =
+      new Shard(
+          new Machine.Parts(1, "store", table, proposed::add, loop, (_, it) -> sent.add(it)),
+          Duration.ofHours(1),
+          () -> 1 << 20);
+
+  /** The host "host" has tenancy 1, whose first batch has won the object. */
+  ForgedBatchTest() {
+    shard.leaderChanged("store", 1);
+    askToOpen("host", OpenTenancy.newBuilder().setLengthMillis(2500));
+    applyProposed();
+    send(batch(1, 1, CLAIM));
+  }
+
+  static Stream<Operation> thatEarlierVersionsLoggedAndThrewOn() {
+    return Stream.of(
+        Operation.newBuilder().setObject(OBJECT).build(),
+        write(StateKeys.ALARMS, GARBAGE),
+        write(StateKeys.OUTBOX_HEAD, GARBAGE));
+  }
+
+  static Stream<Operation> malformed() {
+    return Stream.concat(
+        thatEarlierVersionsLoggedAndThrewOn(),
+        Stream.of(
+            OF_A_LATER_VERSION,
+            CLAIM.toBuilder().setObject("x".repeat(70_000)).build(),
+            write(ByteString.copyFromUtf8("x".repeat(70_000)), GARBAGE),
+            write(StateKeys.END, GARBAGE),
+            write(ByteString.copyFrom(new byte[] {StateKeys.OUTBOX_ITEM}), GARBAGE),
+            write(ByteString.copyFrom(new byte[] {StateKeys.LAST_RECEIVED}), GARBAGE),
+            commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setStatusValue(77))),
+            commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setRecordedMillis(-1)))));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("malformed")
+  void aBatchIsMalformed_itIsRefusedAndNotLogged(Operation operation) {
+    long index = table.appliedIndex();
+
+    assertThat(send(batch(1, 2, operation))).isEqualTo(Verdict.FENCED);
+    assertThat(table.appliedIndex()).isEqualTo(index);
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("thatEarlierVersionsLoggedAndThrewOn")
+  void theLogHoldsAMalformedBatch_noneOfItIsTakenAndTheShardGoesOn(Operation operation) {
+    Operation sound = write(GARBAGE.substring(1), GARBAGE);
+    Operation.Builder second = operation.toBuilder();
+    if (second.hasCommit()) {
+      second.getCommitBuilder().setSequence(2);
+    }
+
+    applyLogged(batch(1, 2, sound, second.build()));
+
+    assertThat(((BatchResult) sent.getLast()).getVerdict()).isEqualTo(Verdict.FENCED);
+    assertThat(send(batch(1, 2, sound))).isEqualTo(Verdict.APPLIED);
+  }
+
+  @Test
+  void theLogHoldsAnOperationOfALaterVersion_theReplicaStops() {
+    assertThatThrownBy(() -> applyLogged(batch(1, 2, OF_A_LATER_VERSION)))
+        .hasMessageContaining("later version");
+  }
+
+  @Test
+  void aBatchNamesATenancyThatIsOnItsWayToAnotherHost_itIsNotApplied() {
+    askToOpen("honest", OpenTenancy.newBuilder().setLengthMillis(2500));
+    shard.receive(Address.host("host"), batch(2, 1, CLAIM.toBuilder().setObject("a/b").build()));
+    applyProposed();
+
+    shard.receive(Address.host("honest"), batch(2, 1, CLAIM.toBuilder().setObject("a/c").build()));
+    applyProposed();
+
+    assertThat(((BatchResult) sent.getLast()).getClaims(0).getHolder()).isEqualTo("honest");
+  }
+
+  @Test
+  void aHostAsksForUnboundedTenancies_itIsDeclined() {
+    sent.clear();
+    askToOpen("host", OpenTenancy.newBuilder().setLengthMillis(3001));
+    askToOpen("host", OpenTenancy.newBuilder().setLengthMillis(1).setEpochFloor(Long.MAX_VALUE));
+    assertThat(sent).hasSize(2).allMatch(answer -> ((Answer) answer).hasDeclined());
+
+    for (int i = 0; i < TenancyAdmission.MOST_PER_HOST; i++) {
+      askToOpen("host", OpenTenancy.newBuilder().setLengthMillis(3000));
+    }
+
+    assertThat(sent).hasSize(3);
+  }
+
+  private void askToOpen(String host, OpenTenancy.Builder terms) {
+    shard.receive(Address.host(host), Question.newBuilder().setOpenTenancy(terms).build());
+  }
+
+  private Verdict send(Batch batch) {
+    shard.receive(Address.host("host"), batch);
+    applyProposed();
+    return ((BatchResult) sent.getLast()).getVerdict();
+  }
+
+  private void applyLogged(Batch batch) {
+    Command.Builder command = Command.newBuilder().setHost("host").setBatch(batch);
+    proposed.add(ShardEntry.newBuilder().addCommands(command).build().toByteString());
+    applyProposed();
+  }
+
+  private void applyProposed() {
+    loop.runFor(5);
+    while (!proposed.isEmpty()) {
+      shard.apply(table.appliedIndex() + 1, proposed.remove());
+    }
+  }
+
+  private static Batch batch(long tenancy, long number, Operation... operations) {
+    Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(number);
+    return batch.addAllOperations(List.of(operations)).build();
+  }
+
+  private static Operation write(ByteString key, ByteString value) {
+    return commit(Commit.newBuilder().addWrites(Entry.newBuilder().setKey(key).setValue(value)));
+  }
+
+  private static Operation commit(Commit.Builder commit) {
+    return Operation.newBuilder()
+        .setObject(OBJECT)
+        .setCommit(commit.setEpoch(1).setSequence(1))
+        .build();
+  }
+}
