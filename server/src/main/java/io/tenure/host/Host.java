@@ -192,7 +192,8 @@ public final class Host implements Receiver {
     switch (message) {
       case Call call -> take(from, call);
       case BatchResult result -> residenceOf(result.getShard()).receive(result);
-      case ClaimAhead claim -> residenceOf(claim.getShard()).claimAhead(claim.getObject());
+      case ClaimAhead claim when CallCheck.isSound(claim, context.layout()) ->
+          residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
@@ -227,6 +228,11 @@ public final class Host implements Receiver {
   }
 
   private void take(Address edge, Call call) {
+    Reply.Builder refusal = CallCheck.refusalOf(call, context.layout());
+    if (refusal != null) {
+      admission.send(edge, call, refusal);
+      return;
+    }
     if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;

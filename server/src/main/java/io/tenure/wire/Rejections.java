@@ -25,8 +25,8 @@ public final class Rejections {
       return value.startsWith(MARKER)
           ? Rejection.parseFrom(value.substring(MARKER.size()))
           : Rejection.newBuilder().setDetail(value.toStringUtf8()).build();
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException("a host sent a malformed rejection", e);
+    } catch (InvalidProtocolBufferException _) {
+      return Rejection.newBuilder().setDetail("a host sent a malformed rejection").build();
     }
   }
 }

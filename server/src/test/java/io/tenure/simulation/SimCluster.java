@@ -14,6 +14,7 @@ import io.tenure.host.HostDispatcher;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.node.MappedGroups;
+import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
@@ -73,6 +74,9 @@ final class SimCluster {
 
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
+
+  /** A test whose nodes lie to each other turns this off. */
+  boolean checksLeases = true;
 
   private final World world;
   private final Weather weather;
@@ -147,8 +151,8 @@ final class SimCluster {
             .setHome(members.getFirst().info.getRegion())
             .addAllMembers(members.stream().map(SimNode::id).toList());
     if (kind == Group.Kind.PARTITION) {
-      groups.add(
-          new SimGroup(world, network, id, members, Partition::new, (entry, _) -> note(entry)));
+      Machine.Factory partitions = parts -> new Partition(parts, oracles::containsKey);
+      groups.add(new SimGroup(world, network, id, members, partitions, (entry, _) -> note(entry)));
       return group.build();
     }
     var oracle = new LeaseOracle();
@@ -168,7 +172,11 @@ final class SimCluster {
                     (object, isUsable) ->
                         layoutAt(network.nodes.get(parts.node())).crew(id).choose(object, isUsable),
                     new MappedGroups(() -> layoutAt(network.nodes.get(parts.node())))),
-            oracle::committed));
+            (entry, index) -> {
+              if (checksLeases) {
+                oracle.committed(entry, index);
+              }
+            }));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }
 
@@ -300,6 +308,9 @@ final class SimCluster {
 
   /** Only a lease in the name's home counts, and so none before it has one. */
   private void turnStarts(SimNode host, String object) {
+    if (!checksLeases) {
+      return;
+    }
     Integer home = homeOf(object);
     if (home == null
         || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {

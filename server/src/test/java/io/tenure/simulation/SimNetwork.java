@@ -19,6 +19,11 @@ import java.util.function.Predicate;
 final class SimNetwork {
   private record Letter(Address from, Address to, Message message, long dueNanos) {}
 
+  /** What a node sends, in place of what its logic wants to send. */
+  interface Forger {
+    Message replace(Address from, Address to, Message message);
+  }
+
   /** One direction between two nodes. */
   private static final class Wire {
     final ArrayDeque<Letter> letters = new ArrayDeque<>();
@@ -32,6 +37,8 @@ final class SimNetwork {
 
   /** The messages that vanish, with no link being lost. */
   Predicate<Message> loses = _ -> false;
+
+  Forger forger = (_, _, message) -> message;
 
   private final World world;
   private final Map<List<String>, Wire> wires = new LinkedHashMap<>();
@@ -55,9 +62,10 @@ final class SimNetwork {
   }
 
   Outbox outbox(Address from) {
-    return (to, message) -> {
+    return (to, meant) -> {
+      Message message = forger.replace(from, to, meant);
       tap.accept(message);
-      if (loses.test(message)) {
+      if (loses.test(message) || !nodes.containsKey(to.node())) {
         return;
       }
       Wire wire = wire(from.node(), to.node());

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A machine with clocks of its own, whose process can be killed, restarted and frozen. */
@@ -15,6 +16,9 @@ final class SimNode {
 
   final NodeInfo info;
   final Map<Integer, Receiver> mailboxes = new TreeMap<>();
+
+  /** Runs each of its tasks. */
+  Executor runner = Runnable::run;
 
   private final World world;
   private final double clockRate;
@@ -122,7 +126,7 @@ final class SimNode {
       if (frozen) {
         frozenTasks.add(() -> run(task));
       } else {
-        task.run();
+        runner.execute(task);
       }
     }
   }

@@ -154,7 +154,7 @@ final class EdgePresence {
     if (message.getMostInSample() > mostInSample) {
       changed();
     }
-    mostInSample = message.getMostInSample();
+    mostInSample = Math.max(0, message.getMostInSample());
     pause =
         Duration.ofMillis(
             Math.clamp(

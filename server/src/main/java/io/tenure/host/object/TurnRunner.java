@@ -16,6 +16,7 @@ import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.Events;
@@ -321,6 +322,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } catch (TurnState.NotLoaded _) {
       busy = true;
       load(look);
+    } catch (AlarmTable.Damaged damage) {
+      respond(Replies.error(Status.OBJECT_FAILED, damage.getMessage()));
     }
     return false;
   }

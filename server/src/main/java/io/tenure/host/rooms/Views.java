@@ -61,7 +61,7 @@ final class Views {
   }
 
   void reported(Subscriptions.Id from, PresenceReport report) {
-    if (report.getViewers() == 0) {
+    if (report.getViewers() <= 0) {
       if (lanes.remove(from.edge()) != null) {
         pacer.request();
       }
@@ -118,7 +118,8 @@ final class Views {
   }
 
   private PresenceView merge() {
-    int viewers = lanes.values().stream().mapToInt(lane -> lane.viewers).sum();
+    long reported = lanes.values().stream().mapToLong(lane -> lane.viewers).sum();
+    int viewers = (int) Math.min(reported, Integer.MAX_VALUE);
     int most = Math.clamp(SAMPLE_TIMES_VIEWERS / viewers, SMALLEST_SAMPLE, LARGEST_SAMPLE);
     long nowNanos = context.nanoTime();
     List<Viewer> sample =

@@ -77,6 +77,15 @@ public final class AlarmTable {
     }
   }
 
+  /** Whoever has a host's key can store anything, so this fails the object and not its host. */
+  public static final class Damaged extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
+
+    private Damaged(IOException cause) {
+      super("the object's stored alarms cannot be read", cause);
+    }
+  }
+
   private final List<Entry> entries;
 
   private AlarmTable(List<Entry> entries) {
@@ -100,7 +109,7 @@ public final class AlarmTable {
         entries.add(new Entry(nextMillis, setForMillis, flagged & ~HAS_CALL_KEY, name, callKey));
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new Damaged(e);
     }
     return new AlarmTable(entries);
   }

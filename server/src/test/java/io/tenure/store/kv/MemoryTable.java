@@ -37,6 +37,9 @@ public final class MemoryTable implements Table {
       byte[] to,
       boolean downwards,
       BiPredicate<byte[], byte[]> visitor) {
+    if (Arrays.compareUnsigned(from, to) >= 0) {
+      return;
+    }
     var range = rows.subMap(join(series, from), true, join(series, to), false);
     for (var row : (downwards ? range.descendingMap() : range).entrySet()) {
       byte[] key = Arrays.copyOfRange(row.getKey(), series.length, row.getKey().length);
@@ -63,7 +66,9 @@ public final class MemoryTable implements Table {
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
-    staged.add(() -> rows.subMap(from, to).clear());
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      staged.add(() -> rows.subMap(from, to).clear());
+    }
   }
 
   @Override

@@ -1,0 +1,25 @@
+# Messages that decode but make no sense ended hosts and edges
+
+## How it showed
+
+`ForgedMessagesTest` is new. In the simulation, an edge and two hosts change fields of what they send, in any way that their certificates allow. It found two exceptions on an honest host's loop or turn thread: a stored table of alarms that does not decode, and a socket's call of an unknown method for a name with no home.
+
+Reading found others: counts of viewers whose sum is 0, a negative size of sample in a view, a rejection that does not parse, and calls that name a group that is no shard, or a name or key of any length.
+
+## Cause
+
+Hosts and edges took each other's fields on trust, and any exception ends a node.
+
+## Fix
+
+`CallCheck` refuses a call or a claim before the host keeps anything for it, by the same limits as the shard has for a batch. A damaged table of alarms fails that object's wake-up, and stays as it is. The counts are clamped. A malformed rejection becomes one that says so.
+
+`MemoryTable` threw on a range whose ends are reversed, and now ignores it as the real table does.
+
+## Cost
+
+A host whose map does not have a new shard yet turns its calls away, and the edge tries again. Before, they waited at the host.
+
+## Tests
+
+`ForgedMessagesTest`, which fails without the fix. It runs 61 seeds, and `-Dforgeries=N` runs more.
