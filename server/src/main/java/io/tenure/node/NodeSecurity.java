@@ -41,7 +41,9 @@ final class NodeSecurity {
             .map(folder -> ServerCertificate.in(folder).watched());
     Optional<Supplier<AdminTokens>> admin =
         Optional.ofNullable(options.adminTokenFile)
-            .map(file -> watch("the admin tokens", file, () -> AdminTokens.in(file)));
+            .map(
+                file ->
+                    watch("the admin tokens", file, () -> AdminTokens.in(file), AdminTokens.NONE));
     tokens =
         signingKeys(options)
             .map(keys -> new TokenVerifier(keys, options.jwtIssuer, options.jwtAudience));
@@ -68,14 +70,25 @@ final class NodeSecurity {
     }
     if (options.jwtKeys != null) {
       Path file = Path.of(options.jwtKeys);
-      return Optional.of(watch("the JWT keys", file, () -> SigningKeys.inKeyFile(file))::get);
+      return Optional.of(
+          watch("the JWT keys", file, () -> SigningKeys.inKeyFile(file), SigningKeys.NONE)::get);
     }
     return Optional.ofNullable(options.jwtSecretFile)
-        .map(file -> watch("the JWT secret", file, () -> SigningKeys.inSecretFile(file))::get);
+        .map(
+            file ->
+                watch(
+                        "the JWT secret",
+                        file,
+                        () -> SigningKeys.inSecretFile(file),
+                        SigningKeys.NONE)
+                    ::get);
   }
 
-  private static <T> Reloading<T> watch(String what, Path file, Reloading.Loader<T> loader) {
-    return new Reloading<>(what + " in " + file, List.of(file), loader).watched();
+  private static <T> Reloading<T> watch(
+      String what, Path file, Reloading.Loader<T> loader, T none) {
+    return new Reloading<>(what + " in " + file, List.of(file), loader)
+        .orWhenEmptied(none)
+        .watched();
   }
 
   private void measureExpiry(String port, Supplier<Instant> expiry) {

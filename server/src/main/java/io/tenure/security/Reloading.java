@@ -25,12 +25,18 @@ import org.slf4j.LoggerFactory;
  * last good value stays in use: an operator may have replaced a key and not yet its certificate.
  * The files are compared by content, because Kubernetes and others replace them by swapping a
  * symbolic link, which file watchers and modification times both miss.
+ *
+ * <p>A list of keys or tokens that has been emptied or deleted is no such mistake: see {@link
+ * #orWhenEmptied}.
  */
 public final class Reloading<T> implements Supplier<T> {
   private static final Logger log = LoggerFactory.getLogger(Reloading.class);
   private static final ScheduledExecutorService POLLER =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("credentials").daemon().factory());
+
+  /** A file that is being rewritten in place is empty for a moment too. */
+  private static final int CHECKS_UNTIL_EMPTIED = 3;
 
   /** Reads the files, and throws if they cannot be used. */
   public interface Loader<T> {
@@ -44,6 +50,11 @@ public final class Reloading<T> implements Supplier<T> {
   private String lastFailure = "";
   private volatile T value;
 
+  /** Null if the last good value stays in use however long the files are empty. */
+  private T whenEmptied;
+
+  private int checksWhileEmpty;
+
   /** Throws an IllegalArgumentException that says what is wrong, if the first load fails. */
   public Reloading(String description, List<Path> files, Loader<T> loader) {
     this.description = description;
@@ -55,6 +66,12 @@ public final class Reloading<T> implements Supplier<T> {
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       throw new IllegalArgumentException("cannot use " + description + ": " + reasonOf(e), e);
     }
+  }
+
+  /** The value to use once the files have been missing, or have listed nothing, for two seconds. */
+  public synchronized Reloading<T> orWhenEmptied(T none) {
+    whenEmptied = none;
+    return this;
   }
 
   /** From now on the files are checked once a second. */
@@ -77,7 +94,14 @@ public final class Reloading<T> implements Supplier<T> {
         log.info("Reloaded {}", description);
       }
       lastFailure = "";
+      checksWhileEmpty = 0;
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      if (whenEmptied != null
+          && (e instanceof NoCredentialException || e instanceof NoSuchFileException)) {
+        noteEmptiness();
+        return;
+      }
+      checksWhileEmpty = 0;
       if (!lastFailure.equals(reasonOf(e))) {
         lastFailure = reasonOf(e);
         log.warn(
@@ -85,6 +109,14 @@ public final class Reloading<T> implements Supplier<T> {
             description,
             lastFailure);
       }
+    }
+  }
+
+  private void noteEmptiness() {
+    if (++checksWhileEmpty == CHECKS_UNTIL_EMPTIED) {
+      value = whenEmptied;
+      loadedContents = List.of();
+      log.warn("Nothing is left of {}, so all that were there are refused", description);
     }
   }
 

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tenure.edge.Code;
@@ -17,8 +18,10 @@ import io.tenure.security.tokens.Scopes.Access;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.CallerInfo;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -41,6 +44,8 @@ public final class AccessControl {
   private final Supplier<AdminTokens> adminTokens;
   private final RateLimiter rates;
   private final Quota sockets;
+
+  private final Map<EventLoop, KeyWithdrawalWatch> watches = new ConcurrentHashMap<>();
 
   public AccessControl(
       Optional<TokenVerifier> tokens,
@@ -84,6 +89,11 @@ public final class AccessControl {
     }
     Runnable release = sockets == null ? () -> {} : () -> sockets.release(holder);
     return new SocketSession(this, channel, object, token, caller, release);
+  }
+
+  /** Only for a node that asks for tokens. */
+  KeyWithdrawalWatch watchOn(EventLoop loop) {
+    return watches.computeIfAbsent(loop, _ -> new KeyWithdrawalWatch(tokens, loop));
   }
 
   /** For every path that is not an object's. */

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.security.tokens.AccessToken;
+import io.tenure.security.tokens.SigningKeys;
 import io.tenure.wire.CallerInfo;
 import java.util.concurrent.Future;
 
@@ -96,15 +97,25 @@ final class SocketSession {
 
   private void scheduleExpiry() {
     cancelExpiry();
-    if (token != null) {
+    if (token != null && channel.isActive()) {
       long leftMillis = token.expiryMillis() - System.currentTimeMillis();
       expiry = channel.eventLoop().schedule(this::expire, leftMillis, MILLISECONDS);
+      access.watchOn(channel.eventLoop()).add(this);
+    }
+  }
+
+  /** A token whose key has been withdrawn counts as expired. */
+  void expireUnlessSignedBy(SigningKeys keys) {
+    if (!hasExpired && !keys.includeSignerOf(token)) {
+      cancelExpiry();
+      expiry = channel.eventLoop().schedule(this::expire, 0, MILLISECONDS);
     }
   }
 
   private void cancelExpiry() {
     if (expiry != null) {
       expiry.cancel(false);
+      access.watchOn(channel.eventLoop()).remove(this);
     }
   }
 

@@ -1,17 +1,21 @@
 package io.tenure.security.tokens;
 
 import com.google.protobuf.ByteString;
+import com.nimbusds.jose.jwk.JWK;
 import io.tenure.wire.CallerInfo;
 import java.util.Optional;
 
 /** A token whose signature and claims have been verified. It may have expired since. */
 public final class AccessToken {
+  final JWK signer;
+
   private final long expiryMillis;
   private final Scopes scopes;
   private final CallerInfo asWriter;
   private final CallerInfo asReader;
 
-  AccessToken(String subject, long expiryMillis, Scopes scopes, ByteString claims) {
+  AccessToken(String subject, long expiryMillis, Scopes scopes, ByteString claims, JWK signer) {
+    this.signer = signer;
     this.expiryMillis = expiryMillis;
     this.scopes = scopes;
     this.asWriter = CallerInfo.newBuilder().setSubject(subject).setClaims(claims).build();

@@ -2,6 +2,7 @@ package io.tenure.security.tokens;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.security.NoCredentialException;
 import io.tenure.security.tokens.Scopes.Access;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ public final class AdminTokens {
       }
     }
     if (entries.isEmpty()) {
-      throw new GeneralSecurityException("it holds no token");
+      throw new NoCredentialException("it holds no token");
     }
     return new AdminTokens(entries);
   }

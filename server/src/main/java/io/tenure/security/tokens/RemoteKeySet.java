@@ -2,6 +2,7 @@ package io.tenure.security.tokens;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tenure.security.NoCredentialException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -34,7 +35,7 @@ public final class RemoteKeySet implements KeySource {
 
   private final URI address;
   private final HttpClient http = HttpClient.newBuilder().connectTimeout(TIMEOUT).build();
-  private volatile SigningKeys keys = SigningKeys.NONE;
+  private volatile SigningKeys keys = SigningKeys.NOT_FETCHED;
   private volatile boolean isFetchWanted = true;
   private String fetchedText = "";
   private String lastFailure = "";
@@ -64,7 +65,7 @@ public final class RemoteKeySet implements KeySource {
       isFetchWanted = false;
       String text = fetch();
       if (!text.equals(fetchedText)) {
-        keys = SigningKeys.ofKeySet(text);
+        keys = keysIn(text);
         fetchedText = text;
         log.info("Fetched the signing keys from {}", address);
       }
@@ -76,6 +77,15 @@ public final class RemoteKeySet implements KeySource {
         lastFailure = e.toString();
         log.warn("Cannot fetch the signing keys from {}: {}", address, lastFailure);
       }
+    }
+  }
+
+  private SigningKeys keysIn(String text) throws GeneralSecurityException {
+    try {
+      return SigningKeys.ofKeySet(text);
+    } catch (NoCredentialException _) {
+      log.warn("There is no public key at {}, so every token is refused", address);
+      return SigningKeys.NONE;
     }
   }
 

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyConverter;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
+import com.nimbusds.jwt.SignedJWT;
+import io.tenure.security.NoCredentialException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +26,10 @@ public final class SigningKeys {
   /** RFC 7518 requires as much for HS256, and a shorter secret could be found by trial. */
   private static final int SHORTEST_SECRET_BYTES = 32;
 
-  static final SigningKeys NONE = new SigningKeys(List.of());
+  /** The last key has been withdrawn. */
+  public static final SigningKeys NONE = new SigningKeys(List.of());
+
+  static final SigningKeys NOT_FETCHED = new SigningKeys(List.of());
 
   private final List<JWK> keys;
 
@@ -34,6 +40,9 @@ public final class SigningKeys {
   /** The file holds a JSON Web Key Set, or one public key or certificate in PEM form. */
   public static SigningKeys inKeyFile(Path file) throws IOException, GeneralSecurityException {
     String text = Files.readString(file).strip();
+    if (text.isEmpty()) {
+      throw new NoCredentialException("it holds neither a JWKS nor a PEM key");
+    }
     if (text.startsWith("{")) {
       return ofKeySet(text);
     }
@@ -65,10 +74,12 @@ public final class SigningKeys {
             .filter(line -> !line.isBlank())
             .map(line -> line.strip().getBytes(UTF_8))
             .toList();
-    if (secrets.isEmpty()
-        || secrets.stream().anyMatch(secret -> secret.length < SHORTEST_SECRET_BYTES)) {
-      throw new GeneralSecurityException(
-          "a secret is one line of at least " + SHORTEST_SECRET_BYTES + " characters");
+    String rule = "a secret is one line of at least " + SHORTEST_SECRET_BYTES + " characters";
+    if (secrets.isEmpty()) {
+      throw new NoCredentialException(rule);
+    }
+    if (secrets.stream().anyMatch(secret -> secret.length < SHORTEST_SECRET_BYTES)) {
+      throw new GeneralSecurityException(rule);
     }
     return secrets;
   }
@@ -78,7 +89,7 @@ public final class SigningKeys {
     try {
       List<JWK> keys = JWKSet.parse(json).toPublicJWKSet().getKeys();
       if (keys.isEmpty()) {
-        throw new GeneralSecurityException("the key set holds no public key");
+        throw new NoCredentialException("the key set holds no public key");
       }
       return new SigningKeys(keys);
     } catch (ParseException e) {
@@ -86,8 +97,24 @@ public final class SigningKeys {
     }
   }
 
-  boolean isEmpty() {
-    return keys.isEmpty();
+  /** Whether the key that signed the token is among these, under whatever id. */
+  public boolean includeSignerOf(AccessToken token) {
+    var signer = token.signer.getRequiredParams();
+    return keys.stream().anyMatch(key -> key.getRequiredParams().equals(signer));
+  }
+
+  /** Which key signed a token that has been verified. */
+  JWK signerOf(SignedJWT token) throws JOSEException {
+    List<JWK> candidates = suitableFor(token.getHeader());
+    var verifiers = new DefaultJWSVerifierFactory();
+    for (JWK candidate : candidates.subList(0, candidates.size() - 1)) {
+      for (Key key : KeyConverter.toJavaKeys(List.of(candidate))) {
+        if (token.verify(verifiers.createJWSVerifier(token.getHeader(), key))) {
+          return candidate;
+        }
+      }
+    }
+    return candidates.getLast();
   }
 
   /**
@@ -96,13 +123,15 @@ public final class SigningKeys {
    * the header itself are ignored.
    */
   List<Key> candidatesFor(JWSHeader header) {
+    return KeyConverter.toJavaKeys(suitableFor(header));
+  }
+
+  private List<JWK> suitableFor(JWSHeader header) {
     JWKMatcher suitable = JWKMatcher.forJWSHeader(new JWSHeader(header.getAlgorithm()));
     String id = header.getKeyID();
-    List<JWK> candidates =
-        keys.stream()
-            .filter(key -> suitable != null && suitable.matches(key))
-            .filter(key -> id == null || key.getKeyID() == null || id.equals(key.getKeyID()))
-            .toList();
-    return KeyConverter.toJavaKeys(candidates);
+    return keys.stream()
+        .filter(key -> suitable != null && suitable.matches(key))
+        .filter(key -> id == null || key.getKeyID() == null || id.equals(key.getKeyID()))
+        .toList();
   }
 }

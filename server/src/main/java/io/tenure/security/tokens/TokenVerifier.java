@@ -66,8 +66,14 @@ public final class TokenVerifier {
         new DefaultJWTClaimsVerifier<>(audience, exact, Set.of("sub", "exp")));
   }
 
+  /** It is true also if all of them have been withdrawn. */
   public boolean hasKeys() {
-    return !source.current().isEmpty();
+    return !keys().equals(SigningKeys.NOT_FETCHED);
+  }
+
+  /** The same instance for as long as the keys have not changed. */
+  public SigningKeys keys() {
+    return source.current();
   }
 
   public AccessToken verify(String text) throws InvalidTokenException {
@@ -86,7 +92,7 @@ public final class TokenVerifier {
   }
 
   private AccessToken verifyAfresh(String text, SigningKeys keys) throws InvalidTokenException {
-    if (keys.isEmpty()) {
+    if (keys.equals(SigningKeys.NOT_FETCHED)) {
       throw new InvalidTokenException(
           "this edge has not fetched the signing keys yet", /* isTemporary= */ true);
     }
@@ -101,7 +107,8 @@ public final class TokenVerifier {
           claims.getExpirationTime().toInstant().toEpochMilli(),
           new Scopes(
               Stream.of("scope", "scp").flatMap(name -> words(claims.getClaim(name))).toList()),
-          ByteString.copyFromUtf8(claims.toString()));
+          ByteString.copyFromUtf8(claims.toString()),
+          keys.signerOf(token));
     } catch (BadJOSEException e) {
       throw new InvalidTokenException("the token is not accepted: " + e.getMessage());
     } catch (ParseException | JOSEException | RuntimeException _) {

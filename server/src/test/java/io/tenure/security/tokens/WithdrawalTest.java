@@ -1,0 +1,145 @@
+package io.tenure.security.tokens;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import io.tenure.security.Reloading;
+import io.tenure.security.tokens.Scopes.Access;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Withdrawing the last key or token of a list. */
+class WithdrawalTest {
+  private static final String SECRET = "s".repeat(32);
+  private static final String NO_KEYS = "{\"keys\":[]}";
+
+  @TempDir Path folder;
+  private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+  private final String keySet = new JWKSet(key).toString();
+  private final String token;
+
+  WithdrawalTest() throws Exception {
+    var claims = JWTClaimsSet.parse("{\"sub\":\"ann\",\"exp\":9999999999}");
+    var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims);
+    jwt.sign(new ECDSASigner(key));
+    token = jwt.serialize();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NO_KEYS, "", "\n"})
+  void aKeyFileIsEmptied_itsTokensAreRefusedUntilTheKeyIsBack(String emptied) throws Exception {
+    Path file = Files.writeString(folder.resolve("keys"), keySet);
+    var keys = reloading(file, () -> SigningKeys.inKeyFile(file), SigningKeys.NONE);
+    var verifier = new TokenVerifier(keys::get, null, null);
+    verifier.verify(token);
+
+    Files.writeString(file, emptied);
+    checkThrice(keys);
+
+    assertRefusedForGood(verifier);
+    Files.writeString(file, keySet);
+    keys.reloadIfChanged();
+    assertThat(verifier.verify(token).subject()).isEqualTo("ann");
+  }
+
+  @Test
+  void aSecretFileIsDeleted_noKeyIsLeft() throws Exception {
+    Path file = Files.writeString(folder.resolve("secret"), SECRET);
+    var keys = reloading(file, () -> SigningKeys.inSecretFile(file), SigningKeys.NONE);
+
+    Files.delete(file);
+    checkThrice(keys);
+
+    assertThat(keys.get()).isSameAs(SigningKeys.NONE);
+  }
+
+  @Test
+  void anAdminTokenFileIsEmptied_itsTokensAreRefusedUnlessItWasOnlyBeingRewritten()
+      throws Exception {
+    Path file = Files.writeString(folder.resolve("admin"), SECRET);
+    var tokens = reloading(file, () -> AdminTokens.in(file), AdminTokens.NONE);
+    for (String text : List.of("", SECRET, "", SECRET, "", SECRET, "")) {
+      Files.writeString(file, text);
+      tokens.reloadIfChanged();
+      assertThat(tokens.get().accessOf(SECRET)).isEqualTo(Access.WRITE);
+    }
+
+    checkThrice(tokens);
+
+    assertThat(tokens.get().accessOf(SECRET)).isEqualTo(Access.NONE);
+  }
+
+  @Test
+  @Timeout(60)
+  void aProviderPublishesNoKeys_itsTokensAreRefused() throws Exception {
+    var published = new AtomicReference<>(keySet);
+    var provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    provider.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(published.get().getBytes(UTF_8));
+          exchange.close();
+        });
+    provider.start();
+    try {
+      var keys =
+          new RemoteKeySet(URI.create("http://127.0.0.1:" + provider.getAddress().getPort()));
+      var verifier = new TokenVerifier(keys, null, null);
+      SigningKeys fetched = awaitOtherThan(SigningKeys.NOT_FETCHED, keys);
+      verifier.verify(token);
+
+      published.set(NO_KEYS);
+      keys.keyWasMissing();
+      awaitOtherThan(fetched, keys);
+
+      assertRefusedForGood(verifier);
+    } finally {
+      provider.stop(0);
+    }
+  }
+
+  private static SigningKeys awaitOtherThan(SigningKeys old, KeySource source) throws Exception {
+    while (source.current().equals(old)) {
+      Thread.sleep(20);
+    }
+    return source.current();
+  }
+
+  private void assertRefusedForGood(TokenVerifier verifier) {
+    assertThatThrownBy(() -> verifier.verify(token))
+        .isInstanceOfSatisfying(
+            InvalidTokenException.class, refusal -> assertThat(refusal.isTemporary()).isFalse());
+  }
+
+  private static <T> Reloading<T> reloading(Path file, Reloading.Loader<T> loader, T none) {
+    return new Reloading<>("the file", List.of(file), loader).orWhenEmptied(none);
+  }
+
+  private static void checkThrice(Reloading<?> credentials) {
+    for (int i = 0; i < 3; i++) {
+      credentials.reloadIfChanged();
+    }
+  }
+}
