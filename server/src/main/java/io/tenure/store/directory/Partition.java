@@ -17,6 +17,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Imported;
+import io.tenure.wire.Lengths;
 import io.tenure.wire.Question;
 import io.tenure.wire.TrialLease;
 import io.tenure.wire.WhoLeads;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * One replica of a directory partition.
@@ -43,6 +45,7 @@ public final class Partition implements Machine {
 
   private final Table table;
   private final Log log;
+  private final IntPredicate isShard;
   private final Leadership leadership;
   private final Pacer pacer;
   private final Lookups lookups;
@@ -52,7 +55,14 @@ public final class Partition implements Machine {
   private final DirectoryEntry.Builder nextEntry = DirectoryEntry.newBuilder();
   private long nextNumber = 1;
 
+  /** A partition that takes any number for a shard's. */
   public Partition(Parts parts) {
+    this(parts, _ -> true);
+  }
+
+  /** A name's first home is for ever, so it has to be a shard in this node's map. */
+  public Partition(Parts parts, IntPredicate isShard) {
+    this.isShard = isShard;
     this.table = parts.table();
     this.log = parts.log();
     this.leadership = new Leadership(parts);
@@ -65,6 +75,7 @@ public final class Partition implements Machine {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
+      case Question question when !Lengths.fits(question.getObject()) -> {}
       case Question question when question.hasFindHome() -> lookups.add(from, question);
       case Question question when question.hasTrialLease() -> trials.consider(from, question);
       case Question question when question.hasReadSnapshot() -> snapshots.read(from, question);
@@ -81,7 +92,7 @@ public final class Partition implements Machine {
     if (shard != 0 && !isOutOfDateFor(question)) {
       leadership.answer(asker, question.getId(), Answer.newBuilder().setHome(shard));
     } else if (!leadership.leads()
-        || (question.hasCreateHome() && !trials.admitsWriter(question.getObject()))) {
+        || (question.hasCreateHome() && !mayCreate(question))) {
       leadership.decline(asker, question);
     } else {
       if (waiters.size() == MAX_WAITING) {
@@ -103,6 +114,10 @@ public final class Partition implements Machine {
       waiters.add(new Waiter(asker, question, nextNumber));
       pacer.request();
     }
+  }
+
+  private boolean mayCreate(Question question) {
+    return isShard.test(question.getCreateHome()) && trials.admitsWriter(question.getObject());
   }
 
   private void proposeTrial(TrialLease lease) {
