@@ -30,7 +30,9 @@ public enum PlantedBug {
   REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 
   READ_AFTER_LEASE(
-      "host/lease/TenancyClock.java", "return nowNanos - validUntilNanos < 0;", "return true;"),
+      "host/lease/TenancyClock.java",
+      "return wallClockAgrees && clocks.nanoTime() - since.nanos() < reliedOnNanos;",
+      "return true;"),
 
   KEYS_NOT_SAVED("store/shard/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
 

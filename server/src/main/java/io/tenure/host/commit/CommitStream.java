@@ -31,7 +31,7 @@ public final class CommitStream {
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
 
-  private record Sent(Batch batch, long firstSentNanos, long lastAppliedBefore) {}
+  private record Sent(Batch batch, SendTime firstSent, long lastAppliedBefore) {}
 
   private final HostContext shared;
   private final Context context;
@@ -99,7 +99,7 @@ public final class CommitStream {
     // The window learns only from answers, and a shard that has stalled gives none.
     boolean isSlow =
         !inFlight.isEmpty()
-            && context.nanoTime() - inFlight.element().firstSentNanos() > RESEND_NANOS / 2;
+            && context.nanoTime() - inFlight.element().firstSent().nanos() > RESEND_NANOS / 2;
     return isSlow ? window.unansweredBytes() < BATCH_BYTES : window.hasRoom();
   }
 
@@ -130,15 +130,15 @@ public final class CommitStream {
   }
 
   /** The oldest batch in flight has been applied. Returns when it was first sent. */
-  public long applied(long leaderNanos) {
+  public SendTime applied(long leaderNanos) {
     Sent sent = inFlight.remove();
     lastProgressNanos = context.nanoTime();
-    long tookNanos = lastProgressNanos - sent.firstSentNanos();
+    long tookNanos = lastProgressNanos - sent.firstSent().nanos();
     window.answered(sent.batch().getSerializedSize(), tookNanos);
     delay.add(tookNanos, lastProgressNanos);
     batchClock.heardClock(leaderNanos, lastProgressNanos);
     batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
-    return sent.firstSentNanos();
+    return sent.firstSent();
   }
 
   /** How much longer than usual batches are taking. 0 if none is answered: that is no queue. */
@@ -227,7 +227,8 @@ public final class CommitStream {
     if (inFlight.isEmpty()) {
       lastProgressNanos = lastSealedNanos;
     }
-    inFlight.add(new Sent(batch, lastSealedNanos, lastApplied));
+    var now = new SendTime(lastSealedNanos, context.loop().wallMillis());
+    inFlight.add(new Sent(batch, now, lastApplied));
     window.sent(batch.getSerializedSize());
     send(batch);
   }

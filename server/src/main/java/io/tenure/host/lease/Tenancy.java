@@ -61,7 +61,7 @@ public final class Tenancy {
     this.shard = shard;
     this.id = id;
     this.activations = new Activations(shared.context().random().nextLong());
-    this.clock = new TenancyClock(terms, nanoTime());
+    this.clock = new TenancyClock(terms, shared.context().loop());
     this.stream = new CommitStream(shared, shard, id);
     this.inheritance = new Inheritance(stream, followsLostOne);
     this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
@@ -82,12 +82,12 @@ public final class Tenancy {
 
   /** Any thread may ask. */
   public boolean isValid() {
-    return clock.isValid(nanoTime());
+    return clock.isValid();
   }
 
   /** How long ago it ceased to be valid. Negative while it is. */
   long lapsedNanos() {
-    return clock.lapsedNanos(nanoTime());
+    return clock.lapsedNanos();
   }
 
   boolean isUnused() {
@@ -243,7 +243,7 @@ public final class Tenancy {
    * Ends it before its time. Not even a turn that is queued on another thread starts after this.
    */
   void giveUp() {
-    clock.runDown(nanoTime());
+    clock.runDown();
     end();
   }
 

@@ -1,5 +1,7 @@
 package io.tenure.host.lease;
 
+import io.tenure.host.commit.SendTime;
+import io.tenure.loop.Loop;
 import io.tenure.wire.OpenTenancy;
 import java.time.Duration;
 
@@ -9,31 +11,45 @@ import java.time.Duration;
  * <p>The host counts from when it first sent the last batch that was applied, and replicas count
  * from when they had it, which is later. So as long as no clock runs a ninth faster than another,
  * the host stops before any replica would end the tenancy.
+ *
+ * <p>The monotonic clock stands still while a machine is suspended, and the wall clock does not. So
+ * the time must be within the limit by both. A wall clock that jumps can only end the host's
+ * reliance early, and the next renewal mends that.
  */
 final class TenancyClock {
+  private final Loop clocks;
   private final long reliedOnNanos;
+  private final long reliedOnMillis;
 
-  private volatile long validUntilNanos;
+  private volatile SendTime renewal;
 
   /** Starts out run down: a tenancy is of no use until a batch has renewed it. */
-  TenancyClock(OpenTenancy terms, long nowNanos) {
+  TenancyClock(OpenTenancy terms, Loop clocks) {
+    this.clocks = clocks;
     reliedOnNanos = Duration.ofMillis(terms.getLengthMillis()).toNanos() * 9 / 10;
-    validUntilNanos = nowNanos;
+    reliedOnMillis = Duration.ofNanos(reliedOnNanos).toMillis();
+    runDown();
   }
 
-  void renewed(long firstSentNanos) {
-    validUntilNanos = firstSentNanos + reliedOnNanos;
+  void renewed(SendTime firstSent) {
+    renewal = firstSent;
   }
 
-  void runDown(long nowNanos) {
-    validUntilNanos = nowNanos;
+  void runDown() {
+    renewal = new SendTime(clocks.nanoTime() - reliedOnNanos, clocks.wallMillis());
   }
 
-  boolean isValid(long nowNanos) {
-    return nowNanos - validUntilNanos < 0;
+  /** Any thread may ask. */
+  boolean isValid() {
+    SendTime since = renewal;
+    long wallPassedMillis = clocks.wallMillis() - since.wallMillis();
+    // A wall clock that has been set back to before the renewal could hide a suspension.
+    boolean wallClockAgrees = wallPassedMillis >= 0 && wallPassedMillis < reliedOnMillis;
+    return wallClockAgrees && clocks.nanoTime() - since.nanos() < reliedOnNanos;
   }
 
-  long lapsedNanos(long nowNanos) {
-    return nowNanos - validUntilNanos;
+  /** By the monotonic clock. */
+  long lapsedNanos() {
+    return clocks.nanoTime() - renewal.nanos() - reliedOnNanos;
   }
 }
