@@ -32,6 +32,10 @@ final class EventFeed {
 
   private int shard;
   private long latest;
+
+  /** The events up to this one are deleted, though this edge or a replica may still have them. */
+  private long lastDeleted;
+
   private boolean fetching;
 
   EventFeed(String object, GroupClient groupClient, Limiter keptByLane, ReadQueue fetches) {
@@ -54,8 +58,9 @@ final class EventFeed {
   }
 
   /** The owner has said that the events up to this one are durable. */
-  void reached(int shard, long number) {
+  void reached(int shard, long number, long lastDeleted) {
     this.shard = shard;
+    this.lastDeleted = Math.max(this.lastDeleted, lastDeleted);
     if (number > latest) {
       latest = number;
       seats.stream().filter(seat -> seat.next <= latest).forEachOrdered(behind::add);
@@ -71,12 +76,14 @@ final class EventFeed {
     boolean mustReload =
         after > latest
             || (after > 0 && seat.after.isPresent() && seat.subscriber.resumesAnotherHistory());
-    seat.next = (mustReload ? latest : after) + 1;
+    long skipped = mustReload ? latest : Math.max(after, lastDeleted);
+    seat.next = skipped + 1;
     seats.add(seat);
     seat.subscriber.joined(after);
-    if (mustReload) {
-      seat.subscriber.reset(latest);
-    } else if (after < latest) {
+    if (mustReload || skipped > after) {
+      seat.subscriber.reset(skipped);
+    }
+    if (skipped < latest) {
       behind.add(seat);
     }
   }

@@ -31,6 +31,7 @@ public final class LiveObject {
   private ObjectType.Instance instance;
   private long sequence;
   private long lastEvent;
+  private long lastDeletedEvent;
   private long lastBatch;
 
   public LiveObject(ClaimResult grant, long claimBatch, long nowNanos) {
@@ -40,6 +41,7 @@ public final class LiveObject {
     quarantine = Quarantine.of(grant.getLease().getStrikes(), nowNanos);
     sequence = grant.getLease().getSequence();
     lastEvent = grant.getLease().getLastEvent();
+    lastDeletedEvent = grant.getLease().getLastDeletedEvent();
     cache = sequence == 0 ? StateCache.knownToBeEmpty() : new StateCache();
     cache.fill(grant.getState());
   }
@@ -55,6 +57,10 @@ public final class LiveObject {
 
   long lastEvent() {
     return lastEvent;
+  }
+
+  long lastDeletedEvent() {
+    return lastDeletedEvent;
   }
 
   /** The batch with the latest commit. Whatever a turn has seen is durable once that one is. */
@@ -97,6 +103,7 @@ public final class LiveObject {
 
   public void committed(Commit commit, long batch) {
     sequence = commit.getSequence();
+    lastDeletedEvent = commit.getDeletesObject() ? lastEvent : lastDeletedEvent;
     lastEvent += commit.getEventsCount();
     lastBatch = batch;
     if (commit.getDeletesObject()) {

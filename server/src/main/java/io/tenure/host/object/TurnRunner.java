@@ -260,6 +260,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void join(Request request) {
     Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK).setLastEvent(live.lastEvent());
+    reply.setLastDeletedEvent(live.lastDeletedEvent());
     reply.setAdmitsSockets(request.type.hasConnectHook());
     if (request.call.hasSubscribe()) {
       tenancy.shared.subscriptions().start(request, activation);
