@@ -3,9 +3,12 @@ package io.tenure.edge;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
+import io.tenure.wire.Answer;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
+import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
+import io.tenure.wire.Names;
 import io.tenure.wire.Question;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,16 +17,20 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
 /**
  * Lists the objects of a type, by asking every shard for its first names and keeping the lowest. If
  * any shard does not answer, the listing fails, since a page with a hole would look complete.
+ *
+ * <p>An object that moves meanwhile may be in no shard's answer. So each shard also names those
+ * that have left it lately, and the listing follows them to their new homes.
  */
 public final class ObjectLister {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** Bounds the memory that the answers on their way can take. */
-  private static final int SHARDS_AT_ONCE = 32;
+  private static final int QUESTIONS_AT_ONCE = 32;
 
   /**
    * Some names, in the order of their UTF-8 bytes.
@@ -44,60 +51,104 @@ public final class ObjectLister {
     if (Generations.awaitsRestore(context.layout().map())) {
       return CompletableFuture.failedFuture(new IllegalStateException(Generations.AWAITS_RESTORE));
     }
-    var listing = new Listing(type + "/", prefix, after, limit);
-    context
-        .loop()
-        .after(TIMEOUT_NANOS, () -> listing.done.completeExceptionally(new TimeoutException()));
-    for (int i = 0; i < SHARDS_AT_ONCE; i++) {
-      listing.askNextShard();
+    var done = new CompletableFuture<Page>();
+    context.loop().after(TIMEOUT_NANOS, () -> done.completeExceptionally(new TimeoutException()));
+    // One more than is wanted shows whether there is a next page.
+    ListNames request =
+        ListNames.newBuilder()
+            .setPrefix(type + "/" + prefix)
+            .setAfter(type + "/" + after)
+            .setLimit(limit + 1)
+            .build();
+    if (context.layout().groups(Group.Kind.SHARD).stream().anyMatch(Group::getFounded)) {
+      new Listing(type + "/", request, done).proceed();
     }
-    return listing.done;
+    return done;
   }
 
+  /** One attempt at a page. */
   private final class Listing {
-    final CompletableFuture<Page> done = new CompletableFuture<>();
-
     private final String typePrefix;
-    private final int limit;
     private final ListNames request;
-    private final Queue<Group> unasked = new ArrayDeque<>();
+    private final CompletableFuture<Page> done;
+    private final long startedNanos = context.nanoTime();
+    private final Queue<Runnable> unasked = new ArrayDeque<>();
     private final TreeSet<ByteString> lowest =
         new TreeSet<>(ByteString.unsignedLexicographicalComparator());
     private int unanswered;
+    private boolean isAbandoned;
 
-    Listing(String typePrefix, String prefix, String after, int limit) {
+    Listing(String typePrefix, ListNames request, CompletableFuture<Page> done) {
       this.typePrefix = typePrefix;
-      this.limit = limit;
-      // One more than is wanted shows whether there is a next page.
-      this.request =
-          ListNames.newBuilder()
-              .setPrefix(typePrefix + prefix)
-              .setAfter(typePrefix + after)
-              .setLimit(limit + 1)
-              .build();
+      this.request = request;
+      this.done = done;
       context.layout().groups(Group.Kind.SHARD).stream()
           .filter(Group::getFounded)
-          .forEach(unasked::add);
-      this.unanswered = unasked.size();
+          .forEach(shard -> askForNames(shard.getId()));
     }
 
-    void askNextShard() {
-      if (!unasked.isEmpty()) {
-        groupClient.ask(
-            unasked.remove().getId(),
-            Question.newBuilder().setListNames(request),
-            () -> !done.isDone(),
-            answer -> answered(answer.getNames().getObjectsList().asByteStringList()));
+    private void askForNames(int shard) {
+      Question.Builder question = Question.newBuilder().setListNames(request);
+      enqueue(shard, question, answer -> listed(shard, answer.getNames()));
+    }
+
+    private void listed(int shard, Names names) {
+      // With a tenth to spare, since clocks run at slightly different rates.
+      if (names.hasRememberedNanos()
+          && names.getRememberedNanos() * 9 / 10 < context.nanoTime() - startedNanos) {
+        // That replica started during this attempt, and knows nothing of the moves before then.
+        isAbandoned = true;
+        new Listing(typePrefix, request, done).proceed();
+        return;
       }
+      names.getObjectsList().asByteStringList().forEach(this::add);
+      names.getDepartedList().forEach(object -> follow(object, shard));
     }
 
-    private void answered(List<ByteString> objects) {
-      lowest.addAll(objects);
-      while (lowest.size() > limit + 1) {
+    private void follow(String object, int shard) {
+      enqueue(
+          shard,
+          Question.newBuilder().setObject(object).setDescribe(Question.Plain.getDefaultInstance()),
+          answer -> {
+            Lease lease = answer.getDescription().getLease();
+            if (lease.getMovedTo() != 0) {
+              follow(object, lease.getMovedTo());
+            } else if (lease.getIsListed()) {
+              add(ByteString.copyFromUtf8(object));
+            }
+          });
+    }
+
+    private void add(ByteString object) {
+      lowest.add(object);
+      if (lowest.size() > request.getLimit()) {
         lowest.pollLast();
       }
-      askNextShard();
-      if (--unanswered == 0) {
+    }
+
+    private void enqueue(int shard, Question.Builder question, Consumer<Answer> then) {
+      unasked.add(
+          () ->
+              groupClient.ask(
+                  shard,
+                  question,
+                  () -> !done.isDone() && !isAbandoned,
+                  answer -> {
+                    unanswered--;
+                    then.accept(answer);
+                    if (!isAbandoned) {
+                      proceed();
+                    }
+                  }));
+    }
+
+    void proceed() {
+      while (unanswered < QUESTIONS_AT_ONCE && !unasked.isEmpty()) {
+        unanswered++;
+        unasked.remove().run();
+      }
+      if (unanswered == 0) {
+        int limit = request.getLimit() - 1;
         List<String> names =
             lowest.stream()
                 .limit(limit)

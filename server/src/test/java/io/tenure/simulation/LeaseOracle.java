@@ -17,7 +17,8 @@ final class LeaseOracle {
   private static final String NAME = "oracle";
 
   private final Shard shard;
-  private Answer lastAnswer;
+  private Answer lastAnswer = Answer.getDefaultInstance();
+  private long appliedIndex;
 
   LeaseOracle() {
     var parts =
@@ -34,6 +35,7 @@ final class LeaseOracle {
 
   void committed(ByteString entry, long index) {
     shard.apply(index, entry);
+    appliedIndex = index;
   }
 
   String holderOf(String object) {
@@ -59,6 +61,7 @@ final class LeaseOracle {
         Address.member(NAME),
         Question.newBuilder()
             .setObject(object)
+            .setMinIndex(appliedIndex)
             .setDescribe(Question.Plain.getDefaultInstance())
             .build());
     return lastAnswer.getDescription();

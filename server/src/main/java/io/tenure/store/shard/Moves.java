@@ -37,6 +37,7 @@ final class Moves {
   final Ledger ledger;
   final GroupLocator groups;
   final PeerClient peers;
+  final Departures departures;
   private final Machine.Parts parts;
   private final Leadership leadership;
   private final ProposalBatcher batcher;
@@ -57,6 +58,7 @@ final class Moves {
     this.ledger = ledger;
     this.batcher = batcher;
     this.groups = groups;
+    this.departures = new Departures(parts.loop(), ledger.moves);
     this.isHeldForBackup = isHeldForBackup;
     this.peers = new PeerClient(parts, groups, () -> !isHeldForBackup.getAsBoolean());
   }
@@ -122,6 +124,11 @@ final class Moves {
   /** To be called on every replica, once the table has committed an entry. */
   void entryApplied() {
     List<MoveRules.News> news = ledger.moves.takeNews();
+    for (MoveRules.News item : news) {
+      if (ledger.moves.find(item.id()) == null) {
+        departures.moveEnded(item.id().object());
+      }
+    }
     if (news.isEmpty() || !leadership.leads()) {
       return;
     }

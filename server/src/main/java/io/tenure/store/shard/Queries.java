@@ -15,9 +15,17 @@ import java.util.function.Predicate;
 
 /**
  * Answers the questions that need no log entry. The replica may be a deposed leader, so an asker
- * that needs fresh state says how far the log must have been applied.
+ * either says how far the log must have been applied, or waits until the leader is confirmed.
  */
-record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
+record Queries(Table table, Ledger ledger, Moves moves, Predicate<TenancyRecord> isSteady) {
+  /**
+   * Whether the answer must wait for a log entry that proves who leads. A roster carries its own
+   * index, and whoever asks for events names the last one that it knows of.
+   */
+  static boolean needsConfirmedLeader(Question question) {
+    return question.getMinIndex() == 0 && !question.hasRoster() && !question.hasReadEvents();
+  }
+
   /** Returns false if this replica is too far behind. The reply may come on any thread. */
   boolean answer(Question question, Consumer<Answer.Builder> reply) {
     if (table.appliedIndex() < question.getMinIndex()) {
@@ -26,15 +34,18 @@ record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
     String object = question.getObject();
     Answer.Builder answer = Answer.newBuilder();
     switch (question.getKindCase()) {
-      case LOAD -> load(object, question.getLoad(), page -> reply.accept(answer.setPage(page)));
+      case LOAD -> load(question, reply);
       case FIND_KEY -> reply.accept(answer.setKey(ledger.keys.find(object, question.getFindKey())));
       case READ_EVENTS -> {
         return events(object, question.getReadEvents(), it -> reply.accept(answer.setEvents(it)));
       }
       case ROSTER -> reply.accept(answer.setRoster(roster()));
       case LIST_NAMES ->
-          table.readAside(
-              () -> reply.accept(answer.setNames(ledger.names.list(question.getListNames()))));
+          moves.readAside(
+              () -> ledger.names.list(question.getListNames()),
+              names ->
+                  reply.accept(
+                      answer.setNames(moves.departures.addTo(names, question.getListNames()))));
       case DESCRIBE ->
           reply.accept(
               answer.setDescription(
@@ -48,16 +59,31 @@ record Queries(Table table, Ledger ledger, Predicate<TenancyRecord> isSteady) {
 
   /**
    * The rows may be newer than the lease. That does no harm: the holder keeps its own writes until
-   * it has the page, and nobody else writes while it may use one.
+   * it has the page, and nobody else writes while it may use one. An operator holds no lease,
+   * though, so the object may leave and have its rows erased before they are read.
    */
-  private void load(String object, Load load, Consumer<Page> reply) {
+  private void load(Question question, Consumer<Answer.Builder> reply) {
+    String object = question.getObject();
+    Load load = question.getLoad();
     Lease lease = ledger.lease(object);
+    Consumer<Page> send = page -> reply.accept(Answer.newBuilder().setPage(page));
     if (lease.getMovedTo() != 0) {
-      reply.accept(Page.newBuilder().setMovedTo(lease.getMovedTo()).build());
+      send.accept(Page.newBuilder().setMovedTo(lease.getMovedTo()).build());
     } else if (StateRows.holdsStartOf(lease, load)) {
-      reply.accept(StateRows.inLease(lease));
+      send.accept(StateRows.inLease(lease));
+    } else if (question.getMinIndex() > 0) {
+      table.readAside(() -> send.accept(ledger.contents.load(object, lease, load)));
     } else {
-      table.readAside(() -> reply.accept(ledger.contents.load(object, lease, load)));
+      moves.readAside(
+          () -> ledger.contents.load(object, lease, load),
+          page -> {
+            Lease now = ledger.lease(object);
+            if (now.getMoves() == lease.getMoves() && now.getMovedTo() == 0) {
+              send.accept(page);
+            } else {
+              load(question, reply);
+            }
+          });
     }
   }
 

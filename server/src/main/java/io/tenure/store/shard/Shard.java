@@ -76,7 +76,6 @@ public final class Shard implements Machine {
     this.parts = parts;
     this.loop = parts.loop();
     this.ledger = new Ledger(parts.table(), eventsKept, leaseCacheBytes);
-    this.queries = new Queries(parts.table(), ledger, it -> expiry.isSteady(it, loop.nanoTime()));
     this.leadership = new Leadership(parts);
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
     this.batcher = new ProposalBatcher(parts.log(), loop, leadership);
@@ -84,6 +83,8 @@ public final class Shard implements Machine {
     this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
+    this.queries =
+        new Queries(parts.table(), ledger, moves, it -> expiry.isSteady(it, loop.nanoTime()));
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -178,7 +179,15 @@ public final class Shard implements Machine {
               .setOpen(question.getOpenTenancy()));
     } else if (question.hasEndTenancy()) {
       endEarly(asker, question);
-    } else if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
+    } else if (Queries.needsConfirmedLeader(question)) {
+      batcher.afterNextEntry(() -> query(asker, question));
+    } else {
+      query(asker, question);
+    }
+  }
+
+  private void query(Address asker, Question question) {
+    if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
       leadership.decline(asker, question);
     }
   }
