@@ -56,6 +56,7 @@ public final class HostLane implements CallRouter, Receiver {
               int leftMillis = (int) (call.getTimeLeftMillis() - spentMillis);
               // The key is the host's own choice, even if it is empty: a message needs none.
               attempt.setOrigin(call.getOrigin()).setKey(call.getKey()).clearEdgeKey();
+              attempt.setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey());
               attempt.setTimeLeftMillis(Math.min(leftMillis, attempt.getTimeLeftMillis()));
               if (call.hasTrace()) {
                 attempt.setTrace(call.getTrace());

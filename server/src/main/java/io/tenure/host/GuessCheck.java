@@ -59,7 +59,10 @@ final class GuessCheck {
   }
 
   void takeAsNew(Request request) {
-    if (Trials.makesInstance(request)) {
+    if (request.mistake != null && request.plan == null) {
+      // Only a name that was never used can have no result under the call's key.
+      ask(homes::confirm, request, () -> request.reply(request.mistake));
+    } else if (Trials.makesInstance(request)) {
       ask(homes::confirm, request, () -> trials.run(request));
     } else {
       trials.run(request);

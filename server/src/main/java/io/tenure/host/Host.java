@@ -235,10 +235,7 @@ public final class Host implements Receiver {
     ObjectType type = types.apply(typeName).orElse(null);
     Reply.Builder mistake = mistakeIn(call, typeName, type);
     TurnPlan plan = call.hasOrigin() ? planFor(call, mistake) : null;
-    // Another jar may have the method, so the refusal of a socket's call has to be recorded.
-    boolean needsRecord =
-        mistake != null && call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD;
-    if (mistake != null && !needsRecord && plan == null) {
+    if (mistake != null && !needsKeyCheck(call, mistake) && plan == null) {
       admission.send(edge, call, mistake);
     } else if (!admission.admit(call)) {
       admission.send(
@@ -261,6 +258,16 @@ public final class Host implements Receiver {
         residenceOf(call.getShard()).offer(request);
       }
     }
+  }
+
+  /**
+   * Another jar or another token may have let the call through, and a repeat is owed that result.
+   * Another jar may also do so yet, so a socket's call to an unknown method has to be recorded.
+   */
+  private static boolean needsKeyCheck(Call call, Reply.Builder mistake) {
+    boolean mayBeRepeat =
+        !call.getKey().isEmpty() && !call.getEdgeKey() && !call.getOrigin().getReadOnly();
+    return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
   }
 
   /** Null for a call from an object that is served like any client's. */

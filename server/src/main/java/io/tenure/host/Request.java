@@ -41,6 +41,9 @@ public final class Request {
   /** What storage said about the key; null until it has been asked and has answered. */
   public FoundKey found;
 
+  /** The same for the call's rival key. */
+  public FoundKey foundRival;
+
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
   public long lookedUpAtBatch = -1;
 
@@ -58,7 +61,7 @@ public final class Request {
   /** Null until the turn has called another object. */
   public WaitingTurn waitingTurn;
 
-  /** If not null, this refusal is recorded under the key, and no code runs. */
+  /** If not null, no code runs, and this is the answer unless the key has one already. */
   public Reply.Builder mistake;
 
   /** Null unless the call is traced. */
@@ -108,9 +111,14 @@ public final class Request {
     }
   }
 
-  /** Whether the outcome is recorded under the key. A client's own key counts even for a read. */
+  /**
+   * Whether the key is looked up and the outcome recorded. A client's own key counts even for a
+   * read, unless its token may only read.
+   */
   public boolean isKeyed() {
-    return !call.getKey().isEmpty() && !(readOnly && (call.getEdgeKey() || call.hasOrigin()));
+    boolean readIgnoresKey =
+        call.getEdgeKey() || call.hasOrigin() || call.getCaller().getReadOnly();
+    return !call.getKey().isEmpty() && !(readOnly && readIgnoresKey);
   }
 
   /** It runs no code, and only learns the number of the last event. */

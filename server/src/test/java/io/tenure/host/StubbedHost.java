@@ -24,6 +24,7 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Echo;
+import io.tenure.wire.FoundKey;
 import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
@@ -85,6 +86,9 @@ public final class StubbedHost {
 
   /** The keys that have been looked up. Such questions get no answer. */
   public final List<String> keysLookedUp = new ArrayList<>();
+
+  /** If not null, they get this answer after all. */
+  public FoundKey foundKey;
 
   /** These get no answer unless the test gives one. */
   public final List<Question> confirmations = new ArrayList<>();
@@ -176,7 +180,8 @@ public final class StubbedHost {
         }
         loop.after(commitNanos(batch), () -> host.receive(to, applied(batch)));
       }
-      case Question question when question.hasFindKey() -> keysLookedUp.add(question.getFindKey());
+      case Question question when question.hasFindKey() && foundKey == null ->
+          keysLookedUp.add(question.getFindKey());
       case Question question when question.hasConfirmHome() -> confirmations.add(question);
       case Question question -> loop.execute(() -> host.receive(to, answer(question)));
       case Echo echo when !mailboxLag.isZero() ->
@@ -230,6 +235,9 @@ public final class StubbedHost {
     Answer.Builder answer = Answer.newBuilder().setId(question.getId());
     if (question.hasOpenTenancy()) {
       return answer.setTenancy(TENANCY).build();
+    }
+    if (question.hasFindKey()) {
+      return answer.setKey(foundKey).build();
     }
     if (question.hasRoster()) {
       return answer.setRoster(Roster.newBuilder().addAllSteadyHosts(steadyHosts)).build();

@@ -11,7 +11,6 @@ import io.tenure.security.Quota;
 import io.tenure.security.RateLimiter;
 import io.tenure.security.tokens.AccessToken;
 import io.tenure.security.tokens.AdminTokens;
-import io.tenure.security.tokens.CallerKeys;
 import io.tenure.security.tokens.InvalidTokenException;
 import io.tenure.security.tokens.Scopes.Access;
 import io.tenure.security.tokens.TokenVerifier;
@@ -112,13 +111,6 @@ public final class AccessControl {
     if (adminTokens != null && adminTokens.get().accessOf(bearerIn(request)) != Access.WRITE) {
       throw new Refusal(Code.FORBIDDEN, "a read-only admin token may not see objects' data");
     }
-  }
-
-  /** The key under which a call's result is kept. It is empty if the client gave none. */
-  static String keyFor(CallerInfo caller, String clientKey) {
-    return clientKey.isEmpty() || caller.getSubject().isEmpty()
-        ? clientKey
-        : CallerKeys.scoped(caller.getSubject(), clientKey);
   }
 
   AccessToken verify(String token) throws Refusal {

@@ -227,7 +227,7 @@ final class Routes {
             Inputs.method(Inputs.decode(segments[2])),
             isPost ? bodyOf(request) : Inputs.argumentsIn(query),
             !isPost,
-            isPost ? AccessControl.keyFor(caller, key) : "",
+            isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)),
             caller,

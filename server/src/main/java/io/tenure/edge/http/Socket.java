@@ -390,7 +390,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     seat.call(
         frame.method,
         frame.arguments,
-        AccessControl.keyFor(session.caller(), frame.key),
+        frame.key,
         session.caller(),
         frame.traceparent,
         result -> {

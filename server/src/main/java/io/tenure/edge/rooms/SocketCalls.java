@@ -189,7 +189,8 @@ final class SocketCalls {
     }
 
     private boolean isPlainRead() {
-      return invocation.key().isEmpty() && readOnlyMethods.contains(invocation.method());
+      boolean leavesNoRecord = invocation.key().isEmpty() || invocation.caller().getReadOnly();
+      return leavesNoRecord && readOnlyMethods.contains(invocation.method());
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallerKeys;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -50,13 +52,17 @@ public abstract class PendingCall {
     if (!invocation.caller().getSubject().isEmpty()) {
       call.setCaller(invocation.caller());
     }
+    if (isEdgeKey || key.isEmpty() || Methods.isOperators(invocation.method())) {
+      call.setKey(key);
+    } else {
+      CallerKeys.assign(call, invocation.caller().getSubject(), key);
+    }
     CallSpans.attempt(invocation, call, shard);
     return call.setObject(invocation.object())
         .setShard(shard)
         .setMethod(invocation.method())
         .setArguments(invocation.arguments())
         .setFromQuery(invocation.fromQuery())
-        .setKey(key)
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
         .setPriority(priority)

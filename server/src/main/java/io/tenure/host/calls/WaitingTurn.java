@@ -39,6 +39,8 @@ public final class WaitingTurn {
   private final Context context;
   private final Messaging messaging;
   private final String turnKey;
+  private final String rivalKey;
+  private final String markerKey;
   private final boolean readsByQuorum;
   private final long deadlineNanos;
 
@@ -64,6 +66,8 @@ public final class WaitingTurn {
     this.trace = trace;
     this.journal = journal;
     this.turnKey = turnKey;
+    this.rivalKey = call.getRivalKey();
+    this.markerKey = call.getMarkerKey();
     this.readsByQuorum = call.getQuorum();
     this.deadlineNanos = context.nanoTime() + leftNanos;
     if (call.hasOrigin() && !call.getOrigin().hasEnvelope()) {
@@ -113,13 +117,19 @@ public final class WaitingTurn {
     Wait(ObjectCall call, Runnable resume) {
       this.call = call;
       this.resume = resume;
-      this.key =
-          CallKeys.derive(
-              turnKey, activation.object, call.method(), journal.earlierCallsLikeWanted());
+      this.key = derivedFrom(turnKey);
       long nowNanos = context.nanoTime();
       Duration left = Duration.ofNanos(deadlineNanos - nowNanos);
       this.untilNanos =
           nowNanos + NANOSECONDS.convert(Collections.min(List.of(call.timeout(), left)));
+    }
+
+    /** Another attempt at the turn may have had the rival key, and made this call under that. */
+    private String derivedFrom(String own) {
+      return own.isEmpty()
+          ? ""
+          : CallKeys.derive(
+              own, activation.object, call.method(), journal.earlierCallsLikeWanted());
     }
 
     @Override
@@ -161,6 +171,8 @@ public final class WaitingTurn {
               .setMethod(call.method())
               .setArguments(call.arguments())
               .setKey(key)
+              .setRivalKey(derivedFrom(rivalKey))
+              .setMarkerKey(derivedFrom(markerKey))
               .setQuorum(readsByQuorum)
               .setTimeLeftMillis((int) NANOSECONDS.toMillis(leftNanos()))
               .setOrigin(origin);

@@ -1,11 +1,13 @@
 package io.tenure.host.idempotency;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
+import io.tenure.wire.Status;
 import java.util.List;
 
 /**
@@ -16,6 +18,18 @@ import java.util.List;
  * certainly new.
  */
 public final class KeyCheck {
+  /** The first result is not shown, since it may be another caller's. */
+  private static final FoundKey RIVAL_WAS_USED =
+      FoundKey.newBuilder()
+          .setRecord(
+              KeyRecord.newBuilder()
+                  .setStatus(Status.KEY_EXPIRED)
+                  .setValue(
+                      ByteString.copyFromUtf8(
+                          "the idempotency key was used before tokens were turned on or off,"
+                              + " and its result cannot be shown")))
+          .build();
+
   private final List<EarlierHome> earlierHomes;
   private long newestStoredMillis;
   private long newestRecentMillis = Keys.NO_TIME;
@@ -37,9 +51,24 @@ public final class KeyCheck {
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
   public FoundKey check(Request request, RecentKeys recent, long horizonMillis) {
+    FoundKey own = check(request, request.call.getKey(), request.found, recent, horizonMillis);
+    String rivalKey = request.call.getRivalKey();
+    if (own == null || rivalKey.isEmpty() || isAnswerTo(request, own)) {
+      return own;
+    }
+    FoundKey rival = check(request, rivalKey, request.foundRival, recent, horizonMillis);
+    if (rival == null) {
+      return null;
+    }
+    boolean wasUsed =
+        rival.hasRecord() ? !Keys.leavesKeyFree(rival.getRecord().getStatus()) : rival.getExpired();
+    return wasUsed ? RIVAL_WAS_USED : own;
+  }
+
+  private FoundKey check(
+      Request request, String key, FoundKey stored, RecentKeys recent, long horizonMillis) {
     long millis = request.keyMillis;
-    KeyRecord record =
-        millis > newestRecentMillis ? null : recent.find(this, request.call.getKey());
+    KeyRecord record = millis > newestRecentMillis ? null : recent.find(this, key);
     if (record != null) {
       return FoundKey.newBuilder().setRecord(record).build();
     }
@@ -49,7 +78,7 @@ public final class KeyCheck {
     if (millis == Keys.NO_TIME ? !hasStoredOpaqueKeys : millis > newestStoredMillis) {
       return FoundKey.getDefaultInstance();
     }
-    return hasFreshLookup(request) ? request.found : null;
+    return hasFreshLookup(request) ? stored : null;
   }
 
   /**

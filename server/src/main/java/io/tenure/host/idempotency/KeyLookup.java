@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.host.Request;
 import io.tenure.wire.Answer;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.Keys;
@@ -27,6 +28,20 @@ public final class KeyLookup implements Consumer<Answer> {
     if (--unanswered == 0) {
       then.accept(best);
     }
+  }
+
+  /** Whether an answer is still on its way, or has brought the result that the call will get. */
+  public static boolean needsRoom(Request request) {
+    return request.found == null
+        || (request.foundRival == null && !request.call.getRivalKey().isEmpty())
+        || KeyCheck.isAnswerTo(request, request.found);
+  }
+
+  /** Keeps only whether the key was used, and with which status. */
+  public static FoundKey withoutResult(FoundKey found) {
+    return found.hasRecord()
+        ? found.toBuilder().setRecord(found.getRecord().toBuilder().clearValue()).build()
+        : found;
   }
 
   /** A key is used up once at most. A shard that has forgotten it may be where that happened. */

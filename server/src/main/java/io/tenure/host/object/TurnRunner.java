@@ -28,6 +28,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -110,7 +111,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       } else if (request.plan != null) {
         runPlanned(request);
       } else if (request.mistake != null) {
-        refuseAndRecord(request, request.mistake);
+        refuseMistake(request);
       } else if (request.isJoin()) {
         join(request);
       } else if (request.call.getMethod().equals(Methods.DELETE)) {
@@ -122,6 +123,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
+    }
+  }
+
+  /** Another jar may have the method, and a socket's call must not apply behind its next one. */
+  private void refuseMistake(Request request) {
+    if (request.call.hasOrder() && request.mistake.getStatus() == Status.UNKNOWN_METHOD) {
+      refuseAndRecord(request, request.mistake);
+    } else {
+      respond(request.mistake);
     }
   }
 
@@ -208,6 +218,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     long batch = tenancy.lastAppliedBatch();
     request.found = null;
+    request.foundRival = null;
     request.lookedUpAtBatch = batch;
     BooleanSupplier isWanted = () -> !request.isAnswered() && request.lookedUpAtBatch == batch;
     if (needsPermit) {
@@ -225,19 +236,31 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void lookUpKey(Request request, BooleanSupplier isWanted) {
     tenancy.shared.keyLookups().increment();
+    find(request, request.call.getKey(), isWanted, found -> request.found = found);
+    if (!request.call.getRivalKey().isEmpty()) {
+      find(
+          request,
+          request.call.getRivalKey(),
+          isWanted,
+          found -> request.foundRival = KeyLookup.withoutResult(found));
+    }
+  }
+
+  private void find(
+      Request request, String key, BooleanSupplier isWanted, Consumer<FoundKey> note) {
     List<EarlierHome> earlier = live.keys.earlierHomesOf(request.keyMillis, tenancy.shard());
     var lookup =
         new KeyLookup(
             1 + earlier.size(),
             found -> {
-              request.found = found;
-              if (!found.hasRecord()) {
+              note.accept(found);
+              if (!KeyLookup.needsRoom(request)) {
+                // The turn may need a load, and would wait for the very room that this holds.
                 request.releaseLookupPermit();
               }
               activation.advance();
             });
-    Question.Builder question =
-        Question.newBuilder().setObject(activation.object).setFindKey(request.call.getKey());
+    Question.Builder question = Question.newBuilder().setObject(activation.object).setFindKey(key);
     tenancy.ask(question, isWanted, lookup);
     for (EarlierHome home : earlier) {
       tenancy
@@ -250,7 +273,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private Reply.Builder repeat(Request request, FoundKey seen) {
     KeyRecord first = seen.getRecord();
     if (seen.getExpired() || first.getStatus() == Status.KEY_EXPIRED) {
-      return Replies.error(Status.KEY_EXPIRED, "the idempotency key is older than the key window")
+      String why =
+          first.getValue().isEmpty()
+              ? "the idempotency key is older than the key window"
+              : first.getValue().toStringUtf8();
+      return Replies.error(Status.KEY_EXPIRED, why)
           .setKeyClockMillis(tenancy.keyClock().getNowMillis());
     }
     return first.getFingerprint() == Fingerprints.of(request.call)
@@ -514,12 +541,14 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
               .addAllData(commit.getEventsList())
               .build();
     }
-    if (commit.hasKey()
+    // A token that may only read must not be able to fill the stores with the records of keys.
+    if ((commit.hasKey() && !request.call.getCaller().getReadOnly())
         || commit.hasStrikes()
         || commit.getDeletesObject()
         || commit.getClearsCount() > 0
         || commit.getWritesCount() > 0
         || commit.getEventsCount() > 0) {
+      leaveMarker(request, commit);
       Commit built = commit.build();
       long batch = tenancy.commit(activation.object, built);
       live.committed(built, batch);
@@ -534,6 +563,25 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
     respond(reply, events, direct, commitBytes);
+  }
+
+  /** The marker has a commit of its own, which goes first, so the key is never used without it. */
+  private void leaveMarker(Request request, Commit.Builder commit) {
+    String marker = request.call.getMarkerKey();
+    Status status = commit.getKey().getStatus();
+    if (marker.isEmpty()
+        || !commit.hasKey()
+        || Keys.leavesKeyFree(status)
+        || status == Status.KEY_EXPIRED) {
+      return;
+    }
+    KeyRecord record =
+        commit.getKey().toBuilder().setKey(marker).setStatus(Status.OK).clearValue().build();
+    Commit marking = live.nextCommit().setKey(record).build();
+    long batch = tenancy.commit(activation.object, marking);
+    live.committed(marking, batch);
+    tenancy.recentKeys.add(live.keys, record, request.keyMillis, batch, tenancy.nanoTime());
+    commit.setSequence(marking.getSequence() + 1);
   }
 
   private void respond(Reply.Builder reply) {

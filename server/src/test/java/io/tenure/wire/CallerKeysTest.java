@@ -1,8 +1,7 @@
-package io.tenure.security.tokens;
+package io.tenure.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.wire.Keys;
 import org.junit.jupiter.api.Test;
 
 class CallerKeysTest {

@@ -1,8 +1,7 @@
-package io.tenure.security.tokens;
+package io.tenure.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -12,7 +11,12 @@ import java.util.UUID;
 /**
  * Gives each caller idempotency keys of its own. The edge replaces a client's key with a hash of
  * the key and the caller, so that one who guesses another's key neither gets that call's result nor
- * can spoil the key beforehand. Hosts and stores see only the hash, and need know nothing of this.
+ * can spoil the key beforehand.
+ *
+ * <p>An edge that asks for no tokens knows no caller, and leaves the key bare. While tokens are
+ * turned on or off, one call can come in both forms. So a caller's call is refused if the bare key
+ * has been used, and leaves a marker that is the same for all callers. A bare call is refused if it
+ * finds that marker. Callers never look for it, so two of them can still use one key.
  *
  * <p>Results are stored under these keys, so every edge and every version must agree on them.
  */
@@ -21,6 +25,16 @@ public final class CallerKeys {
       ThreadLocal.withInitial(CallerKeys::newDigest);
 
   private CallerKeys() {}
+
+  /** Gives a call the keys for its client's key. The subject is empty if there are no tokens. */
+  public static void assign(Call.Builder call, String subject, String key) {
+    String marker = scoped("", key);
+    if (subject.isEmpty()) {
+      call.setKey(key).setRivalKey(marker);
+    } else {
+      call.setKey(scoped(subject, key)).setRivalKey(key).setMarkerKey(marker);
+    }
+  }
 
   /** A UUIDv7 keeps its time, by which keys expire, and its other 74 bits come from the hash. */
   public static String scoped(String subject, String key) {

@@ -1,0 +1,23 @@
+# A host with another jar refused the repeat of a call that had been applied
+
+## How it showed
+
+In `checks/defects/repeat-is-denied-by-another-jar.js` a write is applied, and its object comes to a host whose jar lacks the method. The repeat got `unknown_method` with `applied: "no"`.
+The same happened if the jar lacked the type, or if the repeat came with a token that may only read.
+
+## Cause
+
+`Host` refused such a call before anything looked at its key.
+
+## Fix
+
+If a client or an object gave the call a key, the call goes to its object, and is refused only if that key has no result. The refusal does not use up the key.
+For a name with no home, the host has the directory confirm that, and refuses without creating anything.
+
+## Cost
+
+A mistaken call with a key now activates its object, and so waits if the shard is down.
+
+## Tests
+
+Three cases of `RetriedKeysTest`, which fail without the fix: a missing method, a missing type and a narrower token. The script and its control exit with 0.

@@ -1,0 +1,29 @@
+# A retry was applied twice while tokens were turned on or off
+
+## How it showed
+
+`checks/defects/turning-tokens-on-doubles-a-retry.js` restarts one edge of three with `--jwt-secret-file`, and sends the same request to an edge of each kind, in both orders. Both edges applied it.
+
+## Cause
+
+An edge with tokens files a call under a hash of its key and its caller, and an edge without them under the bare key. Nothing connected the two.
+
+## Fix
+
+A call names a *rival* key, and is refused with `key_expired` if that has been used. The rival of a caller's call is the bare key. A caller's call also uses up a *marker*,
+which is a hash of the key alone, and that is the rival of a bare call. Callers never look for the marker, so two of them can still use one key, and none can spoil another's.
+The refusal never shows the first result. The marker is an ordinary key record with no result, in a commit just before the call's own, so moves and backups carry it as they do any key.
+
+The calls that a turn makes derive their rivals and markers as they derive their keys. So a turn that was lost after it had called another object does not apply that call again either.
+
+## Cost
+
+With tokens, each keyed call stores a second, small record. With or without them, the edge computes one more hash, and a key that has to be looked up takes two questions, side by side.
+A key that was used without tokens, or by an operator, is refused for every caller of that object. A caller who guesses a key can learn that it was used, though not its result.
+
+`Call` has two new fields, which older nodes ignore, so the protection begins once all edges and hosts are upgraded. Calls that d105f5d5 took with tokens have no marker.
+
+## Tests
+
+`RetriedKeysTest` tries both directions and both kinds of key, at once, later, after a move and beyond the window, and with a turn that has called another object. Sixteen of
+those cases fail without the fix. The script and its control exit with 0.

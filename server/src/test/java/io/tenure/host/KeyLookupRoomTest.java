@@ -1,0 +1,48 @@
+package io.tenure.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Call;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lookup of a key and the loads of a turn take their room from the same budget. */
+class KeyLookupRoomTest {
+  private final ManualLoop loop = new ManualLoop();
+  private final List<Status> replies = new ArrayList<>();
+  private final StubbedHost host =
+      new StubbedHost(
+          loop,
+          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          IdleRelease.after(Duration.ofHours(1)),
+          1 << 30,
+          reply -> replies.add(reply.getStatus()));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "rival"})
+  void lookupsFindRecordsThatLeaveTheKeyFree_theTurnsHaveRoomForTheirLoads(String rivalKey) {
+    loop.runFor(1000);
+    host.lease.setSequence(1).setHasOpaqueKeys(true).setLargestResultBytes(16 << 20);
+    host.foundKey =
+        FoundKey.newBuilder()
+            .setRecord(KeyRecord.newBuilder().setStatus(Status.BAD_REQUEST))
+            .build();
+
+    for (int i = 0; i < 3; i++) {
+      Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true);
+      call.setKey("key").setRivalKey(rivalKey);
+      host.take(call.setObject("board/" + i).setMethod("snapshot").build());
+    }
+    loop.runFor(1000);
+
+    assertThat(replies).containsExactly(Status.OK, Status.OK, Status.OK);
+  }
+}
