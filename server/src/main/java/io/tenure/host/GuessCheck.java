@@ -9,6 +9,8 @@ import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /**
@@ -23,6 +25,10 @@ import java.util.function.IntFunction;
 final class GuessCheck {
   /** Time to try a second replica. After that the edge may have better luck with the directory. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private interface Lookup {
+    void ask(String object, BooleanSupplier wanted, IntConsumer then);
+  }
 
   private final Context context;
   private final Homes homes;
@@ -48,21 +54,26 @@ final class GuessCheck {
       known.increment();
       found(request, guess);
     } else {
-      find(request);
+      ask(homes::find, request, () -> takeAsNew(request));
     }
   }
 
   void takeAsNew(Request request) {
-    trials.run(request);
+    if (request.mistake != null && request.plan == null) {
+      // Only a name that was never used can have no result under the call's key.
+      ask(homes::confirm, request, () -> request.reply(request.mistake));
+    } else {
+      trials.run(request);
+    }
   }
 
-  private void find(Request request) {
+  private void ask(Lookup lookup, Request request, Runnable ifMissing) {
     if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);
       return;
     }
     askedNanos.put(request, context.nanoTime());
-    homes.find(
+    lookup.ask(
         request.call.getObject(),
         () -> askedNanos.containsKey(request),
         home -> {
@@ -70,7 +81,7 @@ final class GuessCheck {
             return;
           }
           if (home == 0) {
-            takeAsNew(request);
+            ifMissing.run();
           } else {
             found(request, home);
           }

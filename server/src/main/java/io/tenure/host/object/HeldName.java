@@ -2,14 +2,15 @@ package io.tenure.host.object;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
+import io.tenure.host.commit.SendTime;
+import io.tenure.host.lease.TenancyClock;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.TrialLease;
 import java.time.Duration;
 import java.util.function.IntConsumer;
 
 /**
- * This host's trial lease on a name that was never written, from the asking to the release. It is
- * timed as a tenancy is: from when it was asked for, and a tenth short.
+ * This host's trial lease on a name that was never written, from the asking to the release.
  */
 final class HeldName {
   private final Context context;
@@ -17,9 +18,8 @@ final class HeldName {
   private final String object;
   private final Timeouts timeouts;
   private final TrialLease lease;
+  private final TenancyClock clock;
 
-  private volatile long validUntilNanos;
-  private volatile long validUntilWallMillis;
   private boolean isGranted;
   private long grantedNanos;
   private long askedNanos;
@@ -35,14 +35,14 @@ final class HeldName {
             .setId(context.random().nextLong())
             .setLengthMillis((int) Duration.ofNanos(timeouts.tenancyNanos()).toMillis())
             .build();
-    this.validUntilNanos = context.nanoTime();
+    this.clock = new TenancyClock(lease.getLengthMillis(), context.loop());
   }
 
   /** Passes on the name's home, or 0 once the lease is valid. */
   void take(IntConsumer then) {
     ask(
-        (home, extend) -> {
-          extend.run();
+        (home, sent) -> {
+          clock.renewed(sent);
           if (home == 0 && !isValid()) {
             // It waited for another host's lease, and its own has all but run out by its clock.
             take(then);
@@ -58,29 +58,22 @@ final class HeldName {
   void renewIfDue() {
     if (isValid() && context.nanoTime() - askedNanos >= timeouts.renewalNanos()) {
       ask(
-          (home, extend) -> {
+          (home, sent) -> {
             if (home == 0 && isValid()) {
-              extend.run();
+              clock.renewed(sent);
             }
           });
     }
   }
 
   private interface Answered {
-    void accept(int home, Runnable extend);
+    void accept(int home, SendTime sent);
   }
 
   private void ask(Answered then) {
     askedNanos = context.nanoTime();
-    long reliedOnNanos = timeouts.tenancyNanos() * 9 / 10;
-    long untilNanos = askedNanos + reliedOnNanos;
-    long untilWallMillis = context.loop().wallMillis() + Duration.ofNanos(reliedOnNanos).toMillis();
-    Runnable extend =
-        () -> {
-          validUntilWallMillis = untilWallMillis;
-          validUntilNanos = untilNanos;
-        };
-    homes.hold(object, lease, () -> !isReleased, home -> then.accept(home, extend));
+    var sent = new SendTime(askedNanos, context.loop().wallMillis());
+    homes.hold(object, lease, () -> !isReleased, home -> then.accept(home, sent));
   }
 
   boolean isGranted() {
@@ -89,8 +82,7 @@ final class HeldName {
 
   /** Any thread may ask. */
   boolean isValid() {
-    return context.nanoTime() - validUntilNanos < 0
-        && context.loop().wallMillis() < validUntilWallMillis;
+    return clock.isValid();
   }
 
   /** Other hosts and writers may be waiting, so one lease serves reads only for so long. */

@@ -79,7 +79,6 @@ public final class Shard implements Machine {
     this.parts = parts;
     this.loop = parts.loop();
     this.ledger = new Ledger(parts.table(), eventsKept, leaseCacheBytes);
-    this.queries = new Queries(parts.table(), ledger, it -> expiry.isSteady(it, loop.nanoTime()));
     this.leadership = new Leadership(parts);
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
     this.batcher = new ProposalBatcher(parts.log(), loop, leadership);
@@ -89,6 +88,8 @@ public final class Shard implements Machine {
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
+    this.queries =
+        new Queries(parts.table(), ledger, moves, it -> expiry.isSteady(it, loop.nanoTime()));
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -195,7 +196,15 @@ public final class Shard implements Machine {
               .setOpen(question.getOpenTenancy()));
     } else if (question.hasEndTenancy()) {
       endEarly(asker, question);
-    } else if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
+    } else if (Queries.needsConfirmedLeader(question)) {
+      batcher.afterNextEntry(() -> query(asker, question));
+    } else {
+      query(asker, question);
+    }
+  }
+
+  private void query(Address asker, Question question) {
+    if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
       leadership.decline(asker, question);
     }
   }

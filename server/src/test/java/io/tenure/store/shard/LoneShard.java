@@ -29,6 +29,10 @@ import java.util.List;
 public final class LoneShard {
   final MemoryTable table = new MemoryTable();
   final ManualLoop loop = new ManualLoop();
+
+  /** Nothing commits meanwhile, but the shard still takes itself for the leader. */
+  boolean isCutOff;
+
   private final ArrayDeque<ByteString> proposed = new ArrayDeque<>();
   private final List<Message> sent = new ArrayList<>();
   private final Shard shard;
@@ -45,14 +49,31 @@ public final class LoneShard {
   void pass(Duration time) {
     for (long left = time.toMillis(); left > 0; left -= 50) {
       loop.runFor(Math.min(left, 50));
-      while (!proposed.isEmpty()) {
+      while (!isCutOff && !proposed.isEmpty()) {
         shard.apply(table.appliedIndex() + 1, proposed.remove());
       }
+      loop.runFor(0);
     }
   }
 
   public Answer ask(Question.Builder question) {
     return exchange(question.build(), Answer.class);
+  }
+
+  /** Asks without waiting. What comes back is among the {@link #answers}. */
+  void put(Question.Builder question) {
+    sent.clear();
+    shard.receive(Address.host("host"), question.build());
+  }
+
+  List<Answer> answers() {
+    return sent.stream().filter(Answer.class::isInstance).map(Answer.class::cast).toList();
+  }
+
+  /** Applies one entry at once. */
+  void log(Command... commands) {
+    ShardEntry entry = ShardEntry.newBuilder().addAllCommands(List.of(commands)).build();
+    shard.apply(table.appliedIndex() + 1, entry.toByteString());
   }
 
   public Answer importPage(ExportPage page) {
