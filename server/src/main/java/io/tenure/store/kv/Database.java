@@ -87,6 +87,10 @@ final class Database implements AutoCloseable {
   void checkpoint(Path folder) {
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
       List<Family> emptied = findEmptied();
+      synchronized (expiring) {
+        // The flush lists the families and may then wait, so it would miss one that began later.
+        expiring.ensureFilling();
+      }
       checkpoint.createCheckpoint(folder.toString());
       synchronized (expiring) {
         if (frozenViews.get() > 0) {

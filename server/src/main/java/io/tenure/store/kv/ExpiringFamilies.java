@@ -78,9 +78,7 @@ final class ExpiringFamilies implements AutoCloseable {
 
   void put(RocksBatch batch, byte[] bytes, int keyStart, int keyEnd, int valueEnd)
       throws RocksDBException {
-    if (filling == null) {
-      begin();
-    }
+    ensureFilling();
     byte[] key = Arrays.copyOfRange(bytes, keyStart, keyEnd);
     noteKey(key);
     filling.extendTo(key);
@@ -119,10 +117,18 @@ final class ExpiringFamilies implements AutoCloseable {
     newestFirst = newestFirst.stream().filter(family -> !emptied.contains(family)).toList();
   }
 
+  /** From now until {@link #stopFillingIfFull}, no family is begun. */
+  void ensureFilling() throws RocksDBException {
+    if (filling == null) {
+      begin();
+    }
+  }
+
   /** To be called after a flush, since only files count. */
   void stopFillingIfFull() {
     long allBytes = newestFirst.stream().mapToLong(Family::fileBytes).sum();
-    if (filling != null && filling.fileBytes() * FAMILIES >= allBytes) {
+    long fillingBytes = filling == null ? 0 : filling.fileBytes();
+    if (fillingBytes > 0 && fillingBytes * FAMILIES >= allBytes) {
       filling = null;
     }
   }
