@@ -216,6 +216,7 @@ public final class Rocks implements AutoCloseable {
   }
 
   private Database open(Path folder, Opener opener) throws RocksDBException {
+    Manifests.checkRecordTypes(folder);
     List<ColumnFamilyDescriptor> families = new ArrayList<>();
     families.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, forLasting));
     try (Options defaults = new Options()) {
