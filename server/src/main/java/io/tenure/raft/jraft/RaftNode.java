@@ -266,6 +266,11 @@ public final class RaftNode {
         return false;
       }
       ReplicatorOptions options = Internals.field(replicator.getData(), "options");
+      if (options.getReplicatorType().isFollower() && !isVoter(peerId)) {
+        // JRaft waits for this very replicator to say that a newcomer has caught up.
+        stepDown(savedTerm.getAsLong(), "replication to a newcomer has stalled");
+        return true;
+      }
       replicators().stopReplicator(peer);
       return replicators().addReplicator(peer, options.getReplicatorType());
     } finally {
