@@ -136,6 +136,7 @@ final class Voter {
         };
     if (request.getEntriesCount() > 0) {
       engine.entriesArrive();
+      engine.raft.makeRoomForEntries(request.getCommittedIndex());
     }
     Message response = raft.handleAppendEntriesRequest(bunched(request), onceSynced);
     if (request.getTerm() == engine.term()) {

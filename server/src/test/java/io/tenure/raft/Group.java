@@ -38,6 +38,8 @@ final class Group implements AutoCloseable {
   /** For the nodes that start from now on. */
   Duration shrinkAfter = Duration.ofHours(1);
 
+  long checkpointBytes = CHECKPOINT_BYTES;
+
   private final Path root;
   private final Map<String, Replicas> nodes = new ConcurrentHashMap<>();
   private final Map<String, Notebook> notebooks = new ConcurrentHashMap<>();
@@ -73,7 +75,7 @@ final class Group implements AutoCloseable {
   void start(Placement placement, String... names) {
     for (String node : names) {
       var settings =
-          new Replicas.Settings(root.resolve(node), CHECKPOINT_BYTES, 16 << 20, shrinkAfter);
+          new Replicas.Settings(root.resolve(node), checkpointBytes, 16 << 20, shrinkAfter);
       nodes.put(node, new Replicas(node, settings, network::outbox));
       network.listen(Address.raft(node), nodes.get(node));
       place(node, placement);

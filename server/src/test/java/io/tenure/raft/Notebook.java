@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
-/** A machine that keeps every entry as a numbered line, so that a gap or a repeat shows. */
+/**
+ * A machine that keeps every entry as a numbered line, so that a gap or a repeat shows. It drops
+ * trailing spaces, with which a test can make the log long and keep the state small.
+ */
 final class Notebook implements Machine {
   private static final byte[] LINES = {'n'};
 
@@ -40,9 +43,10 @@ final class Notebook implements Machine {
   @Override
   public void apply(long index, ByteString entry) {
     beforeApplying.accept(entry.toStringUtf8());
-    parts.table().putIn(LINES, key(lines.size()), entry.toByteArray());
+    String line = entry.toStringUtf8().stripTrailing();
+    parts.table().putIn(LINES, key(lines.size()), line.getBytes(UTF_8));
     parts.table().commit(index);
-    lines.add(entry.toStringUtf8());
+    lines.add(line);
   }
 
   @Override

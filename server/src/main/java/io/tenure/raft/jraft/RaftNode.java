@@ -55,6 +55,7 @@ public final class RaftNode {
   private final LongSupplier savedTerm;
   private LogManager log;
   private FSMCaller applying;
+  private EntriesInMemory entriesInMemory;
 
   public RaftNode(ReplicaId self, int group, LongSupplier savedTerm) {
     this.savedTerm = savedTerm;
@@ -73,6 +74,7 @@ public final class RaftNode {
     }
     log = Internals.field(node, "logManager");
     applying = Internals.field(node, "fsmCaller");
+    entriesInMemory = new EntriesInMemory(log);
     // Two threads and a timer for each group, for a kind of read that we never make.
     ReadOnlyService reads = Internals.field(node, "readOnlyService");
     reads.shutdown();
@@ -142,6 +144,18 @@ public final class RaftNode {
 
   long lastIndex() {
     return log.getLastLogIndex();
+  }
+
+  /** Call before a follower is given entries. See {@link EntriesInMemory}. */
+  public void makeRoomForEntries(long leadersCommittedIndex) {
+    if (entriesInMemory.areMany() && lastApplied() >= leadersCommittedIndex) {
+      lock.lock();
+      try {
+        entriesInMemory.dropIfAllAreWritten();
+      } finally {
+        lock.unlock();
+      }
+    }
   }
 
   /** 0 if the log does not hold that entry. */

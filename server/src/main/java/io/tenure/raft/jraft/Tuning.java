@@ -34,8 +34,8 @@ public final class Tuning extends NodeOptions {
     raft.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
     raft.setMaxElectionDelayMs(200);
     raft.setDisruptorBufferSize(2 * Proposals.MOST_ENTRIES);
-    // Slows the leader down for a follower that applies slowly. It must be well above what a
-    // leader may leave uncommitted, or the next leader could not get its first entry through.
+    // Slows the leader down for a follower that applies slowly. One that has nothing to apply
+    // is not held to this: see EntriesInMemory.
     raft.setMaxLogsInMemoryBytes(3 * Proposals.MOST_BYTES);
     calls.onOutstandingLimit(raft::setMaxReplicatorInflightMsgs);
     raft.setMaxBodySize(64 << 10);
