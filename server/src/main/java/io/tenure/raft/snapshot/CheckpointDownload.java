@@ -152,7 +152,6 @@ final class CheckpointDownload implements Runnable {
           fetchedBytes = bytes;
         }
       }
-      partial.sync();
     }
   }
 
