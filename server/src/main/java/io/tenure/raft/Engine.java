@@ -99,6 +99,10 @@ public final class Engine implements AutoCloseable {
     tuning.setSnapshotUri(checkpoints.toString());
     tuning.setServiceFactory(new Storage());
     raft.start(tuning, members);
+    long lastLogTerm = raft.standing(term(), members).log().term();
+    if (term() < lastLogTerm) {
+      raft.stepDown(lastLogTerm, "the file with its term was lost");
+    }
     applier.startMachine();
   }
 

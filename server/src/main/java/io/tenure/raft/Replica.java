@@ -4,11 +4,9 @@ import io.tenure.loop.ThreadLoop;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.jraft.RaftNode;
 import io.tenure.store.kv.DiskException;
-import io.tenure.store.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -22,13 +20,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica running. After a failure it closes, sets its files aside if they are damaged,
- * and starts again, through the gate like any other start. Any thread may call it, without
+ * Keeps one replica running. After a failure it closes, runs a {@link Salvage} if its files may be
+ * damaged, and starts again, through the gate like any other start. Any thread may call it, without
  * blocking.
  */
 final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final int FAILED_STARTS_MEANING_DAMAGE = 3;
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -42,7 +39,6 @@ final class Replica {
   private Engine engine;
   private RunningReplica member;
   private long startedNanos;
-  private int failedStarts;
   private long pauseNanos = FIRST_PAUSE_NANOS;
 
   /**
@@ -135,7 +131,6 @@ final class Replica {
       engine =
           new Engine(context, latch, placement.get().timeouts().electionNanos(), nonces.nextLong());
       engine.start(placement.get().wantedVoters());
-      failedStarts = 0;
       member = new RunningReplica(engine, placement::get, nonces.nextLong());
       tick(latch);
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -164,14 +159,13 @@ final class Replica {
   }
 
   private void recover(Throwable cause) {
-    failedStarts = cause instanceof RaftNode.WillNotStart ? failedStarts + 1 : 0;
-    boolean damaged =
-        failedStarts >= FAILED_STARTS_MEANING_DAMAGE
+    boolean mayBeDamaged =
+        cause instanceof RaftNode.WillNotStart
             || (cause instanceof DiskException disk && disk.isDamage());
     String why = cause instanceof DiskException ? cause.getMessage() : cause.toString();
     waitingFor(
-        damaged
-            ? "Its files are damaged (%s). It will start again empty.".formatted(why)
+        mayBeDamaged
+            ? "Its files may be damaged (%s). It is checking them.".formatted(why)
             : "It failed (%s), and will try again.".formatted(why));
     if (cause instanceof DiskException || cause instanceof IOException) {
       LOG.error("Group {}: {}", context.group(), status.waitingFor());
@@ -181,20 +175,21 @@ final class Replica {
     boolean ranForLong = loop.nanoTime() - startedNanos > 2 * LONGEST_PAUSE_NANOS;
     pauseNanos = ranForLong ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     closeEngine();
-    if (damaged) {
-      setFilesAside();
+    if (mayBeDamaged) {
+      salvage();
     }
     loop.after(pauseNanos, this::start);
   }
 
-  private void setFilesAside() {
+  private void salvage() {
     try {
-      if (Files.exists(context.folder())) {
-        Folders.delete(ReplicaFolders.damaged(context.folder()));
-        Folders.rename(context.folder(), ReplicaFolders.damaged(context.folder()));
+      if (Salvage.run(context.shared().rocks(), context.folder())) {
+        LOG.warn("Group {}: its log is sound, and it rebuilds its table", context.group());
+      } else {
+        LOG.error("Group {}: it has set its files aside, and starts empty", context.group());
       }
-    } catch (IOException e) {
-      LOG.error("Group {}: could not set its files aside: {}", context.group(), e.toString());
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Group {}: could not check its files: {}", context.group(), e.toString());
     }
   }
 

@@ -45,19 +45,18 @@ class DamageTest extends GroupTestBase {
     assertThat(setAside("b")).doesNotExist();
   }
 
+  /** {@link DerivedDataTest} has the damage that a replica mends by itself. */
   @ParameterizedTest
-  @CsvSource({
-    "table, .sst",
-    "table, CURRENT",
-    "meta, vote",
-    "checkpoints, __raft_snapshot_meta",
-    "checkpoints, seal"
-  })
-  void fileIsDamaged_theReplicaIsSetAsideAndRebuilt(String folder, String ending)
-      throws IOException {
-    group.write("a", 40);
+  @CsvSource({"table, .sst", "checkpoints, __raft_snapshot_meta", "checkpoints, seal"})
+  void checkpointIsBeyondRepair_andTheLogIsCut_theReplicaIsSetAsideAndRebuilt(
+      String folder, String ending) throws IOException {
+    await()
+        .until(
+            () -> {
+              group.write("a", 20);
+              return !Files.exists(group.folder("b").resolve("log/00000000000000000001.log"));
+            });
     group.awaitAllSavedOn("b");
-    await().until(() -> group.status("b").checkpoints() > 0);
     group.stop("b");
     scribbleOn(files("b", folder, ending));
 
@@ -76,6 +75,8 @@ class DamageTest extends GroupTestBase {
     group.awaitAllSavedOn("b");
     await().until(() -> files("b", "log", ".log").size() > 1);
     group.stop("b");
+    // A checkpoint, if there is one already, would make that file unnecessary.
+    Folders.delete(group.folder("b").resolve("checkpoints"));
     scribbleOn(files("b", "log", ".log").subList(0, 1));
 
     group.start("b");

@@ -44,8 +44,8 @@ public final class RaftNode {
 
   /** JRaft does not say whether its files are wrong, or could not be read just now. */
   public static final class WillNotStart extends RuntimeException {
-    WillNotStart() {
-      super("the log and the checkpoint are unreadable or do not meet");
+    WillNotStart(RuntimeException cause) {
+      super("the log and the checkpoint are unreadable or do not meet", cause);
     }
   }
 
@@ -69,9 +69,7 @@ public final class RaftNode {
   public void start(Tuning tuning, List<ReplicaId> members) throws InterruptedException {
     tuning.setInitialConf(configuration(members));
     NodeManager.getInstance().addAddress(self.getEndpoint());
-    if (!node.init(tuning)) {
-      throw new WillNotStart();
-    }
+    init(tuning);
     log = Internals.field(node, "logManager");
     applying = Internals.field(node, "fsmCaller");
     entriesInMemory = new EntriesInMemory(log);
@@ -79,6 +77,18 @@ public final class RaftNode {
     ReadOnlyService reads = Internals.field(node, "readOnlyService");
     reads.shutdown();
     reads.join();
+  }
+
+  private void init(Tuning tuning) {
+    RuntimeException cause = null;
+    try {
+      if (node.init(tuning)) {
+        return;
+      }
+    } catch (RuntimeException e) {
+      cause = e;
+    }
+    throw new WillNotStart(cause);
   }
 
   public void shutDown() {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -40,13 +41,19 @@ final class Segments implements Closeable {
     this.segmentBytes = segmentBytes;
   }
 
+  /** Empty if the file is not a segment. */
+  static OptionalLong firstIndexOf(Path file) {
+    Matcher name = NAME.matcher(file.getFileName().toString());
+    return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
+  }
+
   /** Shows every entry to the caller, oldest first. Close this even if it throws. */
   void load(Consumer<LogEntry> each) throws IOException {
     Folders.create(folder);
     for (Path path : Folders.list(folder)) {
-      Matcher name = NAME.matcher(path.getFileName().toString());
-      if (name.matches()) {
-        long firstIndex = Long.parseLong(name.group(1));
+      OptionalLong named = firstIndexOf(path);
+      if (named.isPresent()) {
+        long firstIndex = named.getAsLong();
         if (!segments.isEmpty() && nextIndex() != firstIndex) {
           throw DiskException.damaged(
               "entry %d in %s is missing, or does not match its checksum"

@@ -34,6 +34,18 @@ public final class VoteFile implements RaftMetaStorage {
     }
   }
 
+  /** The replica is then like one with an old disk, whose gate keeps it from voting twice. */
+  public static void deleteIfDamaged(Path folder) throws IOException {
+    try {
+      new VoteFile(folder, new FailureLatch(_ -> {})).shutdown();
+    } catch (DiskException e) {
+      if (!e.isDamage()) {
+        throw e;
+      }
+      Files.delete(folder.resolve("vote"));
+    }
+  }
+
   @Override
   public boolean init(RaftMetaStorageOptions options) {
     return true;

@@ -122,10 +122,14 @@ final class CheckpointDownload implements Runnable {
   private Listing listing() throws InterruptedException {
     CheckpointMessage answer;
     do {
-      send(CheckpointMessage.newBuilder().setListingWanted(ListingWanted.getDefaultInstance()));
+      askForListing();
       answer = await(CheckpointMessage::hasListing, PATIENCE_FOR_LISTING_NANOS);
     } while (answer == null);
     return answer.getListing();
+  }
+
+  private void askForListing() {
+    send(CheckpointMessage.newBuilder().setListingWanted(ListingWanted.getDefaultInstance()));
   }
 
   private void fetch(Listing listing) throws IOException, InterruptedException {
@@ -143,9 +147,13 @@ final class CheckpointDownload implements Runnable {
       while (!requests.isDone()) {
         requests.due(now()).forEach(it -> send(CheckpointMessage.newBuilder().setPieceWanted(it)));
         CheckpointMessage answer =
-            await(it -> it.hasPiece() && isIntact(it.getPiece()), requests.patienceNanos());
+            await(it -> isIntactPiece(it) || isOtherListing(it, listing), requests.patienceNanos());
         if (answer == null) {
           requests.timedOut();
+          // The peer may have made the checkpoint again, from other files.
+          askForListing();
+        } else if (answer.hasListing()) {
+          throw new CancellationException();
         } else if (requests.arrived(answer.getPiece(), now())) {
           partial.write(answer.getPiece());
           bytes += answer.getPiece().getData().size();
@@ -193,8 +201,13 @@ final class CheckpointDownload implements Runnable {
     return null;
   }
 
-  private static boolean isIntact(Piece piece) {
-    return piece.getChecksum() == RaftCalls.checksum(piece.getData());
+  private static boolean isIntactPiece(CheckpointMessage message) {
+    Piece piece = message.getPiece();
+    return message.hasPiece() && piece.getChecksum() == RaftCalls.checksum(piece.getData());
+  }
+
+  private static boolean isOtherListing(CheckpointMessage message, Listing listing) {
+    return message.hasListing() && !message.getListing().equals(listing);
   }
 
   private long now() {

@@ -20,7 +20,7 @@ import java.util.Arrays;
  * and a seal. The seal repeats the list's index, term and voters, since the list has no checksum.
  */
 public final class CheckpointFiles {
-  private static final String SEAL = "seal";
+  static final String SEAL = "seal";
 
   private CheckpointFiles() {}
 
@@ -60,7 +60,7 @@ public final class CheckpointFiles {
     return sealedIndex(Path.of(reader.getPath()), reader.load());
   }
 
-  private static long sealedIndex(Path folder, SnapshotMeta meta) throws IOException {
+  static long sealedIndex(Path folder, SnapshotMeta meta) throws IOException {
     Path seal = folder.resolve(SEAL);
     if (!Files.exists(seal) || !Arrays.equals(Files.readAllBytes(seal), meta.toByteArray())) {
       throw DiskException.damaged(folder + " does not match its seal");
@@ -90,7 +90,9 @@ public final class CheckpointFiles {
     Folders.create(next);
     for (String name : reader.listFiles()) {
       Path file = Path.of(reader.getPath(), name);
-      if (name.endsWith(".sst")) {
+      if (Files.notExists(file)) {
+        throw DiskException.damaged(file + " is missing");
+      } else if (name.endsWith(".sst")) {
         Files.createLink(next.resolve(name), file);
       } else if (!name.equals(SEAL)) {
         Folders.sync(Files.copy(file, next.resolve(name)));
@@ -117,7 +119,7 @@ public final class CheckpointFiles {
     }
   }
 
-  private static boolean hasTwoFields(ByteBuffer bytes) {
+  static boolean hasTwoFields(ByteBuffer bytes) {
     for (int field = 0; field < 2; field++) {
       int length = bytes.remaining() < Integer.BYTES ? -1 : bytes.getInt();
       if (length < 0 || length > bytes.remaining()) {

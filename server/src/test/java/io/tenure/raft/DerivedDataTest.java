@@ -1,0 +1,138 @@
+package io.tenure.raft;
+
+import static io.tenure.raft.Group.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Only a and b have the last writes, and both suffer the same damage. Nothing may be lost. */
+class DerivedDataTest extends GroupTestBase {
+  private static final List<String> HOLDERS = List.of("a", "b");
+
+  @ParameterizedTest
+  @CsvSource({
+    "table, .sst",
+    "table, CURRENT",
+    "table, MANIFEST",
+    "meta, vote",
+    "checkpoints, __raft_snapshot_meta",
+    "checkpoints, seal"
+  })
+  void logsAreWhole_whateverElseIsDamagedIsRebuiltFromThem(String folder, String name)
+      throws IOException {
+    group.stop("c");
+    // One large entry makes exactly one checkpoint due, and the log is cut only at the second.
+    String line = "x".repeat(40 << 10);
+    group.notebook("a").propose(line);
+    group.saved.add(line);
+    await().until(() -> HOLDERS.stream().allMatch(it -> group.status(it).checkpoints() > 0));
+    group.write("a", 1);
+    stopHolders();
+    flipABitIn(folder, name);
+
+    assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "table, CURRENT",
+    "table, MANIFEST",
+    "meta, vote",
+    "checkpoints, CURRENT",
+    "checkpoints, MANIFEST"
+  })
+  void logsHaveBeenCut_theTableAndTheCheckpointAreRebuiltFromEachOther(String folder, String name)
+      throws IOException {
+    group.stop("c");
+    group.writePastCheckpoints("a", 4);
+    stopHolders();
+    flipABitIn(folder, name);
+
+    assertNothingIsLost();
+  }
+
+  @Test
+  void damageIsInAPartOfTheLogThatTheCheckpointCovers_onlyThatPartGoes() throws IOException {
+    group.stop("c");
+    for (int line = 0; line < 10; line++) {
+      group.write("a", 1);
+      group.awaitAllSavedOn("b");
+    }
+    String line = "x".repeat(40 << 10);
+    group.notebook("a").propose(line);
+    group.saved.add(line);
+    await().until(() -> HOLDERS.stream().allMatch(it -> group.status(it).checkpoints() > 0));
+    stopHolders();
+    flipABitIn("log", "00000000000000000001.log");
+
+    assertNothingIsLost();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void startFailsAgainAndAgain_theSoundLogStays() throws IOException {
+    group.write("a", 40);
+    group.awaitAllSavedOn("b");
+    await().until(() -> group.status("b").checkpoints() > 0);
+    group.stop("b");
+    // JRaft must delete an unfinished checkpoint, and cannot reach a path of over 4,096 bytes.
+    String deep = ("d".repeat(200) + "/").repeat(15);
+    Path outside = group.folder("b").resolveSibling("obstacle");
+    Files.createDirectories(outside.resolve(deep));
+    Path inside =
+        Files.createDirectories(group.folder("b").resolve("checkpoints/temp/" + deep))
+            .resolve("obstacle");
+    Files.move(outside, inside);
+
+    group.start("b");
+
+    await()
+        .during(Duration.ofSeconds(4))
+        .until(() -> Files.notExists(ReplicaFolders.damaged(group.folder("b"))));
+    Files.move(inside, outside);
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+  }
+
+  private void stopHolders() {
+    group.awaitAllSavedOn("b");
+    group.stop("a", "b");
+  }
+
+  private void assertNothingIsLost() {
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+    for (String node : HOLDERS) {
+      assertThat(ReplicaFolders.damaged(group.folder(node))).doesNotExist();
+    }
+  }
+
+  private void flipABitIn(String folder, String name) throws IOException {
+    for (String node : HOLDERS) {
+      for (Path file : files(node, folder, name)) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[10] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+  }
+
+  private List<Path> files(String node, String folder, String name) throws IOException {
+    try (Stream<Path> all = Files.walk(group.folder(node).resolve(folder))) {
+      List<Path> found = all.filter(it -> it.getFileName().toString().contains(name)).toList();
+      assertThat(found).isNotEmpty();
+      return found;
+    }
+  }
+}
