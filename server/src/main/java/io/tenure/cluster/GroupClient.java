@@ -52,7 +52,10 @@ public final class GroupClient {
     return leaders;
   }
 
-  /** Calls {@code then} at most once, and only while the answer is still wanted. */
+  /**
+   * Calls {@code then} at most once, and only while the answer is still wanted. Both callbacks may
+   * ask further questions.
+   */
   public void ask(
       int group, Question.Builder question, BooleanSupplier wanted, Consumer<Answer> then) {
     Open asked = new Open();
@@ -109,7 +112,12 @@ public final class GroupClient {
   public void tick() {
     long nowNanos = context.nanoTime();
     silentSinceNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos > SHUN_NANOS);
-    open.values().removeIf(asked -> !asked.wanted.getAsBoolean());
+    // A copy, because an asker that gives up may ask something else at once.
+    for (Open asked : List.copyOf(open.values())) {
+      if (!asked.wanted.getAsBoolean()) {
+        open.remove(asked.question.getId());
+      }
+    }
     for (Open asked : open.values()) {
       if (nowNanos - asked.resendNanos >= 0) {
         // A replica that declines, as a new leader does for a moment, can still answer lookups.

@@ -56,6 +56,27 @@ class GroupClientTest {
     assertThat(asked).as("only the one that was declined").containsExactly("near");
   }
 
+  @Test
+  void anAskerGivesUpAndAsksSomethingElse_onlyTheNewQuestionsStayOpen() {
+    var roster = Question.newBuilder().setRoster(Question.Plain.getDefaultInstance());
+    for (int i = 0; i < 2; i++) {
+      client.ask(
+          0,
+          roster,
+          () -> {
+            lookUp();
+            return false;
+          },
+          _ -> {});
+    }
+    asked.clear();
+
+    tickAfter(50);
+    tickAfter(1_100);
+
+    assertThat(asked).containsExactly("near", "near", "far", "far");
+  }
+
   private void lookUp() {
     client.ask(
         0,
