@@ -27,6 +27,8 @@ public final class Wire {
 
   public Wire() {
     channel.config().setAllocator(buffers);
+    // How much a connection gets done in one turn must not depend on the machine.
+    channel.freezeTime();
   }
 
   /** Memory must follow the bytes that have arrived, and not a length that they announce. */

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
@@ -26,6 +27,23 @@ final class BodyAggregator extends HttpObjectAggregator {
 
   BodyAggregator() {
     super(Inputs.MAX_BODY_BYTES);
+  }
+
+  /** A part is copied, since the smallest slice would keep the whole buffer that it was read in. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    if (message instanceof HttpContent part && part.content().isReadable()) {
+      int size = part.content().readableBytes();
+      HttpContent copy;
+      try {
+        copy = part.replace(context.alloc().buffer(size, size).writeBytes(part.content()));
+      } finally {
+        part.release();
+      }
+      super.channelRead(context, copy);
+    } else {
+      super.channelRead(context, message);
+    }
   }
 
   @Override

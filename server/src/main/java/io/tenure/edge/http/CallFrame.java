@@ -21,6 +21,9 @@ final class CallFrame {
   private static final String USUAL_START = "{\"t\":\"call\",\"id\":";
   private static final int MAX_ID_DIGITS = 19;
 
+  /** A call keeps its id until it is answered, and no budget counts that. */
+  private static final int MAX_ID_LENGTH = 256;
+
   /** It takes all that the host does, so that a call fares the same here as over HTTP. */
   private static final JsonFactory JSON =
       JsonFactory.builder()
@@ -147,6 +150,9 @@ final class CallFrame {
   }
 
   private void check() throws Refusal {
+    if (id.length() > MAX_ID_LENGTH) {
+      throw Refusal.badRequest("an id is at most " + MAX_ID_LENGTH + " characters of JSON");
+    }
     if (mistake != null) {
       throw Refusal.badRequest(mistake);
     }

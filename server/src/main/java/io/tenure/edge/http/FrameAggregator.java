@@ -1,11 +1,12 @@
 package io.tenure.edge.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 
-/** Gathers a message's fragments, and tells the connection's {@link Holding} when it has none. */
+/** Gathers a message's fragments, and counts them in the connection's {@link Holding}. */
 final class FrameAggregator extends WebSocketFrameAggregator {
   private final Holding holding;
   private boolean inMessage;
@@ -23,6 +24,10 @@ final class FrameAggregator extends WebSocketFrameAggregator {
           !frame.isFinalFragment() || (inMessage && !(frame instanceof ContinuationWebSocketFrame));
       if (!inMessage) {
         holding.taken();
+      } else if (!frame.isFinalFragment()) {
+        ByteBuf part = frame.content();
+        holding.gather(
+            part.readableBytes() + part.maxFastWritableBytes() + Holding.PART_OVERHEAD_BYTES);
       }
     }
     super.channelRead(context, message);

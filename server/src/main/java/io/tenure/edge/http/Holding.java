@@ -5,36 +5,68 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 
-/** Counts one connection's part of the {@link Holdings}. It comes before any decoder. */
+/**
+ * Counts the part of the {@link Holdings} that belongs to one connection, or to one stream of
+ * HTTP/2. It comes before any decoder but that of TLS. It counts four things:
+ *
+ * <ul>
+ *   <li>the buffers in which decoders keep what they have not decoded yet;
+ *   <li>what has been <em>gathered</em>: the decoded parts of the next request or message;
+ *   <li>what is <em>kept</em> for longer, such as the records of a stream;
+ *   <li>what has been written, and is not yet sent.
+ * </ul>
+ */
 final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   /** Tells the handlers behind it to drop what they have gathered, and to refuse the client. */
   record Shed() {}
 
-  /** Each read may keep a buffer of its own, however little it brought. */
-  private static final int READ_OVERHEAD_BYTES = 256;
+  /** The records of a part of a message, or of a write that waits, however small that is. */
+  static final int PART_OVERHEAD_BYTES = 320;
 
-  /** No decoder keeps more. Beyond it, a body that is too large is being skipped. */
-  private static final int MOST_KEPT_BYTES = 8 << 20;
+  /** The records of a header, beside its name and value. */
+  static final int HEADER_OVERHEAD_BYTES = 160;
 
+  /** No decoder gathers more. Beyond it, a body that is too large is being skipped. */
+  private static final int MOST_GATHERED_BYTES = 8 << 20;
+
+  /** It comes just before this handler. */
+  final ReadThrottle throttle;
+
+  private final DecoderMeter decoderMeter = new DecoderMeter();
   private Holdings holdings;
   private Channel channel;
-  private long readBytes;
+  private long undecodedBytes;
+  private long gatheredBytes;
+  private long keptBytes;
   private long unsentBytes;
+  private int unsentWrites;
   private int borrowedValues;
+  private boolean isReading;
   private boolean isHolding;
   private boolean isShed;
   private boolean isEncrypted;
 
   Holding(Holdings holdings) {
     this.holdings = holdings;
+    this.throttle = new ReadThrottle(holdings.backlogs);
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
+    context.pipeline().addBefore(context.name(), null, throttle);
+  }
+
+  /** Counts the buffer of this decoder from now on, in place of any earlier one's. */
+  <D extends ByteToMessageDecoder> D metered(D decoder) {
+    undecodedBytes = 0;
+    decoder.setCumulator(decoderMeter);
+    return decoder;
   }
 
   @Override
@@ -43,8 +75,14 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
       ReferenceCountUtil.release(message);
       return;
     }
-    readBytes = Math.min(readBytes + sizeOf(message) + READ_OVERHEAD_BYTES, MOST_KEPT_BYTES);
+    if (message instanceof ByteBuf bytes) {
+      isReading |= bytes.isReadable();
+    } else {
+      isReading = true;
+      gather(sizeOf(message) + PART_OVERHEAD_BYTES);
+    }
     context.fireChannelRead(message);
+    undecodedBytes = decoderMeter.endRead();
     report();
   }
 
@@ -53,39 +91,82 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
     return read instanceof ByteBuf bytes ? bytes.readableBytes() : Http2Connection.sizeOf(read);
   }
 
-  /**
-   * A decoder asks for more whenever it has half a message, though reading has been stopped. Large
-   * requests that are sent ahead leave it with one after nearly every read, and would pile up.
-   */
-  @Override
-  public void read(ChannelHandlerContext context) {
-    if (channel.config().isAutoRead()) {
-      context.read();
+  /** Counts a decoded part of the next request or message, until that is {@link #taken}. */
+  void gather(int bytes) {
+    gatheredBytes = Math.min(gatheredBytes + bytes, MOST_GATHERED_BYTES);
+  }
+
+  /** What was gathered has become a call, and is counted among the lane's from here on. */
+  void taken() {
+    isReading = false;
+    gatheredBytes = 0;
+    if (isHolding && !throttle.hasBacklog() && !hasUnsentBytes()) {
+      // A client that gets its requests through, and takes its answers, does not dawdle.
+      holdings.renew(this);
+    }
+    reportLess();
+  }
+
+  /** Whether bytes have come since the last request was taken. */
+  boolean isReading() {
+    return isReading;
+  }
+
+  /** Whether nothing has come that is not yet taken, and all answers have left. */
+  boolean isIdle() {
+    return !isReading && !throttle.hasBacklog() && !hasUnsentBytes();
+  }
+
+  /** Counts bytes that outlast a request's reading, or with a negative number gives them back. */
+  void keep(long changeBytes) {
+    keptBytes += changeBytes;
+    if (changeBytes < 0) {
+      reportLess();
     }
   }
 
-  /** What was read has become a call, and is counted among the lane's from here on. */
-  void taken() {
-    readBytes = 0;
-    report();
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    context.write(message, countWrite(message, promise));
   }
 
-  /** Whether a part of a request has come. */
-  boolean isReading() {
-    return readBytes > 0;
+  /**
+   * Counts what a write takes beside its content, and returns the promise to write it with. Its
+   * buffer may be larger than it needs, which one write at a time can afford.
+   */
+  ChannelPromise countWrite(Object message, ChannelPromise promise) {
+    int spareBytes =
+        unsentWrites > 0 && message instanceof ByteBuf buffer ? buffer.maxFastWritableBytes() : 0;
+    int bytes = PART_OVERHEAD_BYTES + spareBytes;
+    unsentWrites++;
+    addUnsent(bytes);
+    return promise
+        .unvoid()
+        .addListener(
+            _ -> {
+              unsentWrites--;
+              addUnsent(-bytes);
+            });
   }
 
   /** Whether the connection may copy so much more to send. It may be shed by asking. */
   boolean hasRoomToSend(int bytes) {
-    return unsentBytes + bytes <= Holdings.SMALL_BYTES || holdings.makeRoomFor(unsentBytes + bytes);
+    long allBytes = unsentBytes + bytes;
+    return !isShed
+        && (allBytes <= Holdings.SMALL_BYTES || holdings.makeRoomFor(allBytes))
+        && !isShed;
   }
 
   /** Counts bytes that wait to be sent, or with a negative number those that have left. */
   void addUnsent(long changeBytes) {
     unsentBytes += changeBytes;
-    if (changeBytes < 0 && isHolding) {
-      report();
+    if (changeBytes < 0) {
+      reportLess();
     }
+  }
+
+  long unsentBytes() {
+    return unsentBytes;
   }
 
   /** See {@link Holdings#borrow}. */
@@ -107,7 +188,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
     borrowedValues--;
     unsentBytes -= ownBytesFor(value);
     holdings.giveBack(value);
-    report();
+    reportLess();
   }
 
   /** A connection that encrypts makes a copy of its own even of a shared value. */
@@ -121,37 +202,78 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    holdings.release(this);
+    release();
   }
 
   /** Call it on the loop that the connection is leaving, and {@link #report} on the next. */
   void moveTo(Holdings next) {
-    holdings.release(this);
-    isHolding = false;
+    release();
+    throttle.moveTo(next.backlogs);
     holdings = next;
+  }
+
+  @Override
+  public boolean awaitsAnswer() {
+    HttpConnection connection = channel.pipeline().get(HttpConnection.class);
+    return connection != null && connection.awaitsAnswer();
   }
 
   @Override
   public void shed() {
     // If reading has been stopped, the client is not keeping up, and a response would only queue.
-    // A WebSocket does not wait for its close frame to leave, so it can always try.
-    boolean keepsUp = !hasUnsentBytes() && channel.config().isAutoRead();
-    boolean canBeTold = !isShed && (keepsUp || channel.pipeline().get(Socket.class) != null);
+    boolean keepsUp = !hasUnsentBytes() && channel.config().isAutoRead() && !awaitsAnswer();
+    boolean canBeRefused =
+        keepsUp && !isShed && channel.pipeline().get(HttpConnection.class) != null;
     isShed = true;
-    readBytes = 0;
-    if (canBeTold) {
+    undecodedBytes = 0;
+    gatheredBytes = 0;
+    release();
+    // A WebSocket does not wait for its close frame to leave, so it can always try.
+    if (canBeRefused || channel.pipeline().get(Socket.class) != null) {
       channel.pipeline().fireUserEventTriggered(new Shed());
-    } else {
-      channel.close();
+    }
+    if (!canBeRefused) {
+      abort();
     }
   }
 
-  /** To be called after a flush, which mostly leaves nothing to count. */
+  /** Closes past TLS and HTTP/2, which would first wait for what they have to send. */
+  private void abort() {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+  }
+
+  /** To be called after a flush, which mostly leaves nothing to count. It may shed connections. */
   void report() {
-    if ((readBytes > 0 || hasUnsentBytes()) && channel.isActive()) {
+    if (holdsAnything()) {
       isHolding = true;
-      holdings.hold(this, readBytes + unsentBytes);
+      holdings.hold(this, heldBytes());
+    } else {
+      release();
+    }
+  }
+
+  /** Giving something back sheds nobody, so it is safe in any callback. */
+  private void reportLess() {
+    if (!holdsAnything()) {
+      release();
     } else if (isHolding) {
+      holdings.count(this, heldBytes());
+    }
+  }
+
+  private boolean holdsAnything() {
+    return (heldBytes() > 0 || borrowedValues > 0) && channel.isActive();
+  }
+
+  private long heldBytes() {
+    return undecodedBytes + gatheredBytes + keptBytes + unsentBytes;
+  }
+
+  private void release() {
+    if (isHolding) {
       isHolding = false;
       holdings.release(this);
     }

@@ -26,6 +26,11 @@ final class Holdings {
   interface Holder {
     /** Lets go of all that it holds. */
     void shed();
+
+    /** Whether it is waiting for the node, rather than the node for it. */
+    default boolean awaitsAnswer() {
+      return false;
+    }
   }
 
   /** A larger value is shared by the connections that send it, instead of copied for each. */
@@ -42,11 +47,16 @@ final class Holdings {
     }
   }
 
+  final BacklogQueue backlogs = new BacklogQueue();
+
   private final Limiter limiter;
   private final IdentityHashMap<ByteString, SharedValue> sharedValues = new IdentityHashMap<>();
   private final LongSupplier nanoTime;
   private final SequencedMap<Holder, Held> holders = new LinkedHashMap<>();
   private long shedCount;
+
+  /** Closing one connection runs callbacks, which must not go on to shed the next. */
+  private boolean isShedding;
 
   Holdings(ByteBudget budget, LongSupplier nanoTime) {
     this.limiter = budget.newLimiter();
@@ -61,21 +71,41 @@ final class Holdings {
     return shedCount;
   }
 
+  /** Counts all that the holder has now, and sheds it or others if that is too much. */
   void hold(Holder holder, long heldBytes) {
+    count(holder, heldBytes);
+    if (!makeRoomFor(0) && heldBytes > SMALL_BYTES && holders.containsKey(holder) && !isShedding) {
+      shed(holder);
+    }
+  }
+
+  /** As {@link #hold}, but it sheds nobody. */
+  void count(Holder holder, long heldBytes) {
     Held before = holders.getOrDefault(holder, new Held(0, nanoTime.getAsLong()));
     holders.put(holder, new Held(heldBytes, before.sinceNanos()));
     limiter.addBytes(heldBytes - before.bytes());
-    if (!makeRoomFor(0) && heldBytes > SMALL_BYTES && holders.containsKey(holder)) {
-      shed(holder);
+  }
+
+  /** From now on the holder counts as the youngest. */
+  void renew(Holder holder) {
+    Held held = holders.remove(holder);
+    if (held != null) {
+      holders.put(holder, new Held(held.bytes(), nanoTime.getAsLong()));
     }
   }
 
   /** Sheds as many dawdlers as it takes. Returns false if there is still no room. */
   boolean makeRoomFor(long itemBytes) {
     while (!limiter.hasRoomFor(itemBytes)
+        && !isShedding
         && !holders.isEmpty()
         && isDawdling(holders.firstEntry())) {
-      shed(holders.firstEntry().getKey());
+      Map.Entry<Holder, Held> oldest = holders.firstEntry();
+      if (oldest.getValue().bytes() <= SMALL_BYTES && oldest.getKey().awaitsAnswer()) {
+        renew(oldest.getKey());
+      } else {
+        shed(oldest.getKey());
+      }
     }
     return limiter.hasRoomFor(itemBytes);
   }
@@ -121,6 +151,11 @@ final class Holdings {
   private void shed(Holder holder) {
     shedCount++;
     release(holder);
-    holder.shed();
+    isShedding = true;
+    try {
+      holder.shed();
+    } finally {
+      isShedding = false;
+    }
   }
 }

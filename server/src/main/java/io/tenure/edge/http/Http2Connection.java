@@ -1,14 +1,21 @@
 package io.tenure.edge.http;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
+import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2FrameStreamException;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -24,10 +31,20 @@ import java.util.Map;
 final class Http2Connection extends ChannelInboundHandlerAdapter {
   private static final int MOST_STREAMS = 256;
 
-  /** What RFC 9113 counts for each header, beyond its name and value. */
-  private static final int HEADER_OVERHEAD_BYTES = 32;
+  /** A stream's channel, its handlers and Netty's records of it. */
+  static final int STREAM_BYTES = 4 << 10;
+
+  /**
+   * A call goes on when its stream is cancelled. Beyond so many of those, new streams are refused.
+   * That bounds the work of a "rapid reset" attack, and spares the other calls on the connection.
+   */
+  static final int MOST_ABANDONED_CALLS = 4 * MOST_STREAMS;
+
+  /** Netty closes a connection beyond this. Callers that merely time out do not come near it. */
+  private static final int MOST_RESETS_PER_SECOND = 10_000;
 
   private final Routes routes;
+  private final Holding holding;
   private final ConnectionTimeouts timeouts;
   private final ConnectionTimeouts.Guard idleness;
 
@@ -37,16 +54,27 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
    */
   private final ArrayDeque<Client> freeShares = new ArrayDeque<>();
 
-  private boolean isGoingAway;
+  private int bells;
+  private boolean wasIdleAtLastBell;
+  private int openStreams;
+  private int abandonedCalls;
 
-  private Http2Connection(Routes routes, ConnectionTimeouts timeouts) {
+  private Http2Connection(Routes routes, Holding holding, ConnectionTimeouts timeouts) {
     this.routes = routes;
+    this.holding = holding;
     this.timeouts = timeouts;
     this.idleness = timeouts.new Guard();
   }
 
+  /** Replaces the handlers for HTTP/1.1. The {@link Holding} stays, for what no stream holds. */
   static void install(Channel channel, Routes routes, ConnectionTimeouts timeouts) {
-    var connection = new Http2Connection(routes, timeouts);
+    ChannelPipeline pipeline = channel.pipeline();
+    Holding holding = pipeline.get(Holding.class);
+    while (pipeline.last() != holding) {
+      pipeline.removeLast();
+    }
+    pipeline.remove(ConnectionTimeouts.Guard.class);
+    var connection = new Http2Connection(routes, holding, timeouts);
     Http2Settings settings =
         new Http2Settings()
             .maxConcurrentStreams(MOST_STREAMS)
@@ -59,13 +87,20 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
           }
         };
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-    channel
-        .pipeline()
-        .addLast(
-            Http2FrameCodecBuilder.forServer().initialSettings(settings).build(),
-            new Http2MultiplexHandler(streams),
-            connection.idleness,
-            connection);
+    Http2FrameCodec codec =
+        Http2FrameCodecBuilder.forServer()
+            .initialSettings(settings)
+            // The client chooses the size of the table for compression, so nothing goes into it.
+            .headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
+            .decoderEnforceMaxRstFramesPerWindow(MOST_RESETS_PER_SECOND, 1)
+            .encoderEnforceMaxRstFramesPerWindow(MOST_RESETS_PER_SECOND, 1)
+            .build();
+    pipeline.addLast(
+        holding.metered(new Http2FrameSplitter(holding)),
+        codec,
+        new Http2MultiplexHandler(streams),
+        connection.idleness,
+        connection);
   }
 
   /** Roughly what a stream's frame takes in memory. Compressed, it may have been far smaller. */
@@ -73,7 +108,8 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     int bytes = frame instanceof Http2DataFrame data ? data.content().readableBytes() : 0;
     if (frame instanceof Http2HeadersFrame head) {
       for (Map.Entry<CharSequence, CharSequence> header : head.headers()) {
-        bytes += header.getKey().length() + header.getValue().length() + HEADER_OVERHEAD_BYTES;
+        bytes += header.getKey().length() + header.getValue().length();
+        bytes += Holding.HEADER_OVERHEAD_BYTES;
       }
     }
     return bytes;
@@ -81,18 +117,47 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
 
   private void serve(Channel stream) {
     idleness.used();
+    if (bells > HttpConnection.BELLS_BEFORE_CLOSING || !hasRoomForStream()) {
+      // This tells the client that nothing has been done, and that it may try again.
+      stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.REFUSED_STREAM));
+      return;
+    }
     stream.config().setAllocator(stream.parent().alloc());
     Client share = freeShares.isEmpty() ? new Client() : freeShares.pop();
-    stream.closeFuture().addListener(_ -> freeShares.push(share));
-    var holding = new Holding(routes.holdings);
-    stream
-        .pipeline()
-        .addLast(
-            holding,
-            new Http2StreamCodec(),
-            new BodyAggregator(),
-            new HttpConnection(routes, () -> routes, holding, share));
+    var own = new Holding(routes.holdings);
+    var requests = new HttpConnection(routes, () -> routes, own, share);
+    own.keep(STREAM_BYTES);
+    openStreams++;
+    stream.pipeline().addLast(own, new Http2StreamCodec(), new BodyAggregator(), requests);
+    stream.closeFuture().addListener(_ -> ended(requests, stream.parent()));
     timeouts.watch(stream);
+  }
+
+  /** However full the node is, a connection may have one request, as over HTTP/1.1. */
+  private boolean hasRoomForStream() {
+    return abandonedCalls < MOST_ABANDONED_CALLS
+        && (openStreams == 0 || routes.holdings.makeRoomFor(STREAM_BYTES));
+  }
+
+  private void ended(HttpConnection requests, Channel connection) {
+    openStreams--;
+    freeShares.push(requests.share);
+    if (requests.abandonCall(() -> abandonedCalls--)) {
+      abandonedCalls++;
+    }
+    // Netty keeps a stream and its response until the frame that resets it has left.
+    ChannelHandlerContext wire = connection.pipeline().context(Http2FrameSplitter.class);
+    if (holding.hasUnsentBytes() && wire != null) {
+      long leftBytes = STREAM_BYTES + requests.holding.unsentBytes();
+      holding.addUnsent(leftBytes);
+      wire.write(Unpooled.EMPTY_BUFFER).addListener(_ -> holding.addUnsent(-leftBytes));
+      wire.executor().execute(() -> flush(wire));
+    }
+  }
+
+  private void flush(ChannelHandlerContext wire) {
+    wire.flush();
+    holding.report();
   }
 
   /** Settings, pings and the like, which Netty has dealt with. */
@@ -101,12 +166,22 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     ReferenceCountUtil.release(frame);
   }
 
-  /** Closing tells the client which streams will still be answered, and waits for those. */
+  /**
+   * A stopping node first sends a GOAWAY that rules out no stream, as RFC 9113 advises. Streams
+   * that cross it are served for a moment, and then refused. It closes once all answers have left.
+   */
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ConnectionDrainer.Bell && !isGoingAway) {
-      isGoingAway = true;
-      context.close();
+    if (event instanceof ConnectionDrainer.Bell) {
+      if (++bells == 1) {
+        context.writeAndFlush(
+            new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR).setExtraStreamIds(Integer.MAX_VALUE));
+      } else if (bells > HttpConnection.BELLS_BEFORE_CLOSING
+          && wasIdleAtLastBell
+          && openStreams == 0) {
+        context.close();
+      }
+      wasIdleAtLastBell = openStreams == 0;
     }
     ReferenceCountUtil.release(event);
   }

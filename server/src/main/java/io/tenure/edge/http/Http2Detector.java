@@ -9,9 +9,9 @@ import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.util.List;
 
 /**
- * Looks at a connection's first bytes, and replaces the handlers for HTTP/1.1 behind it if those
- * are the preface of HTTP/2. That serves both a client that chose HTTP/2 during the TLS handshake,
- * and a proxy that speaks it in plain text.
+ * Looks at a connection's first bytes, and has the handlers for HTTP/1.1 replaced if those are the
+ * preface of HTTP/2. That serves both a client that chose HTTP/2 during the TLS handshake, and a
+ * proxy that speaks it in plain text.
  */
 final class Http2Detector extends ByteToMessageDecoder {
   private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
@@ -29,9 +29,6 @@ final class Http2Detector extends ByteToMessageDecoder {
     if (!ByteBufUtil.equals(PREFACE, PREFACE.readerIndex(), in, in.readerIndex(), length)) {
       pipeline.remove(this);
     } else if (length == PREFACE.readableBytes()) {
-      while (pipeline.last() != this) {
-        pipeline.removeLast();
-      }
       installHttp2.run();
       pipeline.remove(this);
     }

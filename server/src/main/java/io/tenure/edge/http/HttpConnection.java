@@ -22,11 +22,16 @@ import io.tenure.edge.http.EncodedResponse.Ending;
 import io.tenure.loop.Fatal;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client's connection. Its requests are served one at a time, in the order sent. */
+/**
+ * One client's connection. Its requests are served one at a time, in the order sent. While one
+ * waits for its turn, no further one is decoded.
+ */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
@@ -39,7 +44,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
    * Closing an idle connection races with the client's next request, and saying so in a response
    * does not. So one that is in use gets half a second to send another.
    */
-  private static final int BELLS_BEFORE_CLOSING = 500 / ConnectionDrainer.BELL_MILLIS;
+  static final int BELLS_BEFORE_CLOSING = 500 / ConnectionDrainer.BELL_MILLIS;
 
   final Client share;
   final Holding holding;
@@ -57,6 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean wantsBody;
   private String corsHeaders = "";
   private int bells;
+  private AtomicReference<Consumer<Result>> expected;
 
   HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
     this(routes, wanted, holding, new Client());
@@ -83,6 +89,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     if (closing) {
       request.release();
+      holding.taken();
     } else {
       waiting.add(request);
       serveWaiting();
@@ -99,7 +106,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     serving = false;
     // A client that sends ahead, or does not read, is slowed down rather than buffered.
-    context.channel().config().setAutoRead(waiting.isEmpty());
+    holding.throttle.setWanted(waiting.isEmpty());
     closeIfDone();
   }
 
@@ -130,6 +137,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       return Ending.CLOSE;
     }
     return request.protocolVersion().isKeepAliveDefault() ? Ending.PLAIN : Ending.KEEP_ALIVE;
+  }
+
+  /**
+   * Returns what takes the result of the request that is being served. A call can outlast its
+   * connection by seconds, and does not keep it in memory.
+   */
+  Consumer<Result> expectAnswer() {
+    var answer = new AtomicReference<Consumer<Result>>(this::answer);
+    expected = answer;
+    return result -> answer.getAndSet(null).accept(result);
+  }
+
+  /** The client has gone. Returns whether a call is still out, and then {@code ended} is run. */
+  boolean abandonCall(Runnable ended) {
+    boolean isOut = expected != null && expected.get() != null;
+    if (isOut) {
+      expected.set(_ -> ended.run());
+    }
+    expected = null;
+    return isOut;
   }
 
   void answer(Result result) {
@@ -176,7 +203,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   /** Between two requests no lane knows of the connection, so it can change to another loop. */
   private void carryOn() {
     Routes next = served < SERVED_BEFORE_MOVING ? routes : wanted.get();
-    if (next == routes || inputEnded || !waiting.isEmpty() || holding.hasUnsentBytes()) {
+    if (next == routes
+        || inputEnded
+        || holding.throttle.hasBacklog()
+        || !waiting.isEmpty()
+        || holding.hasUnsentBytes()) {
       busy = false;
       serveWaiting();
     } else {
@@ -206,7 +237,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       return;
     }
     channel.shutdownOutput();
-    channel.config().setAutoRead(true);
+    holding.throttle.setWanted(true);
     var timeout = context.executor().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
     channel.closeFuture().addListener(_ -> timeout.cancel(false));
   }
@@ -232,7 +263,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private boolean isIdle() {
-    return !busy && waiting.isEmpty() && !holding.isReading() && !holding.hasUnsentBytes();
+    return !busy && waiting.isEmpty() && holding.isIdle();
   }
 
   private void closeIfDone() {
@@ -249,6 +280,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     dropWaiting();
+    abandonCall(() -> {});
   }
 
   private void dropWaiting() {

@@ -8,8 +8,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.loop.LoadSpreader;
@@ -84,16 +82,12 @@ public final class HttpServer {
 
   /** {@code wanted} gives the routes of the loop on which the connection should now be. */
   static void install(Channel channel, Routes routes, Supplier<Routes> wanted) {
-    var limits =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES);
     var holding = new Holding(routes.holdings);
     channel
         .pipeline()
         .addLast(
             holding,
-            new HttpRequestDecoder(limits),
+            holding.metered(new RequestDecoder(holding)),
             new BodyAggregator(),
             new HttpConnection(routes, wanted, holding));
   }

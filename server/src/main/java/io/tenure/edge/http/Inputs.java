@@ -19,6 +19,7 @@ final class Inputs {
 
   private static final int MAX_NAME_BYTES = 256;
   private static final int MAX_KEY_LENGTH = 128;
+  private static final int MAX_TRACE_STATE_LENGTH = 512;
 
   private Inputs() {}
 
@@ -76,6 +77,19 @@ final class Inputs {
           "an idempotency key is 1 to " + MAX_KEY_LENGTH + " visible ASCII characters");
     }
     return key;
+  }
+
+  /** Calls and sockets keep the region that they ask for, so it must be short. */
+  static String home(String header) throws Refusal {
+    if (header.length() > MAX_NAME_BYTES) {
+      throw Refusal.badRequest("Tenure-Home must be the name of a region");
+    }
+    return header;
+  }
+
+  /** Null if none was given, or one that is longer than W3C Trace Context asks us to pass on. */
+  static String traceState(String header) {
+    return header == null || header.length() > MAX_TRACE_STATE_LENGTH ? null : header;
   }
 
   static boolean isQuorumRead(String header) throws Refusal {

@@ -69,8 +69,7 @@ final class PortGuard {
         .addFirst(new Http2Detector(() -> Http2Connection.install(channel, routes, timeouts)));
     security
         .certificate()
-        .ifPresent(
-            current -> channel.pipeline().addFirst(current.get().newHandler(channel.alloc())));
+        .ifPresent(current -> TlsMeter.install(channel, current.get().newHandler(channel.alloc())));
   }
 
   private static void count(MeterRegistry meters, String reason, AtomicLong count) {

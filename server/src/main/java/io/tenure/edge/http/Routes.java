@@ -203,7 +203,7 @@ final class Routes {
     }
     HttpHeaders headers = request.headers();
     String object = Inputs.object(segments[0], segments[1]);
-    String home = headers.get(HOME, "");
+    String home = Inputs.home(headers.get(HOME, ""));
     Lane edge = edge();
     if (segments.length == 2) {
       OptionalLong after = Inputs.after(query);
@@ -232,12 +232,12 @@ final class Routes {
             Inputs.isQuorumRead(headers.get(READ)),
             caller,
             spanFor(headers, edge.tracing()));
-    edge.call(client.share, invocation, client::answer);
+    edge.call(client.share, invocation, client.expectAnswer());
   }
 
   private static Span spanFor(HttpHeaders headers, Tracing tracing) {
     return tracing.isOn()
-        ? tracing.startAtEdge(headers.get(TRACEPARENT), headers.get(TRACESTATE))
+        ? tracing.startAtEdge(headers.get(TRACEPARENT), Inputs.traceState(headers.get(TRACESTATE)))
         : Tracing.UNTRACED;
   }
 

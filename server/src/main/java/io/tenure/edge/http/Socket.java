@@ -15,12 +15,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
@@ -30,6 +30,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.tenure.edge.Code;
@@ -42,6 +43,7 @@ import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -92,6 +94,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** Null unless the object has refused or closed this socket. */
   private Result expulsion;
 
+  /** What is counted for the request, while the socket waits for its seat. */
+  private int requestBytes;
+
   private int unanswered;
 
   /** Whether calls were waiting for admission when the last read ended. */
@@ -117,6 +122,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       throw Refusal.badRequest("this path takes a WebSocket; for a call, add /{method}");
     }
     this.upgrade = request.replace(Unpooled.EMPTY_BUFFER);
+    this.upgrade.trailingHeaders().clear();
     this.connection = connection;
     this.holding = connection.holding;
     this.channel = connection.context().channel();
@@ -132,10 +138,28 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   void seated(RoomMember seat) {
     this.seat = seat;
     channel.closeFuture().addListener(leaveOnClose);
+    if (upgrade != null) {
+      requestBytes = upgrade.uri().length() + parameters.size();
+      for (Map.Entry<String, String> header : upgrade.headers()) {
+        requestBytes += header.getKey().length() + header.getValue().length();
+        requestBytes += Holding.HEADER_OVERHEAD_BYTES;
+      }
+      holding.keep(requestBytes);
+      holding.report();
+    }
+  }
+
+  /** Only admission needs the request, which may be large. */
+  private void forgetRequest() {
+    upgrade = null;
+    parameters = Subscriber.super.parameters();
+    holding.keep(-requestBytes);
+    requestBytes = 0;
   }
 
   /** Later, because a write that fails can close the channel while the room is going round. */
   private void leave() {
+    forgetRequest();
     channel.eventLoop().execute(seat::leave);
   }
 
@@ -150,24 +174,31 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
       // frames,
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
-      pipeline.remove(HttpRequestDecoder.class);
+      pipeline.remove(RequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, DECODING)
-          .handshake(channel, upgrade);
+      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, DECODING) {
+        @Override
+        protected WebSocketFrameDecoder newWebsocketDecoder() {
+          return holding.metered(new FrameDecoder(DECODING, holding.throttle));
+        }
+      }.handshake(channel, upgrade);
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
       pipeline.addLast(new FrameAggregator(MAX_FRAME_BYTES, holding), this);
-      channel.config().setAutoRead(true);
+      // Frames that came before the end of the input are still served.
+      channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+      holding.taken();
+      holding.throttle.setWanted(true);
       ChannelHandlerContext encoder = pipeline.context(WebSocketFrameEncoder.class);
-      if (StartGate.isWantedBy(upgrade.headers())) {
-        pipeline.addBefore(encoder.name(), null, new StartGate());
-      }
+      String throttle = pipeline.context(holding.throttle).name();
+      StartGate.forClientOf(upgrade.headers())
+          .ifPresent(gate -> pipeline.addBefore(throttle, null, gate));
       writer = new SocketWriter(encoder, flusher, holding, this::drained);
       firstWords.run();
       session.begin(() -> dismiss(SocketSession.EXPIRED));
     }
-    upgrade = null;
+    forgetRequest();
     connection = null;
   }
 
@@ -193,6 +224,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       return;
     }
     channel.closeFuture().removeListener(leaveOnClose);
+    forgetRequest();
     session.end();
     channel.eventLoop().execute(() -> connection.respond(Responses.of(why)));
   }
@@ -206,7 +238,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   void deliver(Event event) {
     if (event.json.size() <= Holdings.COPIED_BYTES) {
-      write(event.encodedBy(Frames::event));
+      writer.write(event.encodedBy(Frames::event));
     } else if (!writer.write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
@@ -293,7 +325,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private void write(ByteBuffer frame) {
     if (writer != null) {
-      writer.write(frame);
+      writer.writeAnySize(frame);
     }
   }
 
@@ -307,7 +339,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()));
       case PingWebSocketFrame _ -> {
         if (channel.isWritable()) {
-          context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+          writer.pong(ByteBufUtil.getBytes(frame.content()));
         }
       }
       case PongWebSocketFrame _ -> {}
@@ -462,7 +494,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private void readIfAllowed() {
     wasWaiting &= seat.isWaiting();
     isPaused &= wasWaiting;
-    channel.config().setAutoRead(!isPaused && unanswered < MAX_UNANSWERED);
+    holding.throttle.setWanted(!isPaused && unanswered < MAX_UNANSWERED);
   }
 
   private void answer(String id, Result result) {
@@ -476,7 +508,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Holding.Shed) {
-      writer.closeNow(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));
+      writer.abandon();
+    } else if (event instanceof ChannelInputShutdownEvent) {
       context.close();
     } else if (event instanceof ConnectionDrainer.Bell) {
       dismiss(STOPPING);

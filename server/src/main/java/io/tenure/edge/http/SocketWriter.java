@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -23,12 +24,18 @@ final class SocketWriter {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
   private static final int READY_BELOW_BYTES = 256 << 10;
 
-  /** Frames are counted only once they are flushed, so no larger one is made and left to wait. */
-  private static final int GATHERED_BYTES = 1 << 10;
+  /**
+   * Frames are counted only once they are flushed, so no more of a socket's own are left to wait.
+   */
+  private static final int GATHERED_BYTES = 4 << 10;
+
+  /** The records of a frame that waits for the flush. */
+  private static final int FRAME_OVERHEAD_BYTES = 80;
 
   // The first byte of a frame that is a whole message.
   private static final byte TEXT = (byte) 0x81;
   private static final byte BINARY = (byte) 0x82;
+  private static final byte PONG = (byte) 0x8a;
 
   private static final ByteBuffer END = ByteBuffer.wrap(new byte[] {'}'});
 
@@ -44,6 +51,9 @@ final class SocketWriter {
    * needs one socket's buffer at a time, and the allocator is not left holding one for each.
    */
   private List<ByteBuffer> owed;
+
+  /** The part of what is owed that was made for this socket alone. */
+  private int ownBytes;
 
   private long backlogBytes;
   private boolean closing;
@@ -93,7 +103,7 @@ final class SocketWriter {
     return closing;
   }
 
-  /** Leaves the frame as it is, for the next socket. */
+  /** For a frame that a room shares. It is left as it is, for the next socket. */
   void write(ByteBuffer frame) {
     if (isOpenForMore()) {
       owed.add(frame);
@@ -101,14 +111,19 @@ final class SocketWriter {
     }
   }
 
-  /** A frame that is not small is passed on at once, so that it counts toward the edge's memory. */
+  /** Once these frames add up they are passed on, so that they count toward the edge's memory. */
   void writeAnySize(ByteBuffer frame) {
     write(frame);
-    if (frame.remaining() > GATHERED_BYTES) {
+    ownBytes += frame.remaining() + FRAME_OVERHEAD_BYTES;
+    if (ownBytes > GATHERED_BYTES) {
       passOnOwed();
       wire.flush();
       holding.report();
     }
+  }
+
+  void pong(byte[] payload) {
+    writeAnySize(header(PONG, payload.length, payload.length).put(payload).flip());
   }
 
   /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
@@ -160,20 +175,28 @@ final class SocketWriter {
 
   void flush() {
     if (owed != null) {
-      passOnOwed();
+      List<ByteBuffer> frames = owed;
       owed = null;
+      passOn(frames);
       wire.flush();
       holding.report();
     }
   }
 
-  /** With no room for them, the frames are dropped, and the client is told to resume. */
   private void passOnOwed() {
-    if (owed == null || owed.isEmpty()) {
+    if (owed != null) {
+      List<ByteBuffer> frames = owed;
+      owed = new ArrayList<>(0);
+      passOn(frames);
+    }
+  }
+
+  /** With no room for them, the frames are dropped, and the client is told to resume. */
+  private void passOn(List<ByteBuffer> frames) {
+    ownBytes = 0;
+    if (frames.isEmpty()) {
       return;
     }
-    List<ByteBuffer> frames = owed;
-    owed = new ArrayList<>(0);
     int bytes = sizeOf(frames);
     backlogBytes -= bytes;
     if (holding.hasRoomToSend(bytes)) {
@@ -219,20 +242,33 @@ final class SocketWriter {
   void closeNow(WebSocketFrame close) {
     closing = true;
     flush();
-    wire.channel().writeAndFlush(close).addListener(ChannelFutureListener.CLOSE);
+    sendLast(close).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  /** The edge has no room for this socket, so what it is owed is dropped. Its client resumes. */
+  void abandon() {
+    owed = null;
+    if (!closing) {
+      closing = true;
+      wire.channel().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));
+    }
   }
 
   /** The close frame follows what was written before it, so a slow reader still finds it. */
   void close(WebSocketCloseStatus status, String reason) {
-    if (closing) {
-      return;
-    }
-    closing = true;
+    // If there is no room for what is owed, this closes with the status that says so.
     flush();
+    if (!closing) {
+      closing = true;
+      sendLast(new CloseWebSocketFrame(status, reason));
+    }
+  }
+
+  private ChannelFuture sendLast(WebSocketFrame close) {
     Channel channel = wire.channel();
-    channel.writeAndFlush(new CloseWebSocketFrame(status, reason));
     var timeout =
         channel.eventLoop().schedule(() -> channel.close(), SECONDS_TO_READ_CLOSE, SECONDS);
     channel.closeFuture().addListener(_ -> timeout.cancel(false));
+    return channel.writeAndFlush(close);
   }
 }

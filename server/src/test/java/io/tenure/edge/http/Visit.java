@@ -7,7 +7,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.fuzz.Logged;
@@ -35,8 +34,7 @@ final class Visit {
     var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     ChannelPipeline pipeline = wire.channel.pipeline();
-    pipeline.addAfter(
-        pipeline.context(HttpRequestDecoder.class).name(), null, new RequestCounter());
+    pipeline.addAfter(pipeline.context(RequestDecoder.class).name(), null, new RequestCounter());
   }
 
   /** Returns what came back, or null if the server closed the connection. */

@@ -1,0 +1,74 @@
+package io.tenure.edge.http;
+
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.util.List;
+
+/**
+ * Gives Netty's codec one whole frame of HTTP/2 at a time, as far as the {@link ReadThrottle}
+ * allows. It also counts a block of headers that comes in several frames, which Netty gathers out
+ * of sight, before there is a stream to charge.
+ */
+final class Http2FrameSplitter extends ByteToMessageDecoder {
+  private static final int PREFACE_BYTES = Http2CodecUtil.connectionPrefaceBuf().readableBytes();
+
+  // A frame begins with three bytes of length.
+  private static final int TYPE_OFFSET = 3;
+  private static final int FLAGS_OFFSET = 4;
+
+  /** Opening a stream costs several times as much as a request of HTTP/1.1. */
+  private static final int STEPS_PER_STREAM = 4;
+
+  private final Holding holding;
+  private boolean hasPassedPreface;
+
+  Http2FrameSplitter(Holding holding) {
+    this.holding = holding;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    super.channelRead(context, bytes);
+    // This makes the codec flush. Answers that can leave must not be held against the connection.
+    context.fireChannelReadComplete();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    if (!hasPassedPreface) {
+      // The detector has seen all of it.
+      hasPassedPreface = true;
+      out.add(in.readRetainedSlice(PREFACE_BYTES));
+      return;
+    }
+    if (in.readableBytes() < FRAME_HEADER_LENGTH) {
+      return;
+    }
+    int start = in.readerIndex();
+    // The codec ends the connection when it sees the head of a frame that is too long.
+    int payloadBytes = Math.min(in.getUnsignedMedium(start), DEFAULT_MAX_FRAME_SIZE);
+    byte type = in.getByte(start + TYPE_OFFSET);
+    boolean opensStream = type == Http2FrameTypes.HEADERS;
+    if (in.readableBytes() < FRAME_HEADER_LENGTH + payloadBytes
+        || !holding.throttle.mayDecode(opensStream ? STEPS_PER_STREAM : 1)) {
+      return;
+    }
+    if (opensStream
+        || type == Http2FrameTypes.CONTINUATION
+        || type == Http2FrameTypes.PUSH_PROMISE) {
+      if ((in.getByte(start + FLAGS_OFFSET) & Http2Flags.END_HEADERS) == 0) {
+        holding.gather(payloadBytes);
+      } else {
+        holding.taken();
+      }
+    }
+    out.add(in.readRetainedSlice(FRAME_HEADER_LENGTH + payloadBytes));
+  }
+}

@@ -1,0 +1,136 @@
+package io.tenure.edge.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.time.Duration;
+
+/**
+ * Backpressure for one connection's input. It decides when the socket is read, and when the decoder
+ * behind it may take its next step.
+ *
+ * <p>Not reading the socket is not enough. One read can bring thousands of requests, which take
+ * fifty times as much memory once they are decoded, and Netty reads to the end as soon as a client
+ * has closed its side. So what has been read stays in the decoder's buffer, as a <em>backlog</em>,
+ * until it is wanted. A connection also takes only so many steps before the loop turns to others.
+ */
+final class ReadThrottle extends ChannelDuplexHandler {
+  /** A step is about one request or frame. */
+  private static final int STEPS_PER_TURN = 64;
+
+  /** Some steps are dear, such as a request whose token is forged. */
+  private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+
+  private BacklogQueue queue;
+  private ChannelHandlerContext context;
+  private boolean isWanted = true;
+  private boolean hasBacklog;
+  private int steps;
+  private long turnBeganNanos;
+  private boolean isInTurn;
+  private boolean hasInputEnded;
+
+  /** The handlers behind learn that the input has ended only after the backlog. */
+  private boolean owesEnd;
+
+  ReadThrottle(BacklogQueue queue) {
+    this.queue = queue;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    this.context = context;
+  }
+
+  /** Says whether more input is wanted. The backlog is never decoded within this call. */
+  void setWanted(boolean isWanted) {
+    this.isWanted = isWanted;
+    if (!isInTurn) {
+      adjust();
+    }
+  }
+
+  /** A decoder asks this before each step. After a no, it is called again when it may go on. */
+  boolean mayDecode(int furtherSteps) {
+    long nowNanos = context.channel().eventLoop().ticker().nanoTime();
+    turnBeganNanos = steps == 0 ? nowNanos : turnBeganNanos;
+    steps += furtherSteps;
+    hasBacklog |= !isWanted || steps > STEPS_PER_TURN || nowNanos - turnBeganNanos > TURN_NANOS;
+    return !hasBacklog;
+  }
+
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  /** Call it on the loop that the connection is leaving, and {@link #setWanted} on the next. */
+  void moveTo(BacklogQueue next) {
+    queue.remove(this);
+    queue = next;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    context.fireChannelRead(message);
+    adjust();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    steps = 0;
+    context.fireChannelReadComplete();
+  }
+
+  /** A decoder asks for more whenever it has half a message, though reading has been stopped. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (context.channel().config().isAutoRead()) {
+      context.read();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      owesEnd = true;
+      adjust();
+      passOnEnd();
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    queue.remove(this);
+  }
+
+  private void adjust() {
+    context.channel().config().setAutoRead(isWanted && !hasBacklog && !hasInputEnded);
+    if (isWanted && hasBacklog) {
+      queue.add(this, context.channel().eventLoop());
+    }
+  }
+
+  void takeTurn() {
+    if (isWanted && context.channel().isActive()) {
+      hasBacklog = false;
+      steps = 0;
+      isInTurn = true;
+      context.fireChannelRead(Unpooled.EMPTY_BUFFER);
+      isInTurn = false;
+      steps = 0;
+      adjust();
+      passOnEnd();
+    }
+  }
+
+  private void passOnEnd() {
+    if (owesEnd && !hasBacklog) {
+      owesEnd = false;
+      context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.tenure.edge.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslHandler;
+
+/**
+ * Counts what TLS holds where the connection's {@link Holding} cannot see it: the buffer of a
+ * record that is half read, and the messages that TLS sends by itself.
+ */
+final class TlsMeter extends ChannelDuplexHandler {
+  private final Holding holding;
+  private final DecoderMeter decoderMeter = new DecoderMeter();
+  private int keptBytes;
+
+  private TlsMeter(Holding holding) {
+    this.holding = holding;
+  }
+
+  /** Puts TLS in front of the channel's other handlers. */
+  static void install(Channel channel, SslHandler tls) {
+    var meter = new TlsMeter(channel.pipeline().get(Holding.class));
+    tls.setCumulator(meter.decoderMeter);
+    channel.pipeline().addFirst(meter, tls);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    context.fireChannelRead(bytes);
+    int changeBytes = decoderMeter.endRead() - keptBytes;
+    keptBytes += changeBytes;
+    holding.keep(changeBytes);
+    holding.report();
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+    context.write(bytes, holding.countWrite(bytes, promise));
+  }
+}

@@ -1,0 +1,163 @@
+package io.tenure.edge.http;
+
+import static io.tenure.edge.http.RawClient.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class Http2ConnectionTest {
+  private static final int DATA = 0;
+  private static final int HEADERS = 1;
+  private static final int RESET = 3;
+  private static final int SETTINGS = 4;
+  private static final int PING = 6;
+  private static final int GOAWAY = 7;
+  private static final int CONTINUATION = 9;
+  private static final int UNKNOWN = 99;
+  private static final int END_STREAM = 1;
+  private static final int END_HEADERS = 4;
+  private static final String REFUSED = bytes(0, 0, 0, 7);
+  private static final String CANCEL = bytes(0, 0, 0, 8);
+  private static final String NO_WINDOW = bytes(0, 4, 0, 0, 0, 0);
+
+  private record Frame(int type, int stream, String payload) {}
+
+  private final OneNode node = new OneNode();
+  private RawClient client;
+
+  @Test
+  void noAnswerCanLeave_eachStreamIsCountedAndThoseBeyondTheBudgetAreRefused() {
+    connect(400_000, NO_WINDOW);
+
+    for (int stream = 1; stream < 512; stream += 2) {
+      client.sendOnly(frame(HEADERS, END_HEADERS | END_STREAM, stream, head("GET", "/")));
+    }
+
+    assertThat(heard(HEADERS)).hasSizeBetween(50, 100);
+    assertThat(heard(RESET)).hasSizeGreaterThan(150).allMatch(it -> it.payload().equals(REFUSED));
+  }
+
+  @Test
+  void theNodeHasNoRoom_aConnectionStillGetsOneRequestAtATime() {
+    connect(400_000, "");
+    client.routes.holdings.hold(() -> {}, 400_000);
+    client.routes.holdings.hold(() -> {}, 8000);
+
+    client.send(add(1));
+    client.send(add(3));
+
+    assertThat(heard(DATA)).extracting(Frame::payload).containsExactly("1", "2");
+  }
+
+  @Test
+  void aClientPingsAndDoesNotRead_itIsClosedWhenTheRepliesFillTheBudget() {
+    connect(400_000, "");
+    client.stopReading();
+
+    client.send(frame(PING, 0, 0, "12345678").repeat(3000));
+
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aBlockOfHeadersIsNeverEnded_itIsCounted() {
+    connect(400_000, "");
+
+    client.send(frame(HEADERS, 0, 1, "x".repeat(16_000)));
+    client.send(frame(CONTINUATION, 0, 1, "x".repeat(16_000)).repeat(4));
+
+    assertThat(client.countedBytes()).isGreaterThanOrEqualTo(80_000);
+  }
+
+  @Test
+  void dataOfOneByteComesAmongIgnoredFrames_itDoesNotKeepTheBufferThatItWasReadIn() {
+    connect(400_000, "");
+    client.send(frame(HEADERS, END_HEADERS, 1, head("POST", "/healthz")));
+
+    ByteBuf read = client.sendOnly(frame(DATA, 0, 1, "x") + frame(UNKNOWN, 0, 0, "x".repeat(9000)));
+
+    assertThat(read.refCnt()).isZero();
+  }
+
+  @Test
+  void theEdgeStopsWhileACallIsOut_thatIsAnsweredAndALateOneIsRefused() {
+    connect(400_000, "");
+    client.sendOnly(add(1));
+
+    ring(1);
+    client.sendOnly(add(3));
+    ring(10);
+    client.send(add(5));
+
+    assertThat(heard(GOAWAY)).hasSize(1);
+    assertThat(heard(DATA)).containsExactly(new Frame(DATA, 1, "1"), new Frame(DATA, 3, "2"));
+    assertThat(heard(RESET)).first().isEqualTo(new Frame(RESET, 5, REFUSED));
+    ring(2);
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void thousandsOfCallsAreCancelled_onlySoManyRunAndTheOtherCallsAreAnswered() {
+    connect(4 << 20, "");
+    client.sendOnly(add(1));
+
+    for (int stream = 3; stream < 4000; stream += 2) {
+      client.sendOnly(add(stream) + frame(RESET, 0, stream, CANCEL));
+    }
+    client.hear();
+    client.send(add(4001));
+
+    assertThat(heard(DATA))
+        .containsExactly(new Frame(DATA, 1, "1"), new Frame(DATA, 4001, "" + (1 + 1024 + 1)));
+    assertThat(heard(GOAWAY)).isEmpty();
+    assertThat(client.countedBytes()).isZero();
+  }
+
+  private void ring(int bells) {
+    for (int i = 0; i < bells; i++) {
+      client.channel.pipeline().fireUserEventTriggered(new ConnectionDrainer.Bell());
+      client.wire.settle();
+    }
+  }
+
+  private void connect(long budgetBytes, String settings) {
+    client = new RawClient(node, budgetBytes);
+    client.send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0, settings));
+  }
+
+  private List<Frame> heard(int type) {
+    List<Frame> frames = new ArrayList<>();
+    String all = client.hear();
+    for (int at = 0, length; at < all.length(); at += 9 + length) {
+      length = all.charAt(at + 1) << 8 | all.charAt(at + 2);
+      if (all.charAt(at + 3) == type) {
+        int stream = all.charAt(at + 7) << 8 | all.charAt(at + 8);
+        frames.add(new Frame(type, stream, all.substring(at + 9, at + 9 + length)));
+      }
+    }
+    return frames;
+  }
+
+  private static String add(int stream) {
+    return frame(HEADERS, END_HEADERS, stream, head("POST", "/v1/objects/counter/c/add"))
+        + frame(DATA, END_STREAM, stream, "{\"by\":1}");
+  }
+
+  /** In HPACK, with no compression but for the names. The scheme is http, and the host x. */
+  private static String head(String method, String path) {
+    return bytes(2, method.length())
+        + method
+        + bytes(0x86, 4, path.length())
+        + path
+        + bytes(1, 1)
+        + "x";
+  }
+
+  private static String frame(int type, int flags, int stream, String payload) {
+    int length = payload.length();
+    return bytes(0, length >> 8, length, type, flags, 0, 0, stream >> 8, stream) + payload;
+  }
+}
