@@ -8,7 +8,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.WebSocket;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -100,18 +99,6 @@ public record Client(URI url) {
         .ifPresent(
             known -> builder.header("Authorization", known.authorizationFor("/v1/objects/")));
     return builder;
-  }
-
-  /**
-   * For a socket that may be sent much at once. The JDK may lose bytes that follow the upgrade
-   * immediately, so this has the edge wait for a ping.
-   */
-  public static CompletableFuture<WebSocket> openGated(
-      WebSocket.Builder builder, URI url, WebSocket.Listener listener) {
-    return builder
-        .header("Tenure-Start", "after-first-frame")
-        .buildAsync(url, listener)
-        .thenCompose(socket -> socket.sendPing(ByteBuffer.allocate(0)));
   }
 
   public URI socketUrl(String path) {

@@ -58,7 +58,7 @@ final class Session implements WebSocket.Listener {
     session.advance(Kind.OPEN, after, null);
     try {
       session.socket =
-          Client.openGated(client.socketBuilder().connectTimeout(PATIENCE), url, session).join();
+          client.socketBuilder().connectTimeout(PATIENCE).buildAsync(url, session).join();
     } catch (CompletionException e) {
       session.broke(e.getCause().toString());
     }

@@ -35,7 +35,6 @@ class DeadSocketTest {
   private static final Request READ = Request.of(ROOM, "history", Json.object());
   private static final int PING_FRAME = 0x89;
   private static final int TEXT_FRAME = 0x81;
-  private static final int EMPTY_FRAME_BYTES = 6; // A client's frame has a header and a mask.
 
   @TempDir Path folder;
   private Recorder recorder;
@@ -55,7 +54,6 @@ class DeadSocketTest {
       otherEnd.setSoTimeout((int) Patience.LIMIT.toMillis());
       shakeHands();
       session = opening.join();
-      readOpeningPing();
     }
   }
 
@@ -78,12 +76,6 @@ class DeadSocketTest {
     failCall(new Edge("b", edge.url()), new ConnectException());
     var _ = session.call(READ);
     assertThat(otherEnd.getInputStream().read()).isEqualTo(TEXT_FRAME);
-  }
-
-  /** A session begins with one empty ping, which must not pass for a sign of suspicion. */
-  private void readOpeningPing() throws IOException {
-    byte[] frame = otherEnd.getInputStream().readNBytes(EMPTY_FRAME_BYTES);
-    assertThat(Byte.toUnsignedInt(frame[0])).isEqualTo(PING_FRAME);
   }
 
   private void failCall(Edge through, IOException why) {
