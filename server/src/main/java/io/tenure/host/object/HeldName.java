@@ -9,9 +9,7 @@ import io.tenure.wire.TrialLease;
 import java.time.Duration;
 import java.util.function.IntConsumer;
 
-/**
- * This host's trial lease on a name that was never written, from the asking to the release.
- */
+/** This host's trial lease on a name that was never written, from the asking to the release. */
 final class HeldName {
   private final Context context;
   private final Homes homes;

@@ -91,8 +91,7 @@ public final class Partition implements Machine {
     int shard = homeOf(question.getObject());
     if (shard != 0 && !isOutOfDateFor(question)) {
       leadership.answer(asker, question.getId(), Answer.newBuilder().setHome(shard));
-    } else if (!leadership.leads()
-        || (question.hasCreateHome() && !mayCreate(question))) {
+    } else if (!leadership.leads() || (question.hasCreateHome() && !mayCreate(question))) {
       leadership.decline(asker, question);
     } else {
       if (waiters.size() == MAX_WAITING) {
