@@ -2,6 +2,7 @@ package io.tenure.net;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.wire.FrameKinds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -23,6 +25,7 @@ record Frame(int to, int from, Message message) {
   private static final int HEADER_BYTES = 13;
   private static final Map<Class<?>, Integer> KINDS = new HashMap<>();
   private static final Parser<?>[] PARSERS = new Parser<?>[256];
+  private static final Descriptor[] TYPES = new Descriptor[256];
 
   static {
     for (FieldDescriptor field : FrameKinds.getDescriptor().getFields()) {
@@ -30,6 +33,7 @@ record Frame(int to, int from, Message message) {
           FrameKinds.newBuilder().newBuilderForField(field).getDefaultInstanceForType();
       KINDS.put(example.getClass(), field.getNumber());
       PARSERS[field.getNumber()] = example.getParserForType();
+      TYPES[field.getNumber()] = field.getMessageType();
     }
   }
 
@@ -75,7 +79,9 @@ record Frame(int to, int from, Message message) {
       throw new CorruptedFrameException("a frame of unknown kind " + kind);
     }
     try {
-      var body = CodedInputStream.newInstance(in.readSlice(length).nioBuffer());
+      ByteBuffer bytes = in.readSlice(length).nioBuffer();
+      FieldCount.check(bytes, TYPES[kind]);
+      var body = CodedInputStream.newInstance(bytes);
       return new Frame(to, from, (Message) PARSERS[kind].parseFrom(body));
     } catch (IOException e) {
       throw new CorruptedFrameException("a malformed frame of kind " + kind, e);

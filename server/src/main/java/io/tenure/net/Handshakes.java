@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 final class Handshakes {
   private final RefusalLog refusals;
   private final Set<PeerAuthorizer> open = new HashSet<>();
+  private final PendingHandshakes pending = new PendingHandshakes(PendingHandshakes.MOST);
   private volatile Preface preface;
 
   /** Null without TLS. */
@@ -47,7 +48,10 @@ final class Handshakes {
       pipeline.addLast(new FrameDecoder());
     } else {
       NodeCredentials current = credentials.get();
-      var authorizer = new PeerAuthorizer(current, refusals);
+      var authorizer = new PeerAuthorizer(current, refusals, () -> pending.remove(channel));
+      if (dialling == null) {
+        pending.add(channel);
+      }
       pipeline.addLast(
           current.newHandler(channel.alloc(), dialling != null), new FrameDecoder(), authorizer);
       open.add(authorizer);

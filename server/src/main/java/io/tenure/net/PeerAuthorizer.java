@@ -24,6 +24,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  */
 final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
   private final RefusalLog refusals;
+  private final Runnable onAuthenticated;
   private final X509Certificate ownCertificate;
   private NodeCredentials checkedAgainst;
   private ChannelHandlerContext context;
@@ -31,7 +32,8 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
   private Instant expiry;
   private NodeIdentity peer;
 
-  PeerAuthorizer(NodeCredentials credentials, RefusalLog refusals) {
+  PeerAuthorizer(NodeCredentials credentials, RefusalLog refusals, Runnable onAuthenticated) {
+    this.onAuthenticated = onAuthenticated;
     this.ownCertificate = credentials.certificate;
     this.checkedAgainst = credentials;
     this.refusals = refusals;
@@ -51,6 +53,7 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
     }
     if (peer == null) {
       peer = authenticate(frame);
+      onAuthenticated.run();
       context.fireChannelRead(frame);
     } else if (MessageRules.permits(peer, frame.message())) {
       context.fireChannelRead(frame);
