@@ -2,9 +2,9 @@
 
 ## How it showed
 
-`ForgedMessagesTest` is new. In the simulation, an edge and two hosts change fields of what they send, in any way that their certificates allow. It found two exceptions on an honest host's loop or turn thread: a stored table of alarms that does not decode, and a socket's call of an unknown method for a name with no home.
+`ForgedMessagesTest` is new. In the simulation, an edge and two hosts change fields of what they send, in any way that their certificates allow. It found three exceptions on an honest host's loop or turn thread: a stored table of alarms that does not decode, a stored message whose receiver has no type, and a socket's call of an unknown method for a name with no home.
 
-Reading found others: counts of viewers whose sum is 0, a negative size of sample in a view, a rejection that does not parse, and calls that name a group that is no shard, or a name or key of any length.
+Reading found others: counts of viewers whose sum is 0, a negative size of sample in a view, a rejection that does not parse or whose data is not JSON, a page or an event of a Yjs document that is malformed, and calls that name a group that is no shard, or a name or key of any length.
 
 ## Cause
 
@@ -12,7 +12,7 @@ Hosts and edges took each other's fields on trust, and any exception ends a node
 
 ## Fix
 
-`CallCheck` refuses a call or a claim before the host keeps anything for it, by the same limits as the shard has for a batch. A damaged table of alarms fails that object's wake-up, and stays as it is. The counts are clamped. A malformed rejection becomes one that says so.
+`CallCheck` refuses a call or a claim before the host keeps anything for it, by the same limits as the shard has for a batch. A damaged table of alarms fails that object's wake-up, and stays as it is. The counts are clamped. A malformed rejection becomes one that says so, or loses its data. The shard refuses to store such a message. A malformed Yjs page or event closes the socket.
 
 `MemoryTable` threw on a range whose ends are reversed, and now ignores it as the real table does.
 
@@ -22,4 +22,4 @@ A host whose map does not have a new shard yet turns its calls away, and the edg
 
 ## Tests
 
-`ForgedMessagesTest`, which fails without the fix. It runs 61 seeds, and `-Dforgeries=N` runs more.
+`ForgedMessagesTest`, which fails without the fix. It runs 60 seeds, and `-Dforgeries=N` runs more. `ForgedCallTest`, `ForgedBatchTest` and `YjsPayloadsTest` have the rarer cases. The two clamps in presence have no test of their own, and the fuzzing does not reach the HTTP layer.

@@ -20,14 +20,19 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
 import io.tenure.wire.FrameKinds;
 import io.tenure.wire.Methods;
+import io.tenure.wire.Operation;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Question;
+import io.tenure.wire.Rejection;
+import io.tenure.wire.Rejections;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Role;
+import io.tenure.wire.Status;
 import io.tenure.wire.WakeUpResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,7 +60,9 @@ final class ForgeryStorm {
           PresenceReport.class,
           PresenceView.class,
           WakeUpResult.class,
-          ClaimAhead.class);
+          ClaimAhead.class,
+          Entry.class,
+          Rejection.class);
   private static final int STEPS = 250;
 
   private final Workbench bench;
@@ -88,7 +95,7 @@ final class ForgeryStorm {
 
   private void run() {
     breakInto(cluster.edges.getFirst(), Role.EDGE);
-    breakInto(cluster.hosts.getFirst(), Role.HOST);
+    breakInto(cluster.hosts.get(world.random.nextInt(2)), Role.HOST);
     breakInto(cluster.hosts.getLast(), Role.HOST);
     cluster.network.forger = this::forge;
     for (int step = 0; step < STEPS; step++) {
@@ -131,6 +138,16 @@ final class ForgeryStorm {
     if (forger == null || isSendingExtra || to.node().equals(from.node())) {
       return meant;
     }
+    if (meant instanceof Batch batch && favourite.equals(Entry.class)) {
+      return withForgedRows(batch);
+    }
+    if (meant instanceof Reply reply && favourite.equals(Rejection.class) && world.chance(0.3)) {
+      var rejection = (Rejection) mutator.mutate(Rejection.newBuilder().setCode("no").build());
+      return reply.toBuilder()
+          .setStatus(Status.REJECTED)
+          .setValue(Rejections.encode(rejection))
+          .build();
+    }
     if (world.chance(forgedShare)) {
       sendExtra(from, forger, world.chance(0.5) ? meant : anyKindOfMessage());
     }
@@ -138,6 +155,20 @@ final class ForgeryStorm {
     double share = meant.getClass().equals(favourite) ? 0.5 : forgedShare;
     Message forged = world.chance(share) ? mutator.mutate(meant) : meant;
     return MessageRules.permits(forger, forged) ? forged : meant;
+  }
+
+  /** The rest is left alone, so that the batch passes the fence and others inherit its rows. */
+  private Batch withForgedRows(Batch batch) {
+    Batch.Builder forged = batch.toBuilder();
+    for (Operation.Builder operation : forged.getOperationsBuilderList()) {
+      for (int i = 0; i < operation.getCommit().getWritesCount(); i++) {
+        if (world.chance(0.1)) {
+          Entry row = operation.getCommit().getWrites(i);
+          operation.getCommitBuilder().setWrites(i, (Entry) mutator.mutate(row));
+        }
+      }
+    }
+    return forged.build();
   }
 
   private Message anyKindOfMessage() {
@@ -178,7 +209,14 @@ final class ForgeryStorm {
               Map.of("mark", step, "padBytes", step % 3 * 100, "refuse", world.chance(0.1)));
       case 2 -> send("tape/" + step % 2, "read", Map.of());
       case 3, 4 ->
-          send("trader/" + trader, "post", Map.of("to", "b", "tokens", List.of(token, "refuse-1")));
+          send(
+              "trader/" + trader,
+              "post",
+              Map.of(
+                  "to",
+                  step % 2 == 0 ? "a" : "b",
+                  "tokens",
+                  List.of(token, "refuse-1", "misname-1")));
       case 5 ->
           send("trader/a", "relay", Map.of("token", token, "path", List.of(trader), "seen", ""));
       case 6 ->

@@ -2,7 +2,15 @@ package io.tenure.simulation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.Entry;
+import io.tenure.wire.OutboxHead;
+import io.tenure.wire.OutboxItem;
+import io.tenure.wire.Rejection;
+import io.tenure.wire.Rejections;
+import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,11 +40,31 @@ final class Mutator {
   }
 
   Message mutate(Message message) {
+    if (message instanceof Entry row && StateKeys.isLasting(row.getKey()) && world.chance(0.7)) {
+      return mutateValueOf(row);
+    }
     Message.Builder builder = message.toBuilder();
     do {
       change(builder);
     } while (world.chance(0.4));
     return builder.build();
+  }
+
+  /** The rows of an outbox are messages too. */
+  private Entry mutateValueOf(Entry row) {
+    Message.Builder value =
+        switch (row.getKey().byteAt(0)) {
+          case StateKeys.OUTBOX_ITEM -> OutboxItem.newBuilder();
+          case StateKeys.LAST_SENT, StateKeys.LAST_RECEIVED -> ChannelPosition.newBuilder();
+          default -> OutboxHead.newBuilder();
+        };
+    try {
+      value.mergeFrom(row.getValue());
+    } catch (InvalidProtocolBufferException _) {
+      // An earlier change has spoilt it already.
+      return row;
+    }
+    return row.toBuilder().setValue(mutate(value.build()).toByteString()).build();
   }
 
   private void change(Message.Builder builder) {
@@ -100,6 +128,9 @@ final class Mutator {
 
   private ByteString otherThan(ByteString old) {
     remember(seenBytes, old);
+    if (world.chance(0.1)) {
+      return Rejections.encode((Rejection) mutate(Rejection.newBuilder().setCode("no").build()));
+    }
     byte[] bytes = old.isEmpty() ? new byte[1] : old.toByteArray();
     int index = world.random.nextInt(bytes.length);
     bytes[index] = (byte) (world.chance(0.5) ? world.random.nextInt() : bytes[index] + 1);

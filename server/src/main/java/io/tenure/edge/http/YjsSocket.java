@@ -133,8 +133,10 @@ final class YjsSocket extends Socket {
       close(result);
       return;
     }
-    Yjs.Page page = Responses.JSON.readValue(result.value().toByteArray(), Yjs.Page.class);
-    if (page.next() == null) {
+    Yjs.Page page = YjsPayloads.page(result.value()).orElse(null);
+    if (page == null) {
+      close(Code.OBJECT_FAILED, "the document's host sent a malformed page");
+    } else if (page.next() == null) {
       clientState = null;
       send(Messages.of(Messages.Kind.STATE, page.state()));
       send(Messages.of(Messages.Kind.MISSING_UPDATES, page.update()));
@@ -162,12 +164,19 @@ final class YjsSocket extends Socket {
 
   @Override
   void deliver(Event event) {
-    writer().writeAnySize(event.encodedBy(YjsSocket::frameOf));
+    ByteBuffer frame = event.encodedBy(YjsSocket::frameOf);
+    if (frame == null) {
+      close(Code.OBJECT_FAILED, "the document's host sent a malformed update");
+    } else {
+      writer().writeAnySize(frame);
+    }
   }
 
+  /** Null if the event is no update. */
   private static ByteBuffer frameOf(Event event) {
-    byte[] update = Responses.JSON.readValue(event.json.toByteArray(), byte[].class);
-    return SocketWriter.binaryFrame(Messages.of(Messages.Kind.UPDATE, update));
+    return YjsPayloads.update(event.json)
+        .map(update -> SocketWriter.binaryFrame(Messages.of(Messages.Kind.UPDATE, update)))
+        .orElse(null);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Failure;
 import io.tenure.api.Json;
 import io.tenure.runtime.Outcome;
+import java.util.Collections;
 import java.util.List;
 
 /** How another object's turn, or an effect, ended. */
@@ -33,8 +34,20 @@ public sealed interface CallAnswer {
     return switch (this) {
       case Returned _ -> null;
       case Rejected(Outcome.Rejected(var detail, var code, var data)) ->
-          new Failure(code.isEmpty() ? "rejected" : code, detail, Json.parse(data));
+          new Failure(code.isEmpty() ? "rejected" : code, detail, dataOrNull(data));
       case Failed(var code, var detail) -> new Failure(code, detail, null);
     };
+  }
+
+  /** The text comes from another host, which may send anything. */
+  private static Json dataOrNull(String text) {
+    try {
+      Json data = Json.parse(text);
+      // A hook gets it within a failure, and so one level deeper.
+      var _ = Json.of(Collections.singletonList(data));
+      return data;
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
   }
 }

@@ -93,7 +93,7 @@ final class BatchCheck {
     }
     return switch (key.isEmpty() ? 0 : key.byteAt(0)) {
       case StateKeys.OUTBOX_ITEM ->
-          !write.hasValue() || holds(write.getValue(), OutboxItem.parser(), it -> isAt(key, it));
+          !write.hasValue() || holds(write.getValue(), OutboxItem.parser(), it -> isSound(key, it));
       case StateKeys.LAST_SENT, StateKeys.LAST_RECEIVED ->
           holds(write.getValue(), ChannelPosition.parser(), it -> isKnown(it.getFailure()));
       default -> true;
@@ -108,10 +108,11 @@ final class BatchCheck {
         && record.getFiledMillis() == 0;
   }
 
-  private static boolean isAt(ByteString key, OutboxItem item) {
+  private static boolean isSound(ByteString key, OutboxItem item) {
     return key.size() == 1 + Long.BYTES
         && key.substring(1).asReadOnlyByteBuffer().getLong() == item.getId().getNumber()
-        && Lengths.fits(item.getReceiver());
+        && Lengths.fits(item.getReceiver())
+        && (item.getReceiver().isEmpty() || item.getReceiver().contains("/"));
   }
 
   private static boolean isKnown(Status status) {

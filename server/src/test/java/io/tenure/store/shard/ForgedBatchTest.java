@@ -21,6 +21,7 @@ import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
+import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Question;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.StateKeys;
@@ -80,6 +81,9 @@ class ForgedBatchTest {
             CLAIM.toBuilder().setObject("x".repeat(70_000)).build(),
             write(ByteString.copyFromUtf8("x".repeat(70_000)), GARBAGE),
             write(StateKeys.END, GARBAGE),
+            write(
+                ByteString.copyFrom(new byte[] {StateKeys.OUTBOX_ITEM, 0, 0, 0, 0, 0, 0, 0, 0}),
+                OutboxItem.newBuilder().setReceiver("no type").build().toByteString()),
             write(ByteString.copyFrom(new byte[] {StateKeys.OUTBOX_ITEM}), GARBAGE),
             write(ByteString.copyFrom(new byte[] {StateKeys.LAST_RECEIVED}), GARBAGE),
             commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setStatusValue(77))),

@@ -1,0 +1,40 @@
+package io.tenure.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Call;
+import io.tenure.wire.Order;
+import io.tenure.wire.Rejection;
+import io.tenure.wire.Rejections;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Cases that the fuzzing in {@code ForgedMessagesTest} meets only in a long run. */
+class ForgedCallTest {
+  @Test
+  void aSocketsCallNamesNoShard_itIsTurnedAway() {
+    Call call = Call.newBuilder().setObject("a/b").setOrder(Order.getDefaultInstance()).build();
+
+    assertThat(CallCheck.refusalOf(call, Layout.NONE).getStatus()).isEqualTo(Status.NOT_HERE);
+  }
+
+  static Stream<ByteString> malformedRejections() {
+    return Stream.of(
+        ByteString.copyFrom(new byte[] {-1, -1}),
+        Rejections.encode(Rejection.newBuilder().setCode("no").setData("{").build()));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("malformedRejections")
+  void aCalleesRejectionIsMalformed_theSenderStillGetsAFailure(ByteString value) {
+    Reply reply = Reply.newBuilder().setStatus(Status.REJECTED).setValue(value).build();
+
+    assertThat(Replies.answerIn(reply).failure()).isNotNull();
+  }
+}
