@@ -4,7 +4,9 @@
  * A group has one replica in each of the regions a, b and c. Regions a and b have two stores each,
  * and the map moves the replica from the first to the second and back. A move may also be called
  * off. One disk, at any moment, becomes empty or goes back to any earlier state, and that may
- * bring back a replica that had been deleted.
+ * bring back a replica that had been deleted. With DISK_FAULTS, so many disks do, provided that each
+ * leaves some voter with the whole log. With MISSING_VOLUMES they only become empty, but they may
+ * take every copy with them: the group must then stop.
  *
  * Elections, commits and rounds of probes are single steps here, and logs hold only committed
  * entries, so a log is just its length. joint.pml and restart.pml look inside those steps. Each
@@ -16,7 +18,7 @@
  * operator vouches for the other.
  *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
- * design up to 0476bc1.
+ * design up to 0476bc1. With TRUST_RESTARTED_PEERS, every answer counts alike, as up to d105f5d5.
  */
 
 #define NOTHING_LOST 1 /* every leader has every committed entry */
@@ -39,6 +41,8 @@
 #define mayMove(r) false
 #elif defined(RETURNS_TO_A_ONLY)
 #define mayMove(r) (r < 2) /* a quicker search, in which the replica in b stays where it is */
+#elif defined(NO_RETURNS)
+#define mayMove(r) (r == 0 || r == 3) /* both replicas move, but only once */
 #else
 #define mayMove(r) (r != C && r % 3 != 2)
 #endif
@@ -65,14 +69,22 @@ byte leader = 0;
 
 byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS, lost;
 byte length[REPLICAS], floor[REPLICAS];
-#if defined(NO_DISK_FAULT)
-byte diskFaultsLeft = 0;
-#elif defined(TWO_DISK_FAULTS)
-byte diskFaultsLeft = 2;
-#else
-byte diskFaultsLeft = 1;
+#ifndef DISK_FAULTS
+#define DISK_FAULTS 1
 #endif
-byte lengthAtFault; /* a second disk fails only after the group has committed a further entry */
+byte diskFaultsLeft = DISK_FAULTS;
+
+#define those(test) (test(0) | test(1) << 1 | test(2) << 2 | test(3) << 3 | test(4) << 4 | \
+                     test(5) << 5 | test(6) << 6)
+#define isEmpty(r) (length[r] == 0)
+#define isWhole(r) (length[r] == last)
+#define isAtFloor(r) (floor[r] == 0)
+#define witnesses (admitted & those(isAtFloor))
+#ifdef MISSING_VOLUMES
+#define mayForget(r) true
+#else
+#define mayForget(r) ((those(isWhole) & (voters[last] | oldVoters[last]) & ~only(r)) != 0)
+#endif
 
 /* ---- The map: the voters that it wants, and the replicas that it has not retired ---- */
 
@@ -158,7 +170,7 @@ proctype Group() {
   :: dropVoter(0) :: dropVoter(1) :: dropVoter(2) :: dropVoter(3) :: dropVoter(4) :: dropVoter(5)
   :: dropVoter(C)
 #endif
-#ifdef TWO_DISK_FAULTS
+#ifdef PLAIN_ENTRIES
   :: atomic { isSettled && last < LAST_INDEX -> present = voters[last]; commit(present, 0); present = 0 }
 #endif
   /* Planner.noteLeaders and ReplicaIds: the move is over, and whoever is not a member is retired. */
@@ -173,8 +185,34 @@ proctype Group() {
   od
 }
 
-/* RestartGate.neededButSilent, for one set of voters. */
+/* RestartGate.silentVoters, for one set of voters. */
 #define hasHeardEnough(set) (count((set & ~chosen)) < 2)
+
+/* ProbeRound.hasWitnesses: no quorum is left without a peer that cannot have forgotten anything. */
+#define hasWitnessesIn(set) (count((set & ~(chosen & sure))) < 2)
+
+/* Without them, it must hear from all whom the map lists. An old disk brings back an old map. */
+#ifdef TRUST_SAVED_MAP
+#define hasHeardAll(r) ((listed & ~chosen & ~only(r)) == 0 || (FOUNDERS & ~chosen & ~only(r)) == 0)
+#elif defined(HEAR_ONLY_VOTERS)
+#define hasHeardAll(r) has(listed, r)
+#else
+#define hasHeardAll(r) (has(listed, r) && (listed & ~chosen & ~only(r)) == 0)
+#endif
+
+/* ProbeRound.emptiedQuorum */
+#ifdef COUNT_EMPTY_DISKS
+#define isEmptied(set) false
+#else
+#define isEmptied(set) (count((set & emptied)) >= 2)
+#endif
+
+#ifdef TRUST_RESTARTED_PEERS
+#define mayTrustRound(r) true
+#else
+#define mayTrustRound(r) (hasWitnessesIn(voters[highest]) && hasWitnessesIn(oldVoters[highest]) || \
+    hasHeardAll(r) && !isEmptied(voters[highest]) && !isEmptied(oldVoters[highest]))
+#endif
 
 /* TwoVoters.pairIn and TwoVoters.threeFor, by the log of this length. */
 #define pairAt(n) (count(voters[n]) == 2 -> voters[n] : (count(oldVoters[n]) == 2 -> oldVoters[n] : 0))
@@ -185,11 +223,11 @@ proctype Group() {
 #endif
 
 proctype Replica(byte r) {
-  byte three;
+  byte three, sure, emptied;
   do
 #ifdef SHRINK
   :: d_step {
-       diskFaultsLeft > 0 && has(running, r) && last > 1 ->
+       diskFaultsLeft == DISK_FAULTS && has(running, r) && last > 1 ->
        printf("%d is lost for good\n", r);
        diskFaultsLeft = 0; lost = only(r); running = running & ~only(r); forget(r)
      }
@@ -233,11 +271,13 @@ proctype Replica(byte r) {
        running = running & ~only(r); forget(r)
      }
   :: atomic {
-       diskFaultsLeft > 0 && last > lengthAtFault && has(everRan, r) ->
+       diskFaultsLeft > 0 && has(everRan, r) && mayForget(r) ->
        highest = (has(running, r) -> length[r] : last);
-       forget(r); diskFaultsLeft--; lengthAtFault = (diskFaultsLeft > 0 -> last : 0);
+       forget(r); diskFaultsLeft--;
        running = running | only(r);
+#ifndef MISSING_VOLUMES
        do :: length[r] < highest -> length[r]++ :: break od;
+#endif
        printf("%d restarts from a disk with %d entries\n", r, length[r]);
        clearScratch
      }
@@ -246,14 +286,15 @@ proctype Replica(byte r) {
        has(running, r) && !has(admitted, r) ->
        choose((running & ~only(r)));
        d_step {
-         highest = length[r];
+         highest = length[r]; sure = witnesses; emptied = those(isEmpty);
          for (i : 0 .. REPLICAS - 1) {
            if :: has(chosen, i) && length[i] > highest -> highest = length[i] :: else fi
          }
          if
-         :: highest > 0 && hasHeardEnough(voters[highest]) && hasHeardEnough(oldVoters[highest]) ->
+         :: highest > 0 && hasHeardEnough(voters[highest]) && hasHeardEnough(oldVoters[highest]) &&
+            mayTrustRound(r) ->
             printf("%d hears from %x, and is let in\n", r, chosen);
-            /* RestartGate.highestAmongVoters */
+            /* ProbeRound.highestAmongVoters */
             chosen = chosen & (voters[highest] | oldVoters[highest]);
             for (i : 0 .. REPLICAS - 1) {
               floor[r] = (has(chosen, i) && length[i] > length[r] && length[i] > floor[r] -> length[i] : floor[r])
@@ -261,7 +302,7 @@ proctype Replica(byte r) {
             admitted = admitted | only(r)
          :: else
          fi;
-         clearScratch
+         sure = 0; emptied = 0; clearScratch
        }
      }
   :: d_step { leader != NOBODY && has(admitted, r) && has(listed, r) -> catchUp(r) }

@@ -69,7 +69,7 @@ byte heard, highestHeard; /* in this round of probes */
 #endif
 #define mayVote(r, t, log) (r != B || admitted && isPastFence(t) && reachesFloor(log))
 
-/* RestartGate.neededButSilent */
+/* RestartGate.silentVoters */
 #if defined(VOTE_AT_ONCE)
 #define hasHeardEnough true
 #elif defined(HEAR_ONE_PEER)

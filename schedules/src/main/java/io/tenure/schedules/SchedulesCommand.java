@@ -69,8 +69,8 @@ public final class SchedulesCommand implements Callable<Integer> {
       names = "--disk-rule",
       paramLabel = "RULE",
       description =
-          "When a second disk of a group may forget: once the first is refilled (the default, as the guarantees assume), once a new entry is committed, or with none at any time.")
-  private DiskRule diskRule = DiskRule.REFILLED;
+          "When a second disk of a group may forget: while a good-copy is left (the default, as the guarantees assume), once the first is refilled, once a new entry is committed, or with none at any time.")
+  private DiskRule diskRule = DiskRule.GOOD_COPY;
 
   @Option(
       names = "--jvm-option",

@@ -55,6 +55,7 @@ class SchedulesTest {
                 RarePath.LOG_TAIL_DROPPED,
                 RarePath.DISK_EMPTIED,
                 RarePath.DISK_ROLLED_BACK,
+                RarePath.DISK_FORGOT_BEFORE_ANOTHER_WAS_REFILLED,
                 RarePath.PROGRESS_DEMANDED_WITHOUT_A_VOTER))
         .allSatisfy(path -> assertThat(summary.timesTaken(path)).as("%s", path).isPositive());
   }

@@ -149,7 +149,8 @@ final class Problems {
         "Down to two replicas, and unable to lose or restart another: %s.");
     warn(
         group -> group.onlyVoters() != null,
-        "Going on with two voters: %s. Either may restart, but the group stops while it is away."
+        "Going on with two voters: %s. Either may restart, but not both at once, and the group"
+            + " stops while one is away."
             + " Bring the third replica back, or start a store and a coordinator in a fourth region.");
   }
 

@@ -76,7 +76,7 @@ public final class Coordinator implements Machine {
                   () -> leadership.decline(from, question));
       case Question question when question.hasConfirmMap() && leadership.leads() -> {
         var unchanged = MapChange.newBuilder().setAsker(from.node()).setQuestion(question.getId());
-        parts.log().propose(unchanged.build().toByteString());
+        parts.log().propose(unchanged.setAskerMailbox(from.mailbox()).build().toByteString());
       }
       case Question question -> leadership.decline(from, question);
       case WhoLeads _ -> leadership.keepInformed(from);
@@ -162,7 +162,9 @@ public final class Coordinator implements Machine {
     parts.table().commit(index);
     if (!change.getAsker().isEmpty() && leadership.leads()) {
       leadership.answer(
-          Address.backupRelay(change.getAsker()),
+          change.getAskerMailbox() == 0
+              ? Address.backupRelay(change.getAsker())
+              : new Address(change.getAsker(), change.getAskerMailbox()),
           change.getQuestion(),
           Answer.newBuilder().setMapVersion(version()));
     }

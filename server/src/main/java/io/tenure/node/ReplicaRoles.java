@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
+import io.tenure.loop.ThreadLoop;
 import io.tenure.net.Transport;
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaStatus;
@@ -49,7 +50,12 @@ final class ReplicaRoles {
             options.store.checkpointBytes,
             options.store.cacheBytes,
             options.store.shrinkAfter);
-    this.replicas = new Replicas(options.id, settings, transport::outbox);
+    MapConfirmationClient confirmations =
+        wiring.start(
+            Address.mapConfirmation(options.id),
+            new ThreadLoop("map-confirmation"),
+            MapConfirmationClient::new);
+    this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
     measure(wiring.meters);
   }

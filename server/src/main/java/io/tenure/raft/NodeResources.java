@@ -24,4 +24,5 @@ public record NodeResources(
     Rocks rocks,
     ExecutorService background,
     CheckpointSender checkpointSender,
+    MapConfirmer mapConfirmer,
     AtomicBoolean stopping) {}

@@ -51,7 +51,12 @@ public record Placement(
     return Stream.concat(members.stream(), numbers.keySet().stream()).map(this::replicaOn).toList();
   }
 
-  boolean hasRetired(ReplicaId replica) {
+  /** Whether the map wants it as a learner only. */
+  public boolean isLearner(ReplicaId replica) {
+    return learners.contains(replica.node()) && !members.contains(replica.node());
+  }
+
+  public boolean hasRetired(ReplicaId replica) {
     return replica.number() <= lastNumber && !isListed(replica);
   }
 

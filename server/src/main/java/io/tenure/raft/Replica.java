@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import io.tenure.loop.ThreadLoop;
 import io.tenure.raft.api.Machine;
+import io.tenure.raft.election.Incarnations;
 import io.tenure.raft.jraft.RaftNode;
 import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.Folders;
@@ -65,6 +66,7 @@ final class Replica {
             shared,
             group,
             self,
+            new Incarnations(self, nonces),
             folder,
             loop,
             machines,

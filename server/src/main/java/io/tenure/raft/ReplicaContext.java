@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Machine;
+import io.tenure.raft.election.Incarnations;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ public record ReplicaContext(
     NodeResources shared,
     int group,
     ReplicaId self,
+    Incarnations incarnations,
     Path folder,
     Loop loop,
     Machine.Factory machines,
@@ -24,6 +26,7 @@ public record ReplicaContext(
     AtomicLong checkpointsInstalled) {
 
   public void send(String peer, RaftMessage.Builder message) {
+    message.addAllIncarnations(incarnations.header());
     shared
         .outbox()
         .send(Address.raft(peer), message.setGroup(group).setFromReplica(self.number()).build());

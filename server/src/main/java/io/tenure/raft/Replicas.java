@@ -64,7 +64,11 @@ public final class Replicas implements Receiver, AutoCloseable {
    *
    * @param outboxes gives the outbox that sends from an address
    */
-  public Replicas(String node, Settings settings, Function<Address, Outbox> outboxes) {
+  public Replicas(
+      String node,
+      Settings settings,
+      Function<Address, Outbox> outboxes,
+      MapConfirmer mapConfirmer) {
     shared =
         new NodeResources(
             node,
@@ -75,6 +79,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
             new CheckpointSender(node),
+            mapConfirmer,
             new AtomicBoolean());
     folders = new ReplicaFolders(settings.folder());
     folders.list().forEach(this::noteOnDisk);

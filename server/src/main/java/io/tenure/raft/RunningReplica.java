@@ -1,19 +1,24 @@
 package io.tenure.raft;
 
+import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
 import io.tenure.raft.election.RestartGate;
-import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.election.Testimony;
+import io.tenure.raft.election.Testimony.Memory;
 import io.tenure.raft.election.TwoVoters;
 import io.tenure.raft.jraft.Responder;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Answer;
+import io.tenure.wire.RaftMessage.ContentCase;
 import io.tenure.wire.RaftMessage.Probe;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,11 +39,15 @@ final class RunningReplica {
   private final ReplicaContext context;
   private final Supplier<Placement> placement;
   private final RestartGate gate;
+  private final RefillMarker refillMarker;
   private final LoneSurvivor loneSurvivor;
   private final Replay replay = new Replay();
   private Voter voter;
   private LeaderDuties leadership;
   private long probedNanos;
+
+  /** Null unless the gate has asked the coordinators for their map. */
+  private Future<?> mapConfirmation;
 
   /** A leader has said that the group had two voters at this index. Only status depends on it. */
   private long twoVotersAtIndex;
@@ -53,7 +62,9 @@ final class RunningReplica {
     this.engine = engine;
     this.context = engine.context;
     this.placement = placement;
-    this.gate = new RestartGate(context.self(), nonce, placement.get(), standing());
+    this.refillMarker = new RefillMarker(context.folder(), standing().log());
+    context.incarnations().begin(System.currentTimeMillis());
+    this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
     this.loneSurvivor = new LoneSurvivor(context.self());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
   }
@@ -64,9 +75,12 @@ final class RunningReplica {
       // It has not heard yet, or a backup has brought it back. With us it could form an old quorum.
       return;
     }
+    if (!heeds(sender, message)) {
+      return;
+    }
     switch (message.getContentCase()) {
       case PROBE -> answer(peer, message.getProbe());
-      case ANSWER -> heard(sender, message.getAnswer());
+      case ANSWER -> heard(sender, message);
       case CALL -> {
         Responder responder = new Responder(context, engine.latch, peer, message.getCall().getId());
         if (voter == null) {
@@ -86,6 +100,19 @@ final class RunningReplica {
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
       case CONTENT_NOT_SET -> {}
     }
+  }
+
+  private boolean heeds(ReplicaId sender, RaftMessage message) {
+    Verdict verdict =
+        context.incarnations().receive(sender, message.getIncarnationsList(), placement.get());
+    if (verdict == Verdict.RECEIVER_SUPERSEDED) {
+      engine.latch.blow(new IOException("another process has taken part under this node's id"));
+    } else if (verdict == Verdict.SENDER_SUPERSEDED
+        && message.getContentCase() != ContentCase.CONTENT_NOT_SET) {
+      // The incarnations that every message carries are all that it needs to be told.
+      context.send(sender.node(), RaftMessage.newBuilder());
+    }
+    return verdict == Verdict.HEED;
   }
 
   /** Returns when to tick next: soon only if an election may be near, to keep idle groups cheap. */
@@ -217,6 +244,9 @@ final class RunningReplica {
             .setLastLogIndex(own.log().index())
             .addAllVoters(own.voters().stream().map(ReplicaId::toString).toList())
             .addAllOldVoters(own.oldVoters().stream().map(ReplicaId::toString).toList())
+            .setIsWitness(gate.mayStand())
+            .setIsEmptied(refillMarker.isEmptied())
+            .setCommittedIndex(committedIndex())
             .setAdmitted(voter != null)
             .setFitToLead(voter != null && voter.isFitToLead())
             .setAppliedIndex(engine.raft.lastApplied())
@@ -228,40 +258,42 @@ final class RunningReplica {
     }
   }
 
-  private void heard(ReplicaId peer, Answer answer) {
+  private void heard(ReplicaId peer, RaftMessage message) {
+    Answer answer = message.getAnswer();
     heardRevision =
         Math.max(
             heardRevision, Math.max(answer.getNewestRevision(), answer.getPlacementRevision()));
-    Position log = new Position(answer.getLastLogTerm(), answer.getLastLogIndex());
     updateGate();
-    gate.heard(
-        peer,
-        answer.getNonce(),
-        new Standing(
-            answer.getTerm(),
-            log,
-            parse(answer.getVotersList()),
-            parse(answer.getOldVotersList())));
-    admitIfReady();
+    gate.heard(peer, answer.getNonce(), Testimony.in(message));
+    updateGate();
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {
       leadership.heard(peer, answer, context.loop().nanoTime());
     }
   }
 
-  private static List<ReplicaId> parse(List<String> replicas) {
-    return replicas.stream().map(ReplicaId::parse).toList();
-  }
-
   private void updateGate() {
     if (!gate.mayStand()) {
-      gate.update(placement.get(), standing());
-      admitIfReady();
+      // Before the map is read, which is then at least the one that was confirmed.
+      boolean isMapConfirmed = mapConfirmation != null && mapConfirmation.isDone();
+      gate.update(placement.get(), testimony());
+      if (isMapConfirmed) {
+        mapConfirmation = null;
+        gate.mapConfirmed();
+      }
+      if (mapConfirmation == null && gate.askForMap()) {
+        mapConfirmation = context.shared().mapConfirmer().confirmFor(context.group());
+      }
     }
+    admitIfReady();
   }
 
   private void admitIfReady() {
+    if (gate.isAdmitted()) {
+      refillMarker.update(gate.mayStand() || gate.wasOpenedByOperator());
+    }
     if (voter == null && gate.isAdmitted()) {
+      context.incarnations().gateOpened();
       engine.raft.stepDown(gate.fencedTerm(), "let in");
       voter = new Voter(engine, gate, placement);
       LOG.info(
@@ -270,6 +302,16 @@ final class RunningReplica {
           context.shared().node(),
           engine.term());
     }
+  }
+
+  private Testimony testimony() {
+    Memory memory = refillMarker.isEmptied() ? Memory.EMPTIED : Memory.UNPROVEN;
+    return new Testimony(standing(), memory, committedIndex(), context.incarnations().newest());
+  }
+
+  /** Only what is committed is applied. After a restart, the table may know more than JRaft. */
+  private long committedIndex() {
+    return Math.max(engine.raft.lastApplied(), engine.appliedIndex());
   }
 
   private Standing standing() {

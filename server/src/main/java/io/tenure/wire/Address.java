@@ -5,6 +5,7 @@ public record Address(String node, int mailbox) {
   private static final int MEMBER = 1;
   private static final int HOST = 2;
   private static final int RAFT = 3;
+  private static final int MAP_CONFIRMATION = 6;
   private static final int ADMIN = 8;
   private static final int BACKUP_RELAY = 12;
   private static final int FIRST_EDGE_LANE = 16;
@@ -23,6 +24,11 @@ public record Address(String node, int mailbox) {
   /** Where all Raft traffic for a node arrives. */
   public static Address raft(String node) {
     return new Address(node, RAFT);
+  }
+
+  /** The part of a store that asks the coordinators whether its copy of the map is current. */
+  public static Address mapConfirmation(String node) {
+    return new Address(node, MAP_CONFIRMATION);
   }
 
   /** The part of every node that takes an operator's questions to the coordinator. */

@@ -2,9 +2,12 @@ package io.tenure.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.entity.PeerId;
 import io.tenure.store.kv.Folders;
 import io.tenure.store.kv.RocksTable;
 import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
 import io.tenure.wire.Timeouts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,9 +18,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -38,10 +44,14 @@ final class Group implements AutoCloseable {
   /** For the nodes that start from now on. */
   Duration shrinkAfter = Duration.ofHours(1);
 
+  /** A map is confirmed once this is done. */
+  volatile CompletableFuture<Void> coordinators = CompletableFuture.completedFuture(null);
+
   private final Path root;
   private final Map<String, Replicas> nodes = new ConcurrentHashMap<>();
   private final Map<String, Notebook> notebooks = new ConcurrentHashMap<>();
   private final Map<String, Integer> numbers = new HashMap<>(Map.of("a", 0, "b", 0, "c", 0));
+  private final Set<Path> frozenDisks = ConcurrentHashMap.newKeySet();
   private int lastNumber;
   private Placement placement = new Placement(id, List.of("a", "b", "c"), false, 1);
 
@@ -71,13 +81,42 @@ final class Group implements AutoCloseable {
   }
 
   void start(Placement placement, String... names) {
-    for (String node : names) {
-      var settings =
-          new Replicas.Settings(root.resolve(node), CHECKPOINT_BYTES, 16 << 20, shrinkAfter);
-      nodes.put(node, new Replicas(node, settings, network::outbox));
-      network.listen(Address.raft(node), nodes.get(node));
-      place(node, placement);
-    }
+    Stream.of(names).forEach(node -> start(placement, node, root.resolve(node)));
+  }
+
+  private void start(Placement placement, String node, Path disk) {
+    var settings = new Replicas.Settings(disk, CHECKPOINT_BYTES, 16 << 20, shrinkAfter);
+    Function<Address, Outbox> outboxes =
+        from ->
+            (to, message) -> {
+              if (!frozenDisks.contains(disk)) {
+                network.outbox(from).send(to, message);
+              }
+            };
+    nodes.put(node, new Replicas(node, settings, outboxes, _ -> coordinators));
+    network.listen(Address.raft(node), nodes.get(node));
+    place(node, placement);
+  }
+
+  /**
+   * Cuts the node's process off, and starts another under its id with an empty disk. The result
+   * ends that one, and lets the first be heard again.
+   */
+  Runnable freezeAndReplace(String node) {
+    Replicas frozen = nodes.get(node);
+    Notebook notebook = notebook(node);
+    frozenDisks.add(root.resolve(node));
+    // Two processes would each have a list of their own.
+    NodeManager jraft = NodeManager.getInstance();
+    jraft.remove(jraft.get("group-" + id, new PeerId(node, numbers.get(node) + 1)));
+    start(placement, node, root.resolve(node + ".successor"));
+    return () -> {
+      stop(node);
+      nodes.put(node, frozen);
+      notebooks.put(node, notebook);
+      network.listen(Address.raft(node), frozen);
+      frozenDisks.remove(root.resolve(node));
+    };
   }
 
   /** The nodes say nothing as they go, as in a crash. */
@@ -196,6 +235,14 @@ final class Group implements AutoCloseable {
 
   void awaitWaitingFor(String node, String words) {
     await().untilAsserted(() -> assertThat(status(node).waitingFor()).contains(words));
+  }
+
+  /** Without the gate, two replicas elect a leader in little over a second. */
+  void assertNobodyLeads(String... names) {
+    await()
+        .during(Duration.ofSeconds(3))
+        .failFast(() -> assertThat(names).noneMatch(this::leads))
+        .until(() -> true);
   }
 
   Path folder(String node) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,15 +37,45 @@ class TwoVotersTest {
   }
 
   @Test
-  void eitherSurvivorOrBothRestart_theGroupGoesOnWithoutAnOperator() {
+  void eitherSurvivorRestarts_theGroupGoesOnWithoutAnOperator() {
     loseC();
 
-    for (String[] restarted : new String[][] {{"b"}, {"a"}, {"a", "b"}}) {
+    group.coordinators = new CompletableFuture<>();
+
+    for (String restarted : List.of("b", "a")) {
       group.stop(restarted);
       group.start(restarted);
       group.write(group.awaitLeader("a"), 1);
       group.awaitAllSavedOn("a", "b");
+      awaitLetIn("a", "b");
     }
+  }
+
+  @Test
+  void bothSurvivorsRestart_theyWaitForTheThird_andThenNeedNoOperator() {
+    loseC();
+
+    group.stop("a", "b");
+    group.start("a", "b");
+
+    group.awaitWaitingFor("a", "Waiting to hear from c,");
+    assertNobodyLeads("a", "b");
+    group.start("c");
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("a", "b", "c");
+  }
+
+  @Test
+  void bothSurvivorsRestart_andTheThirdIsGoneForGood_vouchingEndsTheWait() {
+    loseC();
+    group.stop("a", "b");
+    group.start("a", "b");
+    group.awaitWaitingFor("a", "Waiting to hear from c,");
+
+    assertThat(group.node("a").vouch()).containsExactly(group.id);
+
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("a", "b");
   }
 
   @Test
@@ -114,7 +146,8 @@ class TwoVotersTest {
   }
 
   @Test
-  void bothDisksAreFromTheTimeOfTwoVoters_theThirdSetsThemRightIfItAnswers() throws IOException {
+  void bothDisksAreFromTheTimeOfTwoVoters_theyWaitForTheThird_whichSetsThemRight()
+      throws IOException {
     loseC();
     group.stop("a", "b");
     group.backUp("a");
@@ -124,12 +157,14 @@ class TwoVotersTest {
     group.write("a", 3);
     group.awaitAllSavedOn("c");
 
-    group.stop("a", "b");
+    group.stop("a", "b", "c");
     group.rollBack("a");
     group.rollBack("b");
     group.start("a", "b");
 
-    group.awaitAllSavedOn("a", "b");
+    assertNobodyLeads("a", "b");
+    group.start("c");
+    group.awaitAllSavedOn("a", "b", "c");
   }
 
   @Test
@@ -203,10 +238,14 @@ class TwoVotersTest {
 
   /** Leaves a write that only a and b have. */
   private void loseC() {
-    await().until(() -> Stream.of("a", "b", "c").allMatch(it -> group.status(it).admitted()));
+    awaitLetIn("a", "b", "c");
     group.stop("c");
     awaitVoters("a", "a", "b");
     group.write("a", 3);
+  }
+
+  private void awaitLetIn(String... nodes) {
+    await().until(() -> Stream.of(nodes).allMatch(it -> group.status(it).admitted()));
   }
 
   private void awaitVoters(String leader, String... voters) {

@@ -119,8 +119,8 @@ public enum PlantedBug {
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
       "raft/election/RestartGate.java",
-      "private boolean isSilent(ReplicaId peer) {",
-      "private boolean isSilent(ReplicaId peer) { if (true) return false;");
+      "private Obstacle obstacle() {",
+      "private Obstacle obstacle() { if (true) return Obstacle.NONE;");
 
   @SuppressWarnings("ImmutableEnumChecker") // Never changed.
   private final String[] edits;

@@ -2,6 +2,7 @@ package io.tenure.schedules.check;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.cluster.Layout;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -55,6 +57,8 @@ public final class GroupHistory {
   private long committedIndex;
   private Replica leader;
   private long leaderTerm;
+  private long movedNanos;
+  private OptionalLong twoDisksForgotNanos = OptionalLong.empty();
 
   GroupHistory(int id, Trace trace) {
     this.id = id;
@@ -97,6 +101,39 @@ public final class GroupHistory {
         .filter(it -> voters.all().contains(it.peer) && isKeepingUp(it, it.peer))
         .map(it -> it.node)
         .toList();
+  }
+
+  /** The voters that run, and have been given every entry that is known to be committed. */
+  public List<Node> votersWithEveryCommit() {
+    return running.stream()
+        .filter(it -> voters.newest().contains(it.peer) && hasEveryCommit(it))
+        .map(it -> it.node)
+        .toList();
+  }
+
+  private boolean hasEveryCommit(Replica replica) {
+    return replica.appliedIndex == committedIndex
+        || (replica.lastAppended != null
+            && replica.lastAppended.getId().getIndex() >= committedIndex
+            && replica.lastAppended.getId().getTerm() >= log.get(committedIndex).term);
+  }
+
+  public boolean isOfTheMap() {
+    return id == Layout.MAP_GROUP;
+  }
+
+  /** Whether a replica has been given another's seat after this moment. */
+  public boolean hasMovedSince(long nanos) {
+    return movedNanos > nanos;
+  }
+
+  /** Both may be empty, and P6 then lets the group wait for an operator. */
+  public void twoDisksForgot() {
+    twoDisksForgotNanos = OptionalLong.of(Clock.nowNanos());
+  }
+
+  public boolean mayWaitForAnOperator() {
+    return twoDisksForgotNanos.isPresent() && !hasCommittedSince(twoDisksForgotNanos.getAsLong());
   }
 
   /** How many changes of voters have been committed that some present voter has not been sent. */
@@ -207,6 +244,7 @@ public final class GroupHistory {
     boolean wereChanging = voters.areChanging();
     entries.forEach(voters::appended);
     if (!entries.isEmpty()) {
+      replica.lastAppended = entries.getLast();
       // A leader's own entries have no index yet.
       long index = entries.getLast().getId().getIndex();
       lastAppendedIndexes.put(replica.peer, index == 0 ? committedIndex + 1 : index);
@@ -285,7 +323,9 @@ public final class GroupHistory {
       violated(Violation.ONE_REGION, "a quorum of %s fits in one region".formatted(voters));
     }
     if (peers.size() == 3) {
-      lastThreeVoters = peers.stream().map(PeerId::getIp).toList();
+      List<String> three = peers.stream().map(PeerId::getIp).toList();
+      movedNanos = lastThreeVoters.containsAll(three) ? movedNanos : Clock.nowNanos();
+      lastThreeVoters = three;
     }
     if (!before.isEmpty() && !Set.copyOf(before).equals(Set.copyOf(voters.newest()))) {
       countMove(before);

@@ -1,5 +1,6 @@
 package io.tenure.schedules.check;
 
+import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.trace.RarePath;
@@ -29,6 +30,15 @@ public final class MapHistory {
   public boolean isMoving(Node node) {
     return groups().stream()
         .anyMatch(it -> it.getLeaving().equals(node.id()) || it.getArriving().equals(node.id()));
+  }
+
+  /** The nodes whose replicas of the group may vote, by the map. */
+  public List<String> seatsOf(GroupHistory history) {
+    Group group =
+        history.id < map.getGroupsCount() ? map.getGroups(history.id) : Group.getDefaultInstance();
+    return ReplicaNumbers.of(group).keySet().stream()
+        .filter(it -> group.getMembersList().contains(it) || !group.getLearnersList().contains(it))
+        .toList();
   }
 
   boolean isMoving(int group) {

@@ -1,6 +1,7 @@
 package io.tenure.schedules.check;
 
 import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.cluster.Layout;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
@@ -22,9 +23,11 @@ import java.util.function.ToLongFunction;
  * for ten seconds, the group has acknowledged something in those ten seconds. It does not matter
  * what befalls the other nodes meanwhile. Over slow links the limit is longer.
  *
- * <p>If all voters are up and connected, P6 has no reason to hold any back, so the same is then
- * demanded whether or not they have been let in. That includes a group of two voters, and a group
- * must become one if its third voter stays down.
+ * <p>If all voters are up and connected, and no quorum of them has yet to be let in, P6 has no
+ * reason to hold any back, so the same is then demanded. That includes a group of two voters, and a
+ * group must become one if its third voter stays down. If a quorum has restarted, it is demanded
+ * once all the group's members and a quorum of the coordinators are there too, unless two disks
+ * forgot.
  */
 public final class ProgressCheck {
   private static final Duration LIMIT = Duration.ofSeconds(10);
@@ -118,16 +121,41 @@ public final class ProgressCheck {
     for (PeerId peer : peers) {
       sinceNanos = Math.max(sinceNanos, group.runningSinceNanos(peer));
     }
+    if (!group.voters.areInEveryQuorum(group.letInNanos.keySet())) {
+      sinceNanos = Math.max(sinceNanos, mayRestartTogetherSinceNanos(group));
+    }
     return new Quorum(peers, group.voters.isQuorum(peers) ? sinceNanos : Clock.nowNanos());
+  }
+
+  private long mayRestartTogetherSinceNanos(GroupHistory group) {
+    if (group.mayWaitForAnOperator()) {
+      return Clock.nowNanos();
+    }
+    Set<String> needed = new HashSet<>(group.votingNodes());
+    needed.addAll(observer.map.seatsOf(group));
+    long sinceNanos = 0;
+    if (!group.isOfTheMap()) {
+      Quorum coordinators =
+          steadiestQuorum(observer.group(Layout.MAP_GROUP), Route::clearSinceNanos);
+      coordinators.peers.forEach(peer -> needed.add(peer.getIp()));
+      sinceNanos = coordinators.sinceNanos;
+    }
+    List<Node> nodes = needed.stream().map(cluster::node).toList();
+    return Math.max(sinceNanos, togetherSinceNanos(nodes, Route::clearSinceNanos));
   }
 
   private long togetherSinceNanos(
       GroupHistory group, List<PeerId> peers, ToLongFunction<Route> connectedSinceNanos) {
-    long sinceNanos = group.voters.changedNanos();
-    for (PeerId peer : peers) {
-      sinceNanos = Math.max(sinceNanos, nodeOf(peer).steadySinceNanos());
-      for (PeerId other : peers) {
-        Route route = cluster.route(nodeOf(peer), nodeOf(other));
+    List<Node> nodes = peers.stream().map(this::nodeOf).toList();
+    return Math.max(group.voters.changedNanos(), togetherSinceNanos(nodes, connectedSinceNanos));
+  }
+
+  private long togetherSinceNanos(List<Node> nodes, ToLongFunction<Route> connectedSinceNanos) {
+    long sinceNanos = 0;
+    for (Node node : nodes) {
+      sinceNanos = Math.max(sinceNanos, node.steadySinceNanos());
+      for (Node other : nodes) {
+        Route route = cluster.route(node, other);
         sinceNanos = Math.max(sinceNanos, connectedSinceNanos.applyAsLong(route));
       }
     }

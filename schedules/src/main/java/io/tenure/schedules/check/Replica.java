@@ -1,10 +1,13 @@
 package io.tenure.schedules.check;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
 import java.lang.reflect.Field;
+import java.util.HashMap;
+import java.util.Map;
 
 /** One JRaft node, from its start until it is closed or its process ends. */
 final class Replica {
@@ -22,6 +25,12 @@ final class Replica {
 
   /** When the last operation that it has applied was sent. */
   long appliedSentNanos;
+
+  /** Null until its log has been given an entry. */
+  LogEntry lastAppended;
+
+  /** The lowest speed that each peer's link to it has had since it last kept up. */
+  final Map<Node, Long> slowestBytesPerSecond = new HashMap<>();
 
   boolean hasMachine;
   boolean isFetchingCheckpoint;

@@ -63,6 +63,12 @@ final class Voters {
     return changedNanos;
   }
 
+  /** Whether every quorum has one of these in it. */
+  boolean areInEveryQuorum(Collection<PeerId> peers) {
+    return sets.stream()
+        .allMatch(set -> 2 * set.stream().filter(it -> !peers.contains(it)).count() <= set.size());
+  }
+
   boolean isQuorum(Collection<PeerId> peers) {
     return committed != null
         && sets.stream()

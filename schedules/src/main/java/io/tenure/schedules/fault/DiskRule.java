@@ -4,7 +4,10 @@ import java.util.Locale;
 
 /** Once one disk of a group has forgotten, when another of the same group may. */
 public enum DiskRule {
-  /** When the first has been refilled or replaced. This is what the guarantees assume. */
+  /** Whenever some other voter still has every write. This is what the guarantees assume. */
+  GOOD_COPY,
+
+  /** When the first has been refilled or replaced. */
   REFILLED,
 
   /** As soon as the group has committed a new entry, and so has its whole log on two disks. */
@@ -15,6 +18,6 @@ public enum DiskRule {
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

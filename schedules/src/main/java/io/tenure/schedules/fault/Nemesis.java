@@ -87,17 +87,19 @@ public final class Nemesis {
         new OperatorActions(stage).join(spare);
       }
     }
-    if (stage.mix.faults().contains(Fault.OLD_DISK)) {
+    if (round != Round.AMNESIA && stage.mix.faults().contains(Fault.OLD_DISK)) {
       Scheduler.currentProcess().start("backups", () -> ProcessFaults.keepTakingBackups(stage));
     }
     switch (round) {
       case CROWDED -> crowd();
       case SIEGES -> laySieges();
       case RECOVERY -> awaitRecovery();
+      case AMNESIA -> new ForgetfulQuorums(stage).play();
     }
     while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
       Scheduler.sleep(POLL_INTERVAL);
     }
+    new OperatorActions(stage).vouchForEmptiedQuorums();
   }
 
   private void laySieges() {

@@ -1,7 +1,10 @@
 package io.tenure.schedules.fault;
 
+import io.tenure.schedules.check.GroupHistory;
+import io.tenure.schedules.cluster.AdminClient;
 import io.tenure.schedules.cluster.AdminClient.Response;
 import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.RarePath;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +12,9 @@ import java.util.List;
 /** Joins, drains, cancelled drains and removals, through the admin interface of any node. */
 record OperatorActions(Stage stage) {
   private static final int MOST_TRIES = 3;
+
+  /** Long enough for every node to have started, and to have heard from its peers. */
+  private static final Duration BEFORE_VOUCHING = Duration.ofSeconds(15);
 
   void join() {
     List<Node> spares = stage.cluster.nodes(node -> !node.wasEverStarted());
@@ -30,6 +36,31 @@ record OperatorActions(Stage stage) {
   /** The cluster is free to refuse, and must if the node is still needed. */
   void remove() {
     stage.victim(node -> isRemovable(node) && stage.model.mayRemove(node)).ifPresent(this::remove);
+  }
+
+  /**
+   * Two disks of a group that were emptied need an operator's word. It is true if it is given once
+   * the faults are over, since the voter with the good copy then answers.
+   */
+  void vouchForEmptiedQuorums() {
+    for (int tries = 0; tries < MOST_TRIES && mayNeedAWord(); tries++) {
+      Scheduler.sleep(BEFORE_VOUCHING);
+      for (Node node : stage.cluster.nodes(it -> it.isRunning() && !stage.cluster.isRemoved(it))) {
+        AdminClient admin = stage.cluster.adminOf(node);
+        String obstacles = admin.request("GET", "/readyz").body();
+        // A node that drains says nothing else.
+        if (obstacles.contains("which started empty") || obstacles.contains("draining")) {
+          stage.trace.fault(
+              "%s is vouched for: %s", node, admin.request("POST", "/v1/admin/vouch"));
+          stage.trace.count(RarePath.OPERATOR_VOUCHED);
+        }
+      }
+    }
+  }
+
+  private boolean mayNeedAWord() {
+    return !stage.trace.isSafetyBroken()
+        && stage.observer.groups().stream().anyMatch(GroupHistory::mayWaitForAnOperator);
   }
 
   private void drain(Node node, Aim aim) {
@@ -68,7 +99,7 @@ record OperatorActions(Stage stage) {
     }
   }
 
-  private void keepAsking(String what, String method, String path) {
+  void keepAsking(String what, String method, String path) {
     for (int tries = 1; ask(what, method, path).isUndecided() && tries < MOST_TRIES; tries++) {
       stage.sleep(Duration.ofSeconds(1));
     }

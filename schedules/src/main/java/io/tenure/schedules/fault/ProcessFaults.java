@@ -7,6 +7,7 @@ import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -22,7 +23,7 @@ record ProcessFaults(Stage stage, Aim aim) {
 
   void crashSeveral() {
     List<Node> running = stage.cluster.nodes(this::mayCrash);
-    restartLater(stage.dice.someOf(running).stream().map(this::kill).toList());
+    restartLater(killAll(stage.dice.someOf(running)));
   }
 
   /** A region stays away until its groups have two voters, and then the others restart. */
@@ -31,8 +32,7 @@ record ProcessFaults(Stage stage, Aim aim) {
   }
 
   private void longOutage(String region) {
-    List<Node> lost = stage.cluster.nodes(it -> it.region().equals(region) && mayCrash(it));
-    lost.forEach(this::kill);
+    List<Node> lost = killAll(stage.cluster.nodes(it -> it.region().equals(region)));
     stage.last(stage.cluster.shrinkAfter().plus(stage.dice.upTo(Duration.ofSeconds(10))));
     var briefly = new ProcessFaults(stage, new Aim(aim.targets(), Duration.ofSeconds(2)));
     do {
@@ -113,22 +113,49 @@ record ProcessFaults(Stage stage, Aim aim) {
   }
 
   private void replaceDisk(Node node, Optional<Disk.Backup> backup) {
-    if (!stage.model.mayForget(node, backup)) {
+    if (!stage.model.mayForget(node, backup) && !stage.model.looksForGoodCopies()) {
       trace().count(RarePath.DISK_FAULT_BEYOND_THE_MODEL_SKIPPED);
       return;
-    }
-    if (stage.observer.map().isMoving(node)) {
-      trace().count(RarePath.DISK_FORGOT_DURING_MOVE);
     }
     boolean wasRunning = node.isRunning();
     if (wasRunning) {
       kill(node);
     }
-    backup.ifPresentOrElse(old -> rollBack(node, old), () -> empty(node));
-    stage.model.forgot(node, backup);
+    forgetIfAllowed(node, backup);
     if (wasRunning) {
       restartLater(List.of(node));
     }
+  }
+
+  /** The node must be down. This may take a few seconds, in which another fault may start it. */
+  void forgetIfAllowed(Node node, Optional<Disk.Backup> backup) {
+    if (!stage.model.mayForget(node, backup)) {
+      boolean isAllowed =
+          stage.model.awaitGoodCopies(node, backup)
+              && !node.isRunning()
+              && backup.stream().allMatch(node.disk().backups()::contains);
+      if (!isAllowed) {
+        trace().count(RarePath.DISK_FAULT_BEYOND_THE_MODEL_SKIPPED);
+        return;
+      }
+      trace().count(RarePath.DISK_FORGOT_BEFORE_ANOTHER_WAS_REFILLED);
+    }
+    if (stage.observer.map().isMoving(node)) {
+      trace().count(RarePath.DISK_FORGOT_DURING_MOVE);
+    }
+    backup.ifPresentOrElse(old -> rollBack(node, old), () -> empty(node));
+    stage.model.forgot(node, backup);
+  }
+
+  /** Returns those that could be killed. Each death may rule out the next. */
+  List<Node> killAll(List<Node> nodes) {
+    List<Node> killed = new ArrayList<>();
+    for (Node node : nodes) {
+      if (mayCrash(node)) {
+        killed.add(kill(node));
+      }
+    }
+    return killed;
   }
 
   private void empty(Node node) {

@@ -17,7 +17,10 @@ public enum Round {
    * One group's table grows large. One of its voters is then put out of action, and has the rest of
    * the round to recover, under handicaps but with no further fault.
    */
-  RECOVERY;
+  RECOVERY,
+
+  /** Again and again, two voters of one group forget at once: see {@link ForgetfulQuorums}. */
+  AMNESIA;
 
   @Override
   public String toString() {

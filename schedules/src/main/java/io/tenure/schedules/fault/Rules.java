@@ -11,10 +11,11 @@ import java.util.List;
  *
  * @param faults the kinds to play, each as often as it is listed. If empty, each round draws its
  *     own.
- * @param rounds if empty, there are two crowded rounds and then one of another kind
+ * @param rounds if empty, there are two crowded rounds, then one of another kind, and for every
+ *     other seed one of amnesia
  */
 public record Rules(List<Fault> faults, DiskRule diskRule, List<Round> rounds) {
-  public static final Rules USUAL = new Rules(List.of(), DiskRule.REFILLED, List.of());
+  public static final Rules USUAL = new Rules(List.of(), DiskRule.GOOD_COPY, List.of());
 
   public static Rules fromArguments(String... arguments) {
     return new Rules(
@@ -35,6 +36,7 @@ public record Rules(List<Fault> faults, DiskRule diskRule, List<Round> rounds) {
 
   public List<Round> roundsOf(long seed) {
     Round last = seed % 3 == 0 ? Round.RECOVERY : Round.SIEGES;
-    return rounds.isEmpty() ? List.of(Round.CROWDED, Round.CROWDED, last) : rounds;
+    List<Round> usual = List.of(Round.CROWDED, Round.CROWDED, last, Round.AMNESIA);
+    return rounds.isEmpty() ? usual.subList(0, seed % 2 == 0 ? 4 : 3) : rounds;
   }
 }

@@ -4,10 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,10 +20,17 @@ import java.util.stream.Stream;
  * any that it forgot. It then never votes in that term or below, and backs no log older than that
  * position, the <em>floor</em>.
  *
+ * <p>That somebody must remember. A peer that is through its own gate and at its floor does, and is
+ * called a <em>witness</em>. If some quorum has no witness, all of it may have forgotten, and not
+ * even the voters that its logs name can be trusted. The gate then hears from every replica that
+ * the cluster map lets vote, and has the coordinators confirm that map. It stays shut if the
+ * answers show that committed entries may be missing from all those logs.
+ *
  * <p>A peer's word counts only under its {@link ReplicaId}. A node that has deleted its replica and
  * been given another is a stranger to the quorums that the first was in.
  *
- * <p>There is one gate for each start. It does no I/O and reads no clock.
+ * <p>There is one gate for each start. It does no I/O and reads no clock. {@code
+ * models/restart.pml} and {@code models/moves.pml} check its rules.
  */
 public final class RestartGate {
   /** The last entry of a log, ordered as Raft orders logs. */
@@ -57,17 +61,41 @@ public final class RestartGate {
    */
   static final int PATIENCE_PROBES = 5;
 
+  /**
+   * A false word from an operator leaves terms that nobody here has heard of. Skipping at least so
+   * many keeps them from being used again, so that the two histories can be told apart.
+   */
+  static final long TERMS_SKIPPED_BY_VOUCH = 1_000_000;
+
+  /**
+   * A quorum that has forgotten may have had a leader whose entries only a learner still has. Its
+   * term must not be used again, or that learner would take another leader's entries for the same.
+   */
+  private static final long TERMS_SKIPPED_WITHOUT_WITNESSES = 1000;
+
+  /** What keeps a round of probes from setting the floor. */
+  private enum Obstacle {
+    SILENT_VOTERS,
+    SILENT_MEMBERS,
+    EMPTIED_QUORUM,
+    COMMITTED_ENTRIES_MISSING,
+    UNCONFIRMED_MAP,
+    NONE
+  }
+
   private final ReplicaId self;
   private final Set<ReplicaId> known = new TreeSet<>();
   private final Set<ReplicaId> excused = new TreeSet<>();
-  private final Map<ReplicaId, Standing> heard = new HashMap<>();
+  private ProbeRound round;
   private Placement placement;
-  private Standing own;
+  private Testimony own;
   private long nonce;
   private int probesThisRound;
   private long highestTerm;
+  private long committedIndex;
   private boolean vouched;
   private boolean admitted;
+  private boolean wasOpenedByOperator;
   private Position floor = Position.EMPTY;
 
   /**
@@ -75,31 +103,52 @@ public final class RestartGate {
    *
    * @param nonce random, so that an answer to an earlier start cannot pass for one to this
    */
-  public RestartGate(ReplicaId self, long nonce, Placement placement, Standing own) {
+  public RestartGate(ReplicaId self, long nonce, Placement placement, Testimony own) {
     this.self = self;
     this.nonce = nonce;
-    this.placement = placement;
-    this.own = own;
+    this.round = new ProbeRound(self, own);
     update(placement, own);
   }
 
-  /** Notes what the map and this replica's own log now say. */
-  public void update(Placement placement, Standing own) {
+  /** Notes what the map and this replica itself now say. */
+  public void update(Placement placement, Testimony own) {
     this.placement = placement;
     this.own = own;
+    round.update(own);
     known.addAll(placement.replicas());
     note(own);
   }
 
   /** Notes a peer's answer to a probe that carried this nonce. */
-  public void heard(ReplicaId peer, long nonce, Standing standing) {
+  public void heard(ReplicaId peer, long nonce, Testimony testimony) {
     if (nonce == this.nonce && isProbing() && !peer.equals(self)) {
-      heard.merge(peer, standing, (first, next) -> next.log.isBelow(first.log) ? first : next);
-      note(standing);
+      round.add(peer, testimony);
+      note(testimony);
     }
   }
 
-  /** Goes on without the peers that stay silent. Returns whether the replica was held back. */
+  /**
+   * Returns whether to ask the coordinators for their map now. Ask only once the last question has
+   * been {@linkplain #mapConfirmed answered}.
+   */
+  public boolean askForMap() {
+    boolean isDue = isProbing() && obstacle() == Obstacle.UNCONFIRMED_MAP;
+    if (isDue) {
+      round.askedForMap();
+    }
+    return isDue;
+  }
+
+  /** The map of the last {@link #update} was the coordinators' at some time since the question. */
+  public void mapConfirmed() {
+    round.mapConfirmed();
+    advance();
+  }
+
+  /**
+   * Goes on with the peers that answer, and with what they have. Returns whether the replica was
+   * held back.
+   */
   public boolean vouch() {
     boolean heldBack = !admitted || (isProbing() && isOverdue());
     vouched |= heldBack;
@@ -126,6 +175,11 @@ public final class RestartGate {
     return admitted;
   }
 
+  /** Whether an operator has given up on whatever this replica's disk may have lost. */
+  public boolean wasOpenedByOperator() {
+    return wasOpenedByOperator;
+  }
+
   /** The highest term in which it may have voted before this start. */
   public long fencedTerm() {
     return highestTerm;
@@ -146,23 +200,54 @@ public final class RestartGate {
     if (mayStand()) {
       return Optional.empty();
     }
-    String silent = neededButSilent().stream().map(ReplicaId::node).collect(joining(" and "));
-    if (admitted && (silent.isEmpty() || !isOverdue())) {
-      return Optional.of("Catching up to index %d.".formatted(floor.index));
-    } else if (admitted) {
-      return Optional.of(
-          "Catching up to index %d, which perhaps only %s can supply. If a peer is gone for good,"
-                  .formatted(floor.index, silent)
-              + " run ./tenure vouch to go on without what only it had.");
-    } else if (silent.isEmpty()) {
-      return Optional.of(
-          "The group has held data, but every replica's disk is empty. Restore one, or run"
-              + " ./tenure vouch to start again with nothing.");
+    String catchingUp = "Catching up to index %d".formatted(floor.index);
+    if (!admitted) {
+      return Optional.of(describe(obstacle()));
+    } else if (!isOverdue()) {
+      return Optional.of(catchingUp + ".");
+    } else if (obstacle() != Obstacle.SILENT_VOTERS) {
+      return Optional.of(catchingUp + ", which no voter has any more. " + describe(obstacle()));
     }
     return Optional.of(
-        "Waiting to hear from %s, in case this disk is old. If a peer is gone for good and this"
-                .formatted(silent)
-            + " disk is current, run ./tenure vouch.");
+        catchingUp
+            + ", which perhaps only %s can supply. If a peer is gone for good,"
+                .formatted(nodesOf(silentVoters()))
+            + " run ./tenure vouch to go on without what only it had.");
+  }
+
+  private String describe(Obstacle obstacle) {
+    String orVouch = " gone for good and this disk is current, run ./tenure vouch.";
+    return switch (obstacle) {
+      case SILENT_VOTERS ->
+          "Waiting to hear from %s, in case this disk is old. If a peer is%s"
+              .formatted(nodesOf(silentVoters()), orVouch);
+      case SILENT_MEMBERS ->
+          "Waiting to hear from %s, because most of the voters have restarted, and their disks may"
+                  .formatted(nodesOf(silentMembers()))
+              + " all be old. Bring it back. If it is"
+              + orVouch;
+      case EMPTIED_QUORUM ->
+          round.highest().log.equals(Position.EMPTY)
+              ? "The group has held data, but every replica's disk is empty. Restore them, or run"
+                  + " ./tenure vouch to start again with nothing."
+              : "Waiting for the disks of %s, which started empty and may have had the only copies of"
+                      .formatted(nodesOf(round.emptiedQuorum()))
+                  + " some writes. Restart one of them with its data. If that is gone for good, run"
+                  + " ./tenure vouch to go on with what is left.";
+      case COMMITTED_ENTRIES_MISSING ->
+          "Entries up to index %d were committed, but no voter's disk has them all. Restart a voter"
+                  .formatted(committedIndex)
+              + " with a newer disk. If there is none, run ./tenure vouch to go on without them.";
+      case UNCONFIRMED_MAP ->
+          "Waiting for the coordinators to confirm the cluster map, because most of the voters have"
+              + " restarted. Bring the coordinators back. If they are"
+              + orVouch;
+      case NONE -> "";
+    };
+  }
+
+  private static String nodesOf(List<ReplicaId> replicas) {
+    return replicas.stream().map(ReplicaId::node).collect(joining(" and "));
   }
 
   private boolean isProbing() {
@@ -173,79 +258,94 @@ public final class RestartGate {
     return probesThisRound > PATIENCE_PROBES;
   }
 
-  private void note(Standing standing) {
-    known.addAll(standing.voters);
-    known.addAll(standing.oldVoters);
+  private void note(Testimony testimony) {
+    known.addAll(testimony.standing().voters);
+    known.addAll(testimony.standing().oldVoters);
+    committedIndex = Math.max(committedIndex, testimony.committedIndex());
     if (!admitted) {
-      highestTerm = Math.max(highestTerm, standing.term);
+      highestTerm = Math.max(highestTerm, testimony.standing().term);
     }
     advance();
   }
 
   private void advance() {
     if (vouched && isOverdue()) {
-      known.stream().filter(peer -> !heard.containsKey(peer)).forEach(excused::add);
+      known.stream().filter(peer -> !round.hasHeard(peer)).forEach(excused::add);
     }
-    if (isProbing() && neededButSilent().isEmpty() && !hasLostEverything()) {
+    if (isProbing()) {
       // Each complete round is safe by itself, so the lowest will do. A floor that was only ever in
       // the memory of a peer that has since crashed would otherwise bar every candidate for good.
-      Position highest = highestAmongVoters();
-      floor = admitted && floor.isBelow(highest) ? floor : highest;
-      admitted = true;
-      heard.clear();
-      nonce++;
-      probesThisRound = 0;
-      vouched = false;
+      Position highest = round.highestAmongVoters();
+      if (admitted && !highest.isBelow(floor) && silentVoters().isEmpty()) {
+        beginRound();
+      } else if (obstacle() == Obstacle.NONE) {
+        setFloor(highest);
+        beginRound();
+      }
     }
-    if (!own.log.isBelow(floor)) {
+    if (!own.standing().log.isBelow(floor)) {
       // From here on its own log holds all that it may have acknowledged, as Raft expects.
       floor = Position.EMPTY;
     }
   }
 
-  /** Empty logs do not say who the voters are, so a round that finds only those proves nothing. */
-  private boolean hasLostEverything() {
-    return placement.founded() && !vouched && highestAmongVoters().equals(Position.EMPTY);
+  private void setFloor(Position highest) {
+    if (!admitted && hasHeldData() && !round.hasWitnesses()) {
+      highestTerm = Math.max(highestTerm, highest.term + TERMS_SKIPPED_WITHOUT_WITNESSES);
+    }
+    if (vouched && !admitted) {
+      wasOpenedByOperator = true;
+      highestTerm += TERMS_SKIPPED_BY_VOUCH + Math.floorMod(nonce, TERMS_SKIPPED_BY_VOUCH);
+    }
+    floor = highest;
+    admitted = true;
+  }
+
+  private void beginRound() {
+    round = new ProbeRound(self, own);
+    nonce++;
+    probesThisRound = 0;
+    vouched = false;
+  }
+
+  private Obstacle obstacle() {
+    if (!silentVoters().isEmpty()) {
+      return Obstacle.SILENT_VOTERS;
+    } else if (round.hasWitnesses()) {
+      return Obstacle.NONE;
+    } else if (!silentMembers().isEmpty()) {
+      return Obstacle.SILENT_MEMBERS;
+    } else if (vouched) {
+      return Obstacle.NONE;
+    } else if (hasHeldData() && !round.emptiedQuorum().isEmpty()) {
+      return Obstacle.EMPTIED_QUORUM;
+    } else if (round.highestAmongVoters().index < committedIndex) {
+      return Obstacle.COMMITTED_ENTRIES_MISSING;
+    }
+    return members().filter(round::hasHeard).allMatch(round::isMapConfirmedAfterHearing)
+        ? Obstacle.NONE
+        : Obstacle.UNCONFIRMED_MAP;
+  }
+
+  private boolean hasHeldData() {
+    return placement.founded() || !round.highest().log.equals(Position.EMPTY);
   }
 
   /** The unheard voters of each set in which they, with this replica, could have been a quorum. */
-  private List<ReplicaId> neededButSilent() {
-    Standing highest = highest();
-    Set<ReplicaId> needed = new TreeSet<>();
-    for (List<ReplicaId> voters : List.of(highest.voters, highest.oldVoters)) {
-      List<ReplicaId> silent = voters.stream().filter(this::isSilent).toList();
-      if (silent.size() + (voters.contains(self) ? 1 : 0) > voters.size() / 2) {
-        needed.addAll(silent);
-      }
-    }
-    if (!TwoVoters.pairIn(highest).isEmpty() && !isOverdue()) {
-      // If both disks were restored from the time when they were the only voters, only the third
-      // member can tell. That is one disk too many for the promise, but it is worth a short wait.
-      placement.wantedVoters().stream().filter(this::isSilent).forEach(needed::add);
-    }
-    return List.copyOf(needed);
+  private List<ReplicaId> silentVoters() {
+    return round.quorumWithSelf(this::isSilent);
+  }
+
+  private List<ReplicaId> silentMembers() {
+    return members().filter(this::isSilent).distinct().sorted().toList();
+  }
+
+  /** The replicas that may be voters, by the map. That includes one that is on its way out. */
+  private Stream<ReplicaId> members() {
+    return placement.replicas().stream().filter(replica -> !placement.isLearner(replica));
   }
 
   private boolean isSilent(ReplicaId peer) {
-    return !peer.equals(self) && !heard.containsKey(peer) && !excused.contains(peer);
-  }
-
-  /**
-   * Only voters' copies count toward a commit. A learner may hold entries that every voter has
-   * lost, and it can neither pass them on nor stand, so a floor that it set could never be reached.
-   */
-  private Position highestAmongVoters() {
-    Standing highest = highest();
-    return Stream.concat(highest.voters.stream(), highest.oldVoters.stream())
-        .filter(heard::containsKey)
-        .map(voter -> heard.get(voter).log)
-        .reduce(own.log, (one, other) -> one.isBelow(other) ? other : one);
-  }
-
-  /** Its own wins a tie, so that among empty logs it goes by its own map. */
-  private Standing highest() {
-    return Stream.concat(Stream.of(own), heard.values().stream())
-        .max(Comparator.comparing(Standing::log))
-        .orElseThrow();
+    return !peer.equals(self) && !round.counts(peer) && !excused.contains(peer);
   }
 }

@@ -6,7 +6,9 @@ import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.election.Testimony.Memory;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Replica b starts. A standing reads: term, last log term and index, voters, old voters. */
@@ -14,7 +16,7 @@ class RestartGateTest {
   private static final Placement FOUNDED = new Placement(1, List.of("a", "b", "c"), true, 1);
   private static final Standing EMPTY = standing(0, 0, 0, "abc", "");
 
-  private RestartGate gate = new RestartGate(id("b"), 100, FOUNDED, standing(2, 2, 10, "abc", ""));
+  private RestartGate gate = start("b", FOUNDED, standing(2, 2, 10, "abc", ""));
 
   @Test
   void onePeerIsSilent_itWaitsAndNamesIt() {
@@ -50,13 +52,13 @@ class RestartGateTest {
     assertThat(gate.mayStand()).isFalse();
     assertThat(gate.waitingFor()).hasValue("Catching up to index 20.");
 
-    gate.update(FOUNDED, standing(3, 3, 20, "abc", ""));
+    gate.update(FOUNDED, restarted(standing(3, 3, 20, "abc", "")));
     assertThat(gate.mayStand()).isTrue();
   }
 
   @Test
   void answerCarriesAnotherNonce_itIsIgnored() {
-    gate.heard(id("a"), 99, standing(2, 2, 10, "abc", ""));
+    gate.heard(id("a"), 99, witness(standing(2, 2, 10, "abc", "")));
     hear("c", standing(2, 2, 10, "abc", ""));
 
     assertThat(gate.isAdmitted()).isFalse();
@@ -107,7 +109,7 @@ class RestartGateTest {
   @Test
   void newcomerReplacesADeadPeer_aQuorumOfTheVotersIsEnough() {
     Placement moved = new Placement(1, List.of("a", "b", "d"), true, 2);
-    gate = new RestartGate(id("d"), 100, moved, standing(0, 0, 0, "abd", ""));
+    gate = start("d", moved, standing(0, 0, 0, "abd", ""));
 
     hear("a", standing(2, 2, 10, "abc", ""));
     assertThat(gate.isAdmitted()).isFalse();
@@ -119,16 +121,17 @@ class RestartGateTest {
 
   @Test
   void allLogsAreEmpty_aNewGroupStarts() {
-    gate = new RestartGate(id("b"), 100, new Placement(1, FOUNDED.members(), false, 1), EMPTY);
+    gate = start("b", new Placement(1, FOUNDED.members(), false, 1), EMPTY);
     hear("a", EMPTY);
     hear("c", EMPTY);
+    confirmMap();
 
     assertThat(gate.mayStand()).isTrue();
   }
 
   @Test
   void allLogsAreEmpty_aFoundedGroupWaitsForALogOrTheOperator() {
-    gate = new RestartGate(id("b"), 100, FOUNDED, EMPTY);
+    gate = start("b", FOUNDED, EMPTY);
     hear("a", EMPTY);
     hear("c", EMPTY);
     assertThat(gate.waitingFor().orElseThrow()).contains("every replica's disk is empty");
@@ -146,7 +149,9 @@ class RestartGateTest {
     probeUntilOverdue();
 
     assertThat(gate.isAdmitted()).isTrue();
-    assertThat(gate.mayVote(4, new Position(3, 19))).isFalse();
+    assertThat(gate.mayVote(gate.fencedTerm() + 1, new Position(3, 19))).isFalse();
+    assertThat(gate.mayVote(gate.fencedTerm() + 1, new Position(3, 20))).isTrue();
+    assertThat(gate.fencedTerm()).isGreaterThan(RestartGate.TERMS_SKIPPED_BY_VOUCH);
   }
 
   @Test
@@ -176,7 +181,7 @@ class RestartGateTest {
 
   @Test
   void peersNodeHasBeenGivenANewReplica_thatOneIsNoWitnessForTheOld() {
-    gate = new RestartGate(id("b"), 100, FOUNDED, EMPTY);
+    gate = start("b", FOUNDED, EMPTY);
     hear("c", standing(2, 2, 10, "abc", ""));
     hear("a#2", EMPTY);
 
@@ -186,7 +191,7 @@ class RestartGateTest {
   @Test
   void newcomerLaterHearsOnlyEmptyLogs_itKeepsItsFloor() {
     Placement moved = new Placement(1, List.of("d", "b", "c"), true, 2);
-    gate = new RestartGate(id("d"), 100, moved, standing(0, 0, 0, "dbc", ""));
+    gate = start("d", moved, standing(0, 0, 0, "dbc", ""));
     hear("a", standing(2, 2, 10, "abc", ""));
     hear("b", standing(2, 2, 10, "abc", ""));
 
@@ -206,8 +211,122 @@ class RestartGateTest {
     assertThat(gate.mayStand()).isTrue();
   }
 
+  @Test
+  void aPeerHasRestartedToo_itWaitsForAConfirmedMap() {
+    hear("a", restarted(standing(2, 2, 10, "abc", "")));
+    assertThat(gate.askForMap()).isFalse();
+    hear("c", standing(2, 2, 10, "abc", ""));
+    assertThat(gate.waitingFor().orElseThrow()).contains("coordinators", "./tenure vouch");
+
+    confirmMap();
+
+    assertThat(gate.mayStand()).isTrue();
+  }
+
+  @Test
+  void theConfirmedMapNamesAnotherMember_itIsHeard_andTheMapIsConfirmedAgain() {
+    hear("a", restarted(standing(2, 2, 10, "abc", "")));
+    hear("c", standing(2, 2, 10, "abc", ""));
+    assertThat(gate.askForMap()).isTrue();
+    Placement moved = new Placement(1, List.of("a", "b", "d"), true, 2);
+    gate.update(moved, restarted(standing(2, 2, 10, "abc", "")));
+    gate.mapConfirmed();
+    assertThat(gate.waitingFor().orElseThrow()).contains("from d,");
+
+    hear("d", standing(3, 3, 20, "abd", ""));
+    assertThat(gate.isAdmitted()).isFalse();
+    confirmMap();
+
+    assertThat(gate.fencedTerm()).as("it skips the terms that may be forgotten").isEqualTo(1003);
+    assertThat(gate.mayVote(1004, new Position(3, 19))).isFalse();
+    assertThat(gate.mayVote(1004, new Position(3, 20))).isTrue();
+  }
+
+  @Test
+  void oneOfTwoVoters_aWitnessIsEnough_butARestartedPartnerIsNot() {
+    gate = start("b", FOUNDED, standing(2, 2, 10, "ab", ""));
+    hear("a", restarted(standing(2, 2, 10, "ab", "")));
+    probeUntilOverdue();
+    assertThat(gate.waitingFor().orElseThrow()).contains("from c,", "./tenure vouch");
+
+    hear("a", standing(2, 2, 10, "ab", ""));
+
+    assertThat(gate.mayStand()).isTrue();
+  }
+
+  @Test
+  void aPeerIsHalfRefilledAndThisDiskIsEmpty_itWaitsForADisk() {
+    gate = start("b", FOUNDED, EMPTY);
+    hear("a", new Testimony(standing(2, 2, 10, "abc", ""), Memory.EMPTIED, 0, Map.of()));
+    hear("c", standing(2, 2, 10, "abc", ""));
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitingFor().orElseThrow()).contains("disks of a and b", "./tenure vouch");
+  }
+
+  @Test
+  void aLearnerKnowsOfCommitsThatNoVoterHas_itStaysShut() {
+    hear("d", new Testimony(standing(2, 2, 20, "abc", ""), Memory.COMPLETE, 20, Map.of()));
+    hear("a", restarted(standing(2, 2, 10, "abc", "")));
+    hear("c", standing(2, 2, 10, "abc", ""));
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitingFor().orElseThrow()).contains("up to index 20 were committed");
+  }
+
+  @Test
+  void theHolderOfACommittedFloorComesBackOld_theFloorStays() {
+    hear("a", new Testimony(standing(2, 2, 20, "abc", ""), Memory.COMPLETE, 20, Map.of()));
+    hear("c", standing(2, 2, 10, "abc", ""));
+
+    hear("a", restarted(standing(2, 2, 10, "abc", "")));
+    hear("c", standing(2, 2, 10, "abc", ""));
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.mayVote(3, new Position(2, 10))).isFalse();
+  }
+
+  @Test
+  void peersDisagreeOnWhichProcessIsC_itWaitsUntilTheyAgree() {
+    Standing same = standing(2, 2, 10, "abc", "");
+    Map<ReplicaId, Long> first = Map.of(id("a"), 1L, id("b"), 1L, id("c"), 1L);
+    Map<ReplicaId, Long> second = Map.of(id("a"), 1L, id("b"), 1L, id("c"), 2L);
+    gate.update(FOUNDED, new Testimony(same, Memory.UNPROVEN, 0, first));
+    hear("c", new Testimony(same, Memory.COMPLETE, 0, first));
+
+    gate.update(FOUNDED, new Testimony(same, Memory.UNPROVEN, 0, second));
+    hear("a", new Testimony(same, Memory.COMPLETE, 0, second));
+    assertThat(gate.waitingFor().orElseThrow()).contains("from c,");
+
+    hear("c", new Testimony(same, Memory.COMPLETE, 0, second));
+    assertThat(gate.mayStand()).isTrue();
+  }
+
+  private static RestartGate start(String self, Placement placement, Standing own) {
+    return new RestartGate(id(self), 100, placement, restarted(own));
+  }
+
+  /** The peer has been running all along, unless its log is empty. */
   private void hear(String peer, Standing standing) {
-    gate.heard(id(peer), gate.nonce(), standing);
+    hear(peer, standing.log().equals(Position.EMPTY) ? restarted(standing) : witness(standing));
+  }
+
+  private void hear(String peer, Testimony testimony) {
+    gate.heard(id(peer), gate.nonce(), testimony);
+  }
+
+  private void confirmMap() {
+    assertThat(gate.askForMap()).isTrue();
+    gate.mapConfirmed();
+  }
+
+  private static Testimony witness(Standing standing) {
+    return new Testimony(standing, Memory.COMPLETE, 0, Map.of());
+  }
+
+  private static Testimony restarted(Standing standing) {
+    Memory memory = standing.log().equals(Position.EMPTY) ? Memory.EMPTIED : Memory.UNPROVEN;
+    return new Testimony(standing, memory, 0, Map.of());
   }
 
   private void probeUntilOverdue() {

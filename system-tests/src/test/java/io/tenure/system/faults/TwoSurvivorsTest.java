@@ -5,6 +5,7 @@ import io.tenure.system.Increments;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +16,7 @@ class TwoSurvivorsTest extends FaultTest {
   }
 
   @Test
-  void survivorsRestartOrLoseADisk_noOperatorIsNeeded_andTheThirdVotesAgainWhenItReturns() {
+  void oneSurvivorRestartsAlone_bothWaitForTheThird_andThatVotesAgainWhenItReturns() {
     try (Increments increments = incrementsThrough("a", "b")) {
       cluster.kill(cluster.region("c"));
       awaitEveryGroupLed(/* byTwoVoters= */ true);
@@ -24,11 +25,16 @@ class TwoSurvivorsTest extends FaultTest {
       cluster.kill(emptied);
       emptied.forEach(Node::wipe);
       restart(emptied, increments);
+      cluster.kill(cluster.region("b"));
+      restart(cluster.region("b"), increments);
+
       List<Node> both = cluster.nodes().stream().filter(Node::isAlive).toList();
       cluster.kill(both);
-      restart(both, increments);
-
+      both.forEach(Node::restart);
+      awaitWaitingForTheThird();
       cluster.restartTheDead();
+      both.forEach(Node::awaitReady);
+      increments.awaitMore(20);
       awaitEveryGroupLed(/* byTwoVoters= */ false);
       assertRecovers(
           () -> cluster.kill(cluster.region("a")),
@@ -42,6 +48,15 @@ class TwoSurvivorsTest extends FaultTest {
     nodes.forEach(Node::restart);
     nodes.forEach(Node::awaitReady);
     increments.awaitMore(20);
+  }
+
+  private void awaitWaitingForTheThird() {
+    String third = cluster.region("c").getFirst().id();
+    Patience.await("a survivor that says for whom it waits")
+        .ignoreException(UncheckedIOException.class)
+        .until(
+            () -> cluster.region("a").getFirst().client().get("/readyz").body(),
+            said -> said.contains("Waiting to hear from " + third + ",") && said.contains("vouch"));
   }
 
   /** That includes the directory's partitions, and the coordinators' own group. */

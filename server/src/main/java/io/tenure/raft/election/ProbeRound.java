@@ -1,0 +1,127 @@
+package io.tenure.raft.election;
+
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.election.Testimony.Memory;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The answers that a {@link RestartGate} has had to one round of probes, and what they show. The
+ * voters are those of the highest log, since an old disk also names old peers.
+ */
+final class ProbeRound {
+  private final ReplicaId self;
+  private final Map<ReplicaId, Testimony> heard = new TreeMap<>();
+  private final Set<ReplicaId> heardBeforeAskingForMap = new HashSet<>();
+  private Testimony own;
+  private boolean isMapConfirmed;
+
+  ProbeRound(ReplicaId self, Testimony own) {
+    this.self = self;
+    this.own = own;
+  }
+
+  /** Drops the answers that came from, or went to, an incarnation that has been superseded. */
+  void update(Testimony own) {
+    this.own = own;
+    heard
+        .entrySet()
+        .removeIf(
+            it ->
+                !it.getValue().agreesWith(own, it.getKey())
+                    || !it.getValue().agreesWith(own, self));
+    heardBeforeAskingForMap.retainAll(heard.keySet());
+  }
+
+  void add(ReplicaId peer, Testimony testimony) {
+    heard.put(peer, testimony);
+  }
+
+  boolean hasHeard(ReplicaId peer) {
+    return heard.containsKey(peer);
+  }
+
+  /** Whether the peer has answered, and goes by the same incarnations of the voters as we do. */
+  boolean counts(ReplicaId peer) {
+    return hasHeard(peer)
+        && voters()
+            .filter(this::hasHeard)
+            .allMatch(voter -> heard.get(peer).agreesWith(own, voter));
+  }
+
+  void askedForMap() {
+    heardBeforeAskingForMap.addAll(heard.keySet());
+    isMapConfirmed = false;
+  }
+
+  void mapConfirmed() {
+    isMapConfirmed = true;
+  }
+
+  /** A map that was confirmed before a peer answered may have been out of date by then. */
+  boolean isMapConfirmedAfterHearing(ReplicaId peer) {
+    return isMapConfirmed && heardBeforeAskingForMap.contains(peer);
+  }
+
+  /** The chosen voters of each set in which they, with this replica, could have been a quorum. */
+  List<ReplicaId> quorumWithSelf(Predicate<ReplicaId> isChosen) {
+    return quorumOf(isChosen.or(self::equals)).stream().filter(it -> !it.equals(self)).toList();
+  }
+
+  /** Whether every quorum has a peer in it that cannot have forgotten anything. */
+  boolean hasWitnesses() {
+    return quorumOf(voter -> !counts(voter) || heard.get(voter).memory() != Memory.COMPLETE)
+        .isEmpty();
+  }
+
+  /** The voters that are known to have lost their logs, if they are a quorum. */
+  List<ReplicaId> emptiedQuorum() {
+    return quorumOf(
+        voter -> {
+          Testimony testimony = voter.equals(self) ? own : heard.get(voter);
+          return testimony != null && testimony.memory() == Memory.EMPTIED;
+        });
+  }
+
+  /**
+   * Only voters' copies count toward a commit. A learner may hold entries that every voter has
+   * lost, and it can neither pass them on nor stand, so a floor that it set could never be reached.
+   */
+  Position highestAmongVoters() {
+    return voters()
+        .filter(this::hasHeard)
+        .map(voter -> heard.get(voter).standing().log())
+        .reduce(own.standing().log(), (one, other) -> one.isBelow(other) ? other : one);
+  }
+
+  /** Its own wins a tie, so that among empty logs it goes by its own map. */
+  Standing highest() {
+    return Stream.concat(Stream.of(own), heard.values().stream())
+        .map(Testimony::standing)
+        .max(Comparator.comparing(Standing::log))
+        .orElseThrow();
+  }
+
+  private List<ReplicaId> quorumOf(Predicate<ReplicaId> isChosen) {
+    Standing highest = highest();
+    return Stream.of(highest.voters(), highest.oldVoters())
+        .filter(voters -> voters.stream().filter(isChosen).count() > voters.size() / 2)
+        .flatMap(voters -> voters.stream().filter(isChosen))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private Stream<ReplicaId> voters() {
+    Standing highest = highest();
+    return Stream.concat(highest.voters().stream(), highest.oldVoters().stream());
+  }
+}

@@ -1,0 +1,72 @@
+package io.tenure.raft.election;
+
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.wire.RaftMessage;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a replica tells a {@link RestartGate} about itself.
+ *
+ * @param committedIndex the highest index that it knows to be committed
+ * @param incarnations the newest {@linkplain Incarnations incarnation} that it knows of each
+ *     replica, itself included. Empty if it runs a version that has none.
+ */
+public record Testimony(
+    Standing standing, Memory memory, long committedIndex, Map<ReplicaId, Long> incarnations) {
+
+  /** How far a replica's log can be taken for all that it ever acknowledged. */
+  public enum Memory {
+    /** It is through its gate and at its floor. Such a replica is a <em>witness</em>. */
+    COMPLETE,
+    /** It has restarted, and its disk may be old. */
+    UNPROVEN,
+    /** It started with an empty log, and has not reached a floor since. */
+    EMPTIED
+  }
+
+  /** What the answer in this message says. */
+  public static Testimony in(RaftMessage message) {
+    RaftMessage.Answer answer = message.getAnswer();
+    var log = new Position(answer.getLastLogTerm(), answer.getLastLogIndex());
+    var standing =
+        new Standing(
+            answer.getTerm(), log, parse(answer.getVotersList()), parse(answer.getOldVotersList()));
+    return new Testimony(
+        standing,
+        memoryIn(message),
+        answer.getCommittedIndex(),
+        Incarnations.numbersIn(message.getIncarnationsList()));
+  }
+
+  private static Memory memoryIn(RaftMessage message) {
+    RaftMessage.Answer answer = message.getAnswer();
+    if (message.getIncarnationsCount() == 0) {
+      // An earlier version does not say, but its other fields come close.
+      return memory(answer.getFitToLead(), answer.getLastLogIndex() == 0);
+    }
+    return memory(answer.getIsWitness(), answer.getIsEmptied());
+  }
+
+  private static Memory memory(boolean isWitness, boolean isEmptied) {
+    if (isWitness) {
+      return Memory.COMPLETE;
+    }
+    return isEmptied ? Memory.EMPTIED : Memory.UNPROVEN;
+  }
+
+  private static List<ReplicaId> parse(List<String> replicas) {
+    return replicas.stream().map(ReplicaId::parse).toList();
+  }
+
+  /** Whether both name the same incarnation of the replica, as far as they know of any. */
+  boolean agreesWith(Testimony other, ReplicaId replica) {
+    return incarnations.isEmpty()
+        || other
+            .incarnations
+            .getOrDefault(replica, 0L)
+            .equals(incarnations.getOrDefault(replica, 0L));
+  }
+}
