@@ -17,10 +17,11 @@ import java.util.Map;
  * connected for a minute, each of them has applied something that was sent in that minute. Brief
  * pauses are no excuse, and nor are slow links, unless the writes alone fill half of one. The
  * minute is extended only if the other half could not carry in that time what the voters have
- * stored.
+ * stored, at the lowest speed that the link has had since the replica fell behind.
  */
 public final class CatchUpCheck {
   private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final Duration KEEPING_UP = Duration.ofSeconds(2);
 
   private final Cluster cluster;
   private final Observer observer;
@@ -42,6 +43,15 @@ public final class CatchUpCheck {
       excusedUntilNanos.put(group, nowNanos);
     }
     long sinceNanos = excusedUntilNanos.merge(group, wholeSinceNanos(group), Math::max);
+    for (Replica replica : group.running) {
+      if (nowNanos - Math.max(sinceNanos, replica.appliedSentNanos) < KEEPING_UP.toNanos()) {
+        replica.slowestBytesPerSecond.clear();
+      }
+      for (Node peer : peersOf(group, replica)) {
+        long speed = cluster.route(peer, replica.node).bytesPerSecond();
+        replica.slowestBytesPerSecond.merge(peer, speed, Math::min);
+      }
+    }
     if (nowNanos - sinceNanos < LIMIT.toNanos()) {
       return;
     }
@@ -59,16 +69,21 @@ public final class CatchUpCheck {
 
   /** A node fetches all its groups at once, so every log and checkpoint of a peer counts. */
   private long transferNanos(GroupHistory group, Replica replica) {
-    return group.votingNodes().stream()
-        .map(cluster::node)
-        .filter(peer -> !peer.equals(replica.node))
+    return peersOf(group, replica).stream()
         .mapToLong(
             peer ->
                 Duration.ofSeconds(2 * peer.disk().replicatedBytes())
-                    .dividedBy(cluster.route(peer, replica.node).bytesPerSecond())
+                    .dividedBy(replica.slowestBytesPerSecond.get(peer))
                     .toNanos())
         .max()
         .orElse(0);
+  }
+
+  private List<Node> peersOf(GroupHistory group, Replica replica) {
+    return group.votingNodes().stream()
+        .map(cluster::node)
+        .filter(peer -> !peer.equals(replica.node))
+        .toList();
   }
 
   private long wholeSinceNanos(GroupHistory group) {
