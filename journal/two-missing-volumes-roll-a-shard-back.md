@@ -18,6 +18,7 @@ A replica counts as emptied until it has reached its floor, and not merely until
 ## Cost
 
 Availability. Two disks of a group that are lost for good, the second before the first is refilled, now need `vouch`, even if the third replica has everything. It cannot know that.
+The same holds if one disk is lost while another voter is so new that it has not been sent its first entries, as after a crash in the second in which its group was founded.
 The format gains one empty file, which the earlier version ignores.
 
 ## Tests

@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -41,6 +40,9 @@ public final class GroupHistory {
   /** The nodes whose disks hold a replica, whether or not they run. */
   final Set<String> holders = new LinkedHashSet<>();
 
+  /** The replicas that have caught up at some time since their disks were last replaced. */
+  final Set<PeerId> filled = new LinkedHashSet<>();
+
   /** When a leader last asked a peer to take over. */
   long handOverNanos;
 
@@ -58,7 +60,6 @@ public final class GroupHistory {
   private Replica leader;
   private long leaderTerm;
   private long movedNanos;
-  private OptionalLong twoDisksForgotNanos = OptionalLong.empty();
 
   GroupHistory(int id, Trace trace) {
     this.id = id;
@@ -127,13 +128,12 @@ public final class GroupHistory {
     return movedNanos > nanos;
   }
 
-  /** Both may be empty, and P6 then lets the group wait for an operator. */
-  public void twoDisksForgot() {
-    twoDisksForgotNanos = OptionalLong.of(Clock.nowNanos());
-  }
-
+  /**
+   * Whether a quorum of the voters has yet to catch up on its present disks. They may all have
+   * started empty, and P6 then lets the group wait for an operator.
+   */
   public boolean mayWaitForAnOperator() {
-    return twoDisksForgotNanos.isPresent() && !hasCommittedSince(twoDisksForgotNanos.getAsLong());
+    return !voters.areInEveryQuorum(filled);
   }
 
   /** How many changes of voters have been committed that some present voter has not been sent. */
@@ -222,6 +222,7 @@ public final class GroupHistory {
    */
   void caughtUp(Replica replica) {
     letInNanos.putIfAbsent(replica.peer, Clock.nowNanos());
+    filled.add(replica.peer);
   }
 
   void becomesLeader(Replica replica) {

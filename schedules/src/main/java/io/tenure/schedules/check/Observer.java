@@ -53,7 +53,10 @@ public final class Observer {
 
   /** The node's disk has been emptied or rolled back. What it now holds shows when it starts. */
   public void diskReplaced(Node node) {
-    groups.values().forEach(group -> group.holders.remove(node.id()));
+    for (GroupHistory group : groups.values()) {
+      group.holders.remove(node.id());
+      group.filled.removeIf(peer -> peer.getIp().equals(node.id()));
+    }
   }
 
   GroupHistory group(int id) {

@@ -60,8 +60,16 @@ public final class StabilityCheck {
         .anyMatch(it -> !group.voters.all().contains(it.peer) && it.term() > group.leaderTerm());
   }
 
+  /** Such a quorum may wait for the coordinators, and its leader has then stepped down. */
+  private static boolean hasQuorumAtTheGate(GroupHistory group) {
+    return !group.voters.areInEveryQuorum(group.letInNanos.keySet());
+  }
+
   private long lastDisturbedNanos(GroupHistory group) {
-    if (observer.map.isMoving(group.id) || !group.hasLeaderRunning() || hasOutsiderAhead(group)) {
+    if (observer.map.isMoving(group.id)
+        || !group.hasLeaderRunning()
+        || hasOutsiderAhead(group)
+        || hasQuorumAtTheGate(group)) {
       return Clock.nowNanos();
     }
     long nanos = Math.max(group.handOverNanos, group.voters.changedNanos());

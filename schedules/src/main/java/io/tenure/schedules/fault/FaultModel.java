@@ -96,7 +96,6 @@ public final class FaultModel {
 
   void forgot(Node node, Optional<Backup> backup) {
     long nowNanos = Clock.nowNanos();
-    groupsAtRisk(node, backup).forEach(GroupHistory::twoDisksForgot);
     for (Map<Node, Amnesia> byNode : amnesias.values()) {
       byNode.computeIfPresent(node, (_, it) -> new Amnesia(node, it.sinceNanos, false));
     }

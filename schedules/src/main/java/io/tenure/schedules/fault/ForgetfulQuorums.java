@@ -94,7 +94,7 @@ final class ForgetfulQuorums {
     List<Backup> volumes = pair.stream().map(node -> node.disk().backUp()).toList();
     stage.trace.fault("%s start without their volumes", pair);
     stage.trace.count(RarePath.TWO_VOLUMES_MISSING);
-    groups.forEach(GroupHistory::twoDisksForgot);
+    pair.forEach(stage.observer::diskReplaced);
     pair.forEach(node -> node.disk().wipe());
     start(List.of(laggard));
     Scheduler.sleep(Duration.ofSeconds(1));
