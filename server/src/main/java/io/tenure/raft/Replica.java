@@ -134,6 +134,7 @@ final class Replica {
     FailureLatch latch = new FailureLatch(cause -> loop.execute(() -> recover(cause)));
     startedNanos = loop.nanoTime();
     try {
+      Divergence.throwIfRecordedIn(context.folder());
       engine =
           new Engine(context, latch, placement.get().timeouts().electionNanos(), nonces.nextLong());
       engine.start(placement.get().wantedVoters());
@@ -166,6 +167,12 @@ final class Replica {
   }
 
   private void recover(Throwable cause) {
+    if (cause instanceof Divergence) {
+      waitingFor(cause.getMessage());
+      LOG.error("Group {}: {}", context.group(), cause.getMessage());
+      closeEngine();
+      return;
+    }
     failedStarts = cause instanceof RaftNode.WillNotStart ? failedStarts + 1 : 0;
     boolean damaged =
         failedStarts >= FAILED_STARTS_MEANING_DAMAGE

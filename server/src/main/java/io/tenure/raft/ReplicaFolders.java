@@ -54,6 +54,10 @@ record ReplicaFolders(Path root) {
   /** The replica must have stopped. */
   void retire(Key replica) throws IOException {
     Path tombstone = tombstone(replica);
+    if (Divergence.isRecordedIn(of(replica))) {
+      // It may hold the only copy of some writes, so it is for an operator to delete.
+      Folders.rename(of(replica), root.resolve("diverged-" + of(replica).getFileName()));
+    }
     if (Files.exists(of(replica))) {
       Folders.rename(of(replica), tombstone);
     } else {

@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import io.tenure.raft.election.CommittedEntries;
+import io.tenure.raft.election.CommittedEntries.Mark;
 import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
 import io.tenure.raft.election.RestartGate;
@@ -40,6 +42,8 @@ final class RunningReplica {
   private final Supplier<Placement> placement;
   private final RestartGate gate;
   private final RefillMarker refillMarker;
+  private final CommitMarkFile commitMarks;
+  private final CommittedEntries committed;
   private final LoneSurvivor loneSurvivor;
   private final Replay replay = new Replay();
   private Voter voter;
@@ -62,6 +66,14 @@ final class RunningReplica {
     this.engine = engine;
     this.context = engine.context;
     this.placement = placement;
+    this.commitMarks =
+        new CommitMarkFile(
+            context.folder(), context.shared().background(), context.loop().nanoTime());
+    this.committed =
+        new CommittedEntries(
+            engine.raft::termAt,
+            commitMarks.load(),
+            new Mark(engine.appliedIndex(), engine.term()));
     this.refillMarker = new RefillMarker(context.folder(), standing().log());
     context.incarnations().begin(System.currentTimeMillis());
     this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
@@ -119,6 +131,7 @@ final class RunningReplica {
   long tick() {
     long now = context.loop().nanoTime();
     engine.tick(now);
+    commitMarks.saveIfDue(new Mark(engine.raft.committedIndex(), engine.term()), now);
     updateGate();
     if (voter != null) {
       voter.tick();
@@ -289,13 +302,17 @@ final class RunningReplica {
   }
 
   private void admitIfReady() {
+    if (gate.mayStand() && standing().log().index() < committed.indexAtStart()) {
+      // A log at its floor has every committed entry, unless the group has lost some.
+      throw Divergence.recordIn(context.folder());
+    }
     if (gate.isAdmitted()) {
       refillMarker.update(gate.mayStand() || gate.wasOpenedByOperator());
     }
     if (voter == null && gate.isAdmitted()) {
       context.incarnations().gateOpened();
       engine.raft.stepDown(gate.fencedTerm(), "let in");
-      voter = new Voter(engine, gate, placement);
+      voter = new Voter(engine, gate, committed, placement);
       LOG.info(
           "Group {}: {} is let in at term {}",
           context.group(),
@@ -309,9 +326,8 @@ final class RunningReplica {
     return new Testimony(standing(), memory, committedIndex(), context.incarnations().newest());
   }
 
-  /** Only what is committed is applied. After a restart, the table may know more than JRaft. */
   private long committedIndex() {
-    return Math.max(engine.raft.lastApplied(), engine.appliedIndex());
+    return Math.max(engine.raft.committedIndex(), committed.indexAtStart());
   }
 
   private Standing standing() {

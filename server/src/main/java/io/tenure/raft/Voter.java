@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -11,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.ElectionTimer;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Position;
@@ -23,6 +25,7 @@ import io.tenure.wire.RaftMessage.Reply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -36,15 +39,18 @@ final class Voter {
   private final Engine engine;
   private final RaftServerService raft;
   private final RestartGate gate;
+  private final CommittedEntries committed;
   private final Supplier<Placement> placement;
   private final String self;
   private final ElectionTimer electionTimer;
   private long appliedNanos;
 
-  Voter(Engine engine, RestartGate gate, Supplier<Placement> placement) {
+  Voter(
+      Engine engine, RestartGate gate, CommittedEntries committed, Supplier<Placement> placement) {
     this.engine = engine;
     this.raft = engine.raft.requests();
     this.gate = gate;
+    this.committed = committed;
     this.placement = placement;
     this.self = engine.context.shared().node();
     this.electionTimer = new ElectionTimer(engine.electionNanos, rank(self) == 0, now());
@@ -113,8 +119,26 @@ final class Voter {
     return isMisaddressed;
   }
 
+  /**
+   * A leader of an earlier term may lack committed entries by right. And while a checkpoint is
+   * being installed, the log may still hold the uncommitted entries that it replaces.
+   */
+  private void stopIfContradicted(long leaderTerm, LongPredicate isContradictedUpTo) {
+    if (leaderTerm >= engine.term()
+        && !engine.transfers.isInstalling()
+        && isContradictedUpTo.test(engine.raft.committedIndex())) {
+      throw Divergence.recordIn(engine.context.folder());
+    }
+  }
+
   private void install(InstallSnapshotRequest request, Responder responder) {
     if (!refusesAsMisaddressed(request.getPeerId(), responder)) {
+      SnapshotMeta last = request.getMeta();
+      stopIfContradicted(
+          request.getTerm(),
+          upTo ->
+              committed.areContradictedBy(
+                  last.getLastIncludedIndex(), last.getLastIncludedTerm(), upTo));
       engine.transfers.offered(request, engine.term(), responder);
     }
   }
@@ -123,6 +147,7 @@ final class Voter {
     if (refusesAsMisaddressed(request.getPeerId(), responder)) {
       return;
     }
+    stopIfContradicted(request.getTerm(), upTo -> committed.areContradictedBy(request, upTo));
     long arrivedNanos = now();
     RpcRequestClosure onceSynced =
         new RpcRequestClosure(responder) {

@@ -55,6 +55,7 @@ public final class RaftNode {
   private final LongSupplier savedTerm;
   private LogManager log;
   private FSMCaller applying;
+  private BallotBox ballots;
 
   public RaftNode(ReplicaId self, int group, LongSupplier savedTerm) {
     this.savedTerm = savedTerm;
@@ -73,6 +74,7 @@ public final class RaftNode {
     }
     log = Internals.field(node, "logManager");
     applying = Internals.field(node, "fsmCaller");
+    ballots = Internals.field(node, "ballotBox");
     // Two threads and a timer for each group, for a kind of read that we never make.
     ReadOnlyService reads = Internals.field(node, "readOnlyService");
     reads.shutdown();
@@ -127,7 +129,7 @@ public final class RaftNode {
 
   /** For the rest of this term, it goes on sending its log but commits none of it. */
   public void stopCommitting() {
-    Internals.<BallotBox>field(node, "ballotBox").clearPendingTasks();
+    ballots.clearPendingTasks();
   }
 
   /** Whether a request is meant for this replica, and not for another that its node had. */
@@ -138,6 +140,11 @@ public final class RaftNode {
   /** Raft's own entries count too. */
   public long lastApplied() {
     return applying.getLastAppliedIndex();
+  }
+
+  /** Up to where its log is known to be committed. A restart forgets all beyond the checkpoint. */
+  public long committedIndex() {
+    return Math.max(ballots.getLastCommittedIndex(), lastApplied());
   }
 
   long lastIndex() {

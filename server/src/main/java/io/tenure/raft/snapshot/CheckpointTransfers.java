@@ -110,6 +110,10 @@ public final class CheckpointTransfers implements AutoCloseable {
     }
   }
 
+  public boolean isInstalling() {
+    return installing.get();
+  }
+
   /** A leader says how much of its log is committed. */
   public void heardOfCommit(long committedIndex) {
     meter.heardOfCommit(committedIndex);

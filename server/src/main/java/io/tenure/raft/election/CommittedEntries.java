@@ -1,0 +1,78 @@
+package io.tenure.raft.election;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Notices a leader whose log lacks an entry that this replica knows to be committed.
+ *
+ * <p>Raft rules that out, but an operator's false word does not, and nor do too many old disks. The
+ * replica then has the only copy of that entry. If it followed, it would overwrite the copy, and go
+ * on with a table that differs from its peers'. Two logs are compared by their terms, which is
+ * sound because a {@link RestartGate} that is vouched for skips the terms that may have been used.
+ *
+ * <p>It does no I/O and reads no clock.
+ */
+public final class CommittedEntries {
+  /**
+   * Entries up to this index are committed, whether or not this replica's log still has them.
+   *
+   * @param highestTerm none of them has a higher term. It is 0 if that is not known.
+   */
+  public record Mark(long index, long highestTerm) {
+    public static final Mark NONE = new Mark(0, 0);
+
+    private boolean rulesOut(long entryIndex, long entryTerm) {
+      return entryIndex <= index && highestTerm > 0 && entryTerm > highestTerm;
+    }
+  }
+
+  private final LongUnaryOperator termAt;
+  private final Mark atStart;
+
+  /**
+   * @param termAt gives the term of one of this replica's entries, or 0 if its log lacks that one
+   * @param saved what the replica had noted before it started
+   * @param applied what its table had applied by then, which may be ahead of the log
+   */
+  public CommittedEntries(LongUnaryOperator termAt, Mark saved, Mark applied) {
+    this.termAt = termAt;
+    this.atStart = saved.index >= applied.index ? saved : applied;
+  }
+
+  /** The highest index that the replica knew to be committed when it started. */
+  public long indexAtStart() {
+    return atStart.index;
+  }
+
+  /**
+   * Whether this request of the present leader contradicts a committed entry.
+   *
+   * @param committedIndex up to which this replica's log is known to be committed
+   */
+  public boolean areContradictedBy(AppendEntriesRequest request, long committedIndex) {
+    long index = request.getPrevLogIndex();
+    boolean isContradicted = areContradictedBy(index, request.getPrevLogTerm(), committedIndex);
+    for (EntryMeta entry : request.getEntriesList()) {
+      isContradicted |= areContradictedBy(++index, entry.getTerm(), committedIndex);
+    }
+    return isContradicted;
+  }
+
+  /** Whether an entry of the present leader's, with this index and term, does. */
+  public boolean areContradictedBy(long index, long term, long committedIndex) {
+    if (atStart.rulesOut(index, term)) {
+      return true;
+    } else if (index > committedIndex || term == 0) {
+      return false;
+    }
+    long ownTerm = termAt.applyAsLong(index);
+    if (ownTerm > 0) {
+      return term != ownTerm;
+    }
+    // Only a checkpoint has that entry now. But terms never fall along a log.
+    long laterTerm = termAt.applyAsLong(committedIndex);
+    return laterTerm > 0 && term > laterTerm;
+  }
+}
