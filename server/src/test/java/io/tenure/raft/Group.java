@@ -47,6 +47,8 @@ final class Group implements AutoCloseable {
   /** A map is confirmed once this is done. */
   volatile CompletableFuture<Void> coordinators = CompletableFuture.completedFuture(null);
 
+  long checkpointBytes = CHECKPOINT_BYTES;
+
   private final Path root;
   private final Map<String, Replicas> nodes = new ConcurrentHashMap<>();
   private final Map<String, Notebook> notebooks = new ConcurrentHashMap<>();
@@ -85,7 +87,7 @@ final class Group implements AutoCloseable {
   }
 
   private void start(Placement placement, String node, Path disk) {
-    var settings = new Replicas.Settings(disk, CHECKPOINT_BYTES, 16 << 20, shrinkAfter);
+    var settings = new Replicas.Settings(disk, checkpointBytes, 16 << 20, shrinkAfter);
     Function<Address, Outbox> outboxes =
         from ->
             (to, message) -> {

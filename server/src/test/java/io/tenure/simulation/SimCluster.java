@@ -14,6 +14,7 @@ import io.tenure.host.HostDispatcher;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.node.MappedGroups;
+import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
@@ -71,8 +72,14 @@ final class SimCluster {
   /** Null unless a test runs the effects itself. */
   EffectThreads effectThreads;
 
+  /** How long each turn takes that starts from now on, or 0 to leave it to chance. */
+  long fixedTurnNanos;
+
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
+
+  /** A test whose nodes lie to each other turns this off. */
+  boolean checksLeases = true;
 
   private final World world;
   private final Weather weather;
@@ -147,8 +154,8 @@ final class SimCluster {
             .setHome(members.getFirst().info.getRegion())
             .addAllMembers(members.stream().map(SimNode::id).toList());
     if (kind == Group.Kind.PARTITION) {
-      groups.add(
-          new SimGroup(world, network, id, members, Partition::new, (entry, _) -> note(entry)));
+      Machine.Factory partitions = parts -> new Partition(parts, oracles::containsKey);
+      groups.add(new SimGroup(world, network, id, members, partitions, (entry, _) -> note(entry)));
       return group.build();
     }
     var oracle = new LeaseOracle();
@@ -168,7 +175,11 @@ final class SimCluster {
                     (object, isUsable) ->
                         layoutAt(network.nodes.get(parts.node())).crew(id).choose(object, isUsable),
                     new MappedGroups(() -> layoutAt(network.nodes.get(parts.node())))),
-            oracle::committed));
+            (entry, index) -> {
+              if (checksLeases) {
+                oracle.committed(entry, index);
+              }
+            }));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }
 
@@ -192,7 +203,7 @@ final class SimCluster {
 
   private Host newHost(SimNode node, Address address, int number) {
     Context context = context(node, address);
-    ObjectType watched = new WatchedType(TAPE, object -> turnStarts(node, object));
+    ObjectType watched = watch(TAPE, node);
     // A turn takes time, and the host may be frozen before it starts or before it has finished.
     Turns turns =
         (_, code, finished, _) ->
@@ -203,9 +214,11 @@ final class SimCluster {
                     () -> {
                       var outcome = code.get();
                       long turnNanos =
-                          weather.hasFlood()
-                              ? world.nanosBetween(5, 15)
-                              : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
+                          fixedTurnNanos > 0
+                              ? fixedTurnNanos
+                              : weather.hasFlood()
+                                  ? world.nanosBetween(5, 15)
+                                  : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
                       context.loop().after(turnNanos, () -> finished.accept(outcome));
                     });
     // An effect takes up to a few seconds, and cannot be interrupted.
@@ -223,16 +236,17 @@ final class SimCluster {
             switch (type) {
               case "lobby" -> Optional.of(LOBBY);
               case "tape" -> Optional.of(watched);
-              default ->
-                  otherTypes
-                      .apply(type)
-                      .map(it -> new WatchedType(it, object -> turnStarts(node, object)));
+              default -> otherTypes.apply(type).map(it -> watch(it, node));
             },
         turns,
         IdleRelease.after(weather.idleRelease()),
         MemoryBudget.of(() -> objectBytes),
         newHostLane(node, number, context),
         threads);
+  }
+
+  private ObjectType watch(ObjectType type, SimNode host) {
+    return new WatchedType(type, it -> turnStarts(host, it), it -> emptyReadStarts(host, it));
   }
 
   /** Whatever an object sends is held against the leases, as its turns are. */
@@ -300,12 +314,28 @@ final class SimCluster {
 
   /** Only a lease in the name's home counts, and so none before it has one. */
   private void turnStarts(SimNode host, String object) {
+    if (!checksLeases) {
+      return;
+    }
     Integer home = homeOf(object);
     if (home == null
         || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {
       throw new AssertionError(
           "P0: %s acted for %s without its lease".formatted(host.id(), object));
     }
+  }
+
+  /** It needs no ordinary lease only while nobody else can have one. */
+  private void emptyReadStarts(SimNode host, String object) {
+    if (isInUse(object) && weather.clocksAreSound()) {
+      turnStarts(host, object);
+    }
+  }
+
+  /** Whether the name has a home or, if it is a generated one, has ever had a lease. */
+  boolean isInUse(String object) {
+    int generated = layout.generatedHome(object);
+    return generated == 0 ? homes.containsKey(object) : oracles.get(generated).hasGranted(object);
   }
 
   private Context context(SimNode node, Address address) {

@@ -26,8 +26,8 @@ import java.util.function.ToLongFunction;
  * <p>If all voters are up and connected, and no quorum of them has yet to be let in, P6 has no
  * reason to hold any back, so the same is then demanded. That includes a group of two voters, and a
  * group must become one if its third voter stays down. If a quorum has restarted, it is demanded
- * once all the group's members and a quorum of the coordinators are there too, unless two disks
- * forgot.
+ * once all the group's members and a quorum of the coordinators are there too, unless that quorum
+ * may have started empty.
  */
 public final class ProgressCheck {
   private static final Duration LIMIT = Duration.ofSeconds(10);

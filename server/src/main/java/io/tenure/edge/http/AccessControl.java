@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tenure.edge.Code;
@@ -11,14 +12,15 @@ import io.tenure.security.Quota;
 import io.tenure.security.RateLimiter;
 import io.tenure.security.tokens.AccessToken;
 import io.tenure.security.tokens.AdminTokens;
-import io.tenure.security.tokens.CallerKeys;
 import io.tenure.security.tokens.InvalidTokenException;
 import io.tenure.security.tokens.Scopes.Access;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.CallerInfo;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -41,6 +43,8 @@ public final class AccessControl {
   private final Supplier<AdminTokens> adminTokens;
   private final RateLimiter rates;
   private final Quota sockets;
+
+  private final Map<EventLoop, KeyWithdrawalWatch> watches = new ConcurrentHashMap<>();
 
   public AccessControl(
       Optional<TokenVerifier> tokens,
@@ -86,6 +90,11 @@ public final class AccessControl {
     return new SocketSession(this, channel, object, token, caller, release);
   }
 
+  /** Only for a node that asks for tokens. */
+  KeyWithdrawalWatch watchOn(EventLoop loop) {
+    return watches.computeIfAbsent(loop, _ -> new KeyWithdrawalWatch(tokens, loop));
+  }
+
   /** For every path that is not an object's. */
   void admitOther(HttpRequest request, String path) throws Refusal {
     if (adminTokens == null || PUBLIC_PATHS.contains(path) || ConsoleFiles.has(path)) {
@@ -112,13 +121,6 @@ public final class AccessControl {
     if (adminTokens != null && adminTokens.get().accessOf(bearerIn(request)) != Access.WRITE) {
       throw new Refusal(Code.FORBIDDEN, "a read-only admin token may not see objects' data");
     }
-  }
-
-  /** The key under which a call's result is kept. It is empty if the client gave none. */
-  static String keyFor(CallerInfo caller, String clientKey) {
-    return clientKey.isEmpty() || caller.getSubject().isEmpty()
-        ? clientKey
-        : CallerKeys.scoped(caller.getSubject(), clientKey);
   }
 
   AccessToken verify(String token) throws Refusal {

@@ -176,7 +176,7 @@ public final class MessageRules {
 
   private static boolean mayAsk(NodeIdentity sender, Question question) {
     Predicate<NodeIdentity> rule = QUESTIONS.get(question.getKindCase());
-    return rule != null && rule.test(sender);
+    return rule != null && rule.test(sender) && (!question.hasTrialLease() || HOST.test(sender));
   }
 
   /**
