@@ -2,6 +2,7 @@ package io.tenure.schedules.check;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.cluster.Layout;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
@@ -39,6 +40,9 @@ public final class GroupHistory {
   /** The nodes whose disks hold a replica, whether or not they run. */
   final Set<String> holders = new LinkedHashSet<>();
 
+  /** The replicas that have caught up at some time since their disks were last replaced. */
+  final Set<PeerId> filled = new LinkedHashSet<>();
+
   /** When a leader last asked a peer to take over. */
   long handOverNanos;
 
@@ -55,6 +59,7 @@ public final class GroupHistory {
   private long committedIndex;
   private Replica leader;
   private long leaderTerm;
+  private long movedNanos;
 
   GroupHistory(int id, Trace trace) {
     this.id = id;
@@ -97,6 +102,38 @@ public final class GroupHistory {
         .filter(it -> voters.all().contains(it.peer) && isKeepingUp(it, it.peer))
         .map(it -> it.node)
         .toList();
+  }
+
+  /** The voters that run, and have been given every entry that is known to be committed. */
+  public List<Node> votersWithEveryCommit() {
+    return running.stream()
+        .filter(it -> voters.newest().contains(it.peer) && hasEveryCommit(it))
+        .map(it -> it.node)
+        .toList();
+  }
+
+  private boolean hasEveryCommit(Replica replica) {
+    return replica.appliedIndex == committedIndex
+        || (replica.lastAppended != null
+            && replica.lastAppended.getId().getIndex() >= committedIndex
+            && replica.lastAppended.getId().getTerm() >= log.get(committedIndex).term);
+  }
+
+  public boolean isOfTheMap() {
+    return id == Layout.MAP_GROUP;
+  }
+
+  /** Whether a replica has been given another's seat after this moment. */
+  public boolean hasMovedSince(long nanos) {
+    return movedNanos > nanos;
+  }
+
+  /**
+   * Whether a quorum of the voters has yet to catch up on its present disks. They may all have
+   * started empty, and P6 then lets the group wait for an operator.
+   */
+  public boolean mayWaitForAnOperator() {
+    return !voters.areInEveryQuorum(filled);
   }
 
   /** How many changes of voters have been committed that some present voter has not been sent. */
@@ -185,6 +222,7 @@ public final class GroupHistory {
    */
   void caughtUp(Replica replica) {
     letInNanos.putIfAbsent(replica.peer, Clock.nowNanos());
+    filled.add(replica.peer);
   }
 
   void becomesLeader(Replica replica) {
@@ -207,6 +245,7 @@ public final class GroupHistory {
     boolean wereChanging = voters.areChanging();
     entries.forEach(voters::appended);
     if (!entries.isEmpty()) {
+      replica.lastAppended = entries.getLast();
       // A leader's own entries have no index yet.
       long index = entries.getLast().getId().getIndex();
       lastAppendedIndexes.put(replica.peer, index == 0 ? committedIndex + 1 : index);
@@ -285,7 +324,9 @@ public final class GroupHistory {
       violated(Violation.ONE_REGION, "a quorum of %s fits in one region".formatted(voters));
     }
     if (peers.size() == 3) {
-      lastThreeVoters = peers.stream().map(PeerId::getIp).toList();
+      List<String> three = peers.stream().map(PeerId::getIp).toList();
+      movedNanos = lastThreeVoters.containsAll(three) ? movedNanos : Clock.nowNanos();
+      lastThreeVoters = three;
     }
     if (!before.isEmpty() && !Set.copyOf(before).equals(Set.copyOf(voters.newest()))) {
       countMove(before);
