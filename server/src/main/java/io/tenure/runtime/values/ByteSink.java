@@ -21,6 +21,11 @@ final class ByteSink {
     this.limitBytes = limitBytes;
   }
 
+  /** Drops all but the first bytes. */
+  void truncate(int keptBytes) {
+    size = keptBytes;
+  }
+
   int size() {
     return size;
   }

@@ -13,6 +13,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,8 +43,10 @@ sealed interface ClassLayout
    *
    * @param subclass makes the user's own subclass of the container; null for the JDK's classes
    * @param hasIdentity whether it comes back mutable as it is now, so that sharing it matters
+   * @param mayBeView whether it may show the elements of another container
    */
-  record Contained(Container container, Constructor<?> subclass, boolean hasIdentity)
+  record Contained(
+      Container container, Constructor<?> subclass, boolean hasIdentity, boolean mayBeView)
       implements ClassLayout {}
 
   record Unstorable(String reason) implements ClassLayout {}
@@ -88,15 +91,28 @@ sealed interface ClassLayout
     } else if (type.isHidden() || type.isAnonymousClass()) {
       return unstorable(type, "is a lambda or an anonymous class; use a named class");
     } else if (isOfJdk(type) && type != Object.class) {
-      Container container = Container.forClass(type);
-      boolean hasIdentity =
-          container == Container.ENUM_SET
-              || (Modifier.isPublic(type.getModifiers()) && container != Container.OPTIONAL);
-      return container != null
-          ? new Contained(container, null, hasIdentity)
-          : unstorable(type, "is not among the JDK's classes that can be stored");
+      return inspectJdkClass(type);
     }
     return inspectUserClass(type);
+  }
+
+  private static ClassLayout inspectJdkClass(Class<?> type) {
+    Container container = Container.forClass(type);
+    if (container == null) {
+      return unstorable(type, "is not among the JDK's classes that can be stored");
+    }
+    boolean isPublic = Modifier.isPublic(type.getModifiers());
+    boolean isFromFactory = type.getNestHost() == List.of().getClass().getNestHost();
+    // The classes of Collections are immutable, or are wrappers and stored as what they wrap.
+    boolean isImmutable =
+        isFromFactory
+            || type.getNestHost() == Collections.class
+            || container == Container.OPTIONAL
+            || (container == Container.IMMUTABLE_ENTRY && !isPublic);
+    boolean mayBeView =
+        container == Container.CONCURRENT_SET
+            || (!isPublic && !isFromFactory && container != Container.IMMUTABLE_ENTRY);
+    return new Contained(container, null, !isImmutable, mayBeView);
   }
 
   private static ClassLayout inspectUserClass(Class<?> type) {
@@ -131,7 +147,7 @@ sealed interface ClassLayout
             ancestry.stream().filter(ClassLayout::isOfJdk).findFirst().orElseThrow());
     Constructor<?> constructor = Struct.constructorWithoutParameters(type);
     return container != null && constructor != null && fields.isEmpty()
-        ? new Contained(container, constructor, /* hasIdentity= */ true)
+        ? new Contained(container, constructor, /* hasIdentity= */ true, /* mayBeView= */ false)
         : unstorable(type, "is a collection with state of its own; copy it into one of the JDK's");
   }
 

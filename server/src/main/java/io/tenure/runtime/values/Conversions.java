@@ -99,7 +99,8 @@ final class Conversions {
     add(Locale.class, Locale::toLanguageTag, Locale::forLanguageTag, COMPARED);
     add(
         Pattern.class,
-        pattern -> List.<Object>of(pattern.pattern(), pattern.flags()),
+        // The method flags() would add those that the expression itself turns on further in.
+        pattern -> List.of(pattern.pattern(), SerialFields.get(pattern, "flags")),
         parts -> Pattern.compile((String) parts.get(0), (Integer) parts.get(1)),
         EXACT);
     add(Date.class, Date::getTime, Date::new, MUTABLE);
@@ -129,7 +130,7 @@ final class Conversions {
         maybe -> maybe.isPresent() ? Double.valueOf(maybe.getAsDouble()) : null,
         number -> number == null ? OptionalDouble.empty() : OptionalDouble.of(number),
         EXACT);
-    add(JsonNode.class, JsonTexts::textOf, JsonTexts::tree, MUTABLE);
+    add(JsonNode.class, JsonTrees::simplify, JsonTrees::restore, MUTABLE);
     addConstant(Comparator.<String>naturalOrder());
     addConstant(Comparator.<String>reverseOrder());
     addConstant(String.CASE_INSENSITIVE_ORDER);

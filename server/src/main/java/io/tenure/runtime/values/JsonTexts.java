@@ -1,12 +1,9 @@
 package io.tenure.runtime.values;
 
 import io.tenure.api.Json;
-import io.tenure.api.spi.JsonMapping;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.math.BigDecimal;
-import tools.jackson.databind.JsonNode;
 
 /** Values that are JSON themselves, and so are stored as their text. */
 final class JsonTexts {
@@ -24,26 +21,6 @@ final class JsonTexts {
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }
-  }
-
-  /** A tree may hold what JSON text cannot, such as NaN, bytes or a Java object. */
-  static String textOf(JsonNode tree) {
-    String text = JsonMapping.VALUES.writeValueAsString(tree);
-    if (!tree.equals(JsonTexts::compareLeaves, tree(text))) {
-      throw new UnfitValue("this JsonNode holds something that is not JSON");
-    }
-    return text;
-  }
-
-  static JsonNode tree(String text) {
-    return JsonMapping.VALUES.readTree(text);
-  }
-
-  private static int compareLeaves(JsonNode one, JsonNode other) {
-    if (one.isNumber() && other.isNumber()) {
-      return new BigDecimal(one.toString()).compareTo(new BigDecimal(other.toString()));
-    }
-    return one.equals(other) ? 0 : 1;
   }
 
   private static MethodHandle jsonConstructor() {

@@ -2,6 +2,7 @@ package io.tenure.runtime.values;
 
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
+import java.lang.reflect.Type;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
@@ -30,10 +31,10 @@ final class StoredJson {
 
   private StoredJson() {}
 
-  static Object read(String json, DeclaredType type) {
+  static Object read(String json, Type type) {
     try (JsonParser in =
         new ExactNumberParser(MAPPER.createParser(json), /* mayRoundFractions= */ false)) {
-      return MAPPER.readValue(in, type.generic);
+      return MAPPER.readValue(in, MAPPER.constructType(type));
     } catch (JacksonException e) {
       throw UnfitValue.of(
           e instanceof UnrecognizedPropertyException

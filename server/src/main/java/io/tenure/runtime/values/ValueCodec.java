@@ -63,7 +63,7 @@ public final class ValueCodec {
       out.writeByte(MARKER);
       out.writeByte(version);
       var writer = new ValueWriter(out);
-      writer.write(value, type);
+      writer.writeWhole(value, type);
       if (writer.hasUndeclaredClass()) {
         fingerprint = OptionalLong.empty();
       }
@@ -88,7 +88,7 @@ public final class ValueCodec {
     } else if (isJson) {
       return stored.equals(JSON_NULL) ? null : JsonTexts.trusted(stored.toStringUtf8());
     }
-    return StoredJson.read(stored.toStringUtf8(), type);
+    return StoredJson.read(stored.toStringUtf8(), type.generic);
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Writes one value, going by the class that each part of it really has.
@@ -38,6 +39,12 @@ final class ValueWriter {
 
   /** Where each mutable object was written. Null until there is one. */
   private IdentityHashMap<Object, Integer> offsets;
+
+  /** Null until there is one. */
+  private Views views;
+
+  /** The parts for which a read-only wrapper is written as the part itself, and not as a copy. */
+  private Set<Object> wrappedParts = Set.of();
 
   private int depth;
   private boolean needsReadBack;
@@ -69,6 +76,20 @@ final class ValueWriter {
     return hasUndeclaredClass;
   }
 
+  /** Writes a value that is not a part of another. */
+  void writeWhole(Object value, DeclaredType declared) {
+    int start = out.size();
+    write(value, declared);
+    if (views != null && offsets != null) {
+      wrappedParts = views.wrappedAmong(offsets.keySet());
+      if (!wrappedParts.isEmpty()) {
+        out.truncate(start);
+        offsets = null;
+        write(value, declared);
+      }
+    }
+  }
+
   void write(Object value, DeclaredType declared) {
     if (value == null) {
       out.writeByte(Tag.NULL);
@@ -85,14 +106,37 @@ final class ValueWriter {
     }
     Class<?> actual = value.getClass();
     ClassLayout layout = actual == declared.boxed ? declared.layout() : ClassLayout.of(actual);
-    if (contentsOnly || !hasIdentity(layout)) {
+    if (contentsOnly) {
+      writeComposite(value, layout, declared);
+    } else if (layout instanceof Contained contained && contained.mayBeView()) {
+      writeView(Wrapped.of(value), declared);
+    } else {
+      writeOnce(value, layout, declared);
+    }
+    depth--;
+  }
+
+  private void writeView(Wrapped view, DeclaredType declared) {
+    views = views != null ? views : new Views();
+    views.add(view);
+    Object collection = view.collection();
+    ClassLayout layout = ClassLayout.of(collection.getClass());
+    if (view.isReadOnly() && (wrappedParts.isEmpty() || !wrappedParts.contains(collection))) {
+      writeComposite(collection, layout, declared);
+    } else {
+      writeOnce(collection, layout, declared);
+    }
+  }
+
+  /** A mutable object that has been written before is only pointed to. */
+  private void writeOnce(Object value, ClassLayout layout, DeclaredType declared) {
+    if (!hasIdentity(layout)) {
       writeComposite(value, layout, declared);
     } else if (!writeReference(value)) {
       int offset = out.size();
       writeComposite(value, layout, declared);
       offsets.put(value, offset);
     }
-    depth--;
   }
 
   /** Whether a change through one reference to such a value would show through another. */

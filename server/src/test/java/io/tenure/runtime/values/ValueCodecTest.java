@@ -245,7 +245,7 @@ class ValueCodecTest {
         arguments(new ByteSink.Full(), "Full extends Throwable"),
         arguments(new LabelledList(), "LabelledList is a collection with state"),
         arguments(new Prefilled(), "Prefilled would not keep its size"),
-        arguments(lookAlikes, "would not keep its size"),
+        arguments(lookAlikes, "IdentityHashMap is not among"),
         arguments(new SelfSerializing(), "keeps state in transient fields"),
         arguments(new SimpleTimeZone(5, "Odd"), "TimeZone would not come back"),
         arguments(new EnumMap<>(DayOfWeek.class), "needs its enum in the declared type"),
