@@ -241,6 +241,28 @@ class ShapeChangeTest {
   }
 
   @Test
+  void putOverJsonOfAnEarlyRelease_readsItFirst() {
+    storeJsonWithACurrency();
+    assertThat(run(InCents.class, "put", "{'id':'a'}")).contains("needs a migration", "currency");
+    assertThat(run(InCents.class, "put", "{'id':'b'}")).isEqualTo("null");
+    assertThat(run(InCents.class, "put", "{'id':'a'}")).contains("needs a migration", "currency");
+  }
+
+  @Test
+  void fingerprintThatD105f5d5RecordedBesideSuchJson_isNotTrusted() {
+    storeJsonWithACurrency();
+    state.put(ByteString.fromHex("03707269636573"), ByteString.fromHex("00"));
+    state.put(ByteString.fromHex("10707269636573"), ByteString.fromHex("82f23a24ceaeec1a"));
+    assertThat(run(InCents.class, "put", "{'id':'a'}")).contains("needs a migration", "currency");
+  }
+
+  private void storeJsonWithACurrency() {
+    state.put(
+        ByteString.copyFromUtf8("@\6pricesa"),
+        ByteString.copyFromUtf8("{\"amount\":1,\"currency\":\"EUR\"}"));
+  }
+
+  @Test
   void olderCodePutsOverAMigratedValue_itIsRefused() {
     run(First.class, "put", "{'id':'a'}");
     run(Second.class, "raise", "{'id':'a'}");

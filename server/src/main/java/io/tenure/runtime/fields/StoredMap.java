@@ -56,7 +56,8 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     ByteString encoded = encode(value);
     ByteString head = state.get(headKey);
     ByteString recorded = state.get(fingerprintKey);
-    if (head == null) {
+    // Early releases wrote entries without a head, and did not note their type.
+    if (head == null && state.range(prefix, end(), 1, /* downwards= */ false).isEmpty()) {
       recordFingerprint();
     } else if (!isOwnFingerprint(recorded)) {
       get(key);

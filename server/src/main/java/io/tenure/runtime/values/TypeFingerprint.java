@@ -21,9 +21,15 @@ final class TypeFingerprint {
   /** A generic class may mention itself with ever longer type arguments. */
   private static final int MAX_TYPES = 200;
 
+  /**
+   * Sets these fingerprints apart from those that version d105f5d5 recorded. It also recorded one
+   * for a map that had older entries, so its fingerprints prove nothing.
+   */
+  private static final String SALT = "2";
+
   private final Map<DeclaredType, Integer> numbers = new HashMap<>();
   private final Queue<DeclaredType> undescribed = new ArrayDeque<>();
-  private final StringBuilder text = new StringBuilder();
+  private final StringBuilder text = new StringBuilder(SALT);
 
   private TypeFingerprint() {}
 
