@@ -40,6 +40,14 @@ public final class ExactNumberParser extends JsonParserDelegate {
   }
 
   @Override
+  public int getIntValue() {
+    if (hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+      throw doesNotFit(Integer.class);
+    }
+    return super.getIntValue();
+  }
+
+  @Override
   public float getFloatValue() {
     float value = Float.parseFloat(getString());
     if (!fits(value, Float.toString(value))) {

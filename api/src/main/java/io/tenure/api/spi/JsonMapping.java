@@ -36,6 +36,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
 import tools.jackson.databind.util.ClassUtil;
+import tools.jackson.databind.util.StdDateFormat;
 
 /**
  * How arguments, results and events map to JSON. Nothing is guessed, converted or left out: what
@@ -113,7 +114,7 @@ public final class JsonMapping {
   private static final class TimestampWriter extends ValueSerializer<Timestamp> {
     @Override
     public void serialize(Timestamp time, JsonGenerator out, SerializationContext context) {
-      out.writeString(time.toInstant().toString());
+      out.writeString(ExactWriters.textOf(time));
     }
   }
 
@@ -130,7 +131,12 @@ public final class JsonMapping {
                     .build())
             .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
             .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
+            .deserializationContexts(new ExactBuffers())
             .addModule(SealedTypes.module())
+            .addModule(
+                new SimpleModule("exact texts")
+                    .setSerializerModifier(new ExactWriters())
+                    .setDeserializerModifier(new ExactReaders()))
             .addModule(
                 new SimpleModule("exact values")
                     .setSerializerModifier(new LossGuard())
@@ -152,6 +158,8 @@ public final class JsonMapping {
       builder.withConfigOverride(
           local, type -> type.setFormat(JsonFormat.Value.forLeniency(false)));
     }
+    // A lenient reader of a Date takes 31 February for 3 March.
+    builder.defaultDateFormat(new StdDateFormat().withLenient(false));
   }
 
   private static void convertNothing(JsonMapper.Builder builder) {

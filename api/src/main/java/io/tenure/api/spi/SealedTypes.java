@@ -158,8 +158,7 @@ final class SealedTypes {
       String name = nameIn(tokens.asParserOnFirstToken(context));
       JavaType variant =
           theOnly(variants.stream().filter(each -> each.getSimpleName().equals(name)), context);
-      return context.readValue(
-          ExactNumberParser.like(in, tokens.asParserOnFirstToken(context)), variant);
+      return context.readValue(tokens.asParserOnFirstToken(context), variant);
     }
 
     private Stream<Class<?>> enumsWith(String constant) {

@@ -3,6 +3,7 @@ package io.tenure.runtime.binding;
 import io.tenure.api.Json;
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.MergedKeys;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
 import java.math.BigInteger;
@@ -105,6 +106,8 @@ final class UserParameter {
       return typed.readValue(new ExactNumberParser(in, /* mayRoundFractions= */ true));
     } catch (UnrecognizedPropertyException e) {
       throw new ArgumentMismatch("argument '" + pathOf(e) + "' is unknown");
+    } catch (MergedKeys e) {
+      throw new ArgumentMismatch("argument '" + pathOf(e) + "' has two keys that are the same");
     } catch (MismatchedInputException e) {
       throw wrongType(e, e.getTargetType());
     } catch (InputCoercionException e) {

@@ -1,0 +1,82 @@
+package io.tenure.api.spi;
+
+import tools.jackson.core.FormatSchema;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.InjectableValues;
+import tools.jackson.databind.cfg.DeserializationContexts;
+import tools.jackson.databind.deser.DeserializationContextExt;
+import tools.jackson.databind.deser.DeserializerCache;
+import tools.jackson.databind.deser.DeserializerFactory;
+import tools.jackson.databind.util.TokenBuffer;
+
+/**
+ * Jackson copies tokens into a buffer when it cannot use them yet, for instance until it has found
+ * an object's type member. This keeps the rules of an {@link ExactNumberParser} on the copies.
+ */
+final class ExactBuffers extends DeserializationContexts {
+  private static final long serialVersionUID = 1;
+
+  ExactBuffers() {}
+
+  private ExactBuffers(
+      TokenStreamFactory streams, DeserializerFactory deserializers, DeserializerCache cache) {
+    super(streams, deserializers, cache);
+  }
+
+  @Override
+  protected DeserializationContexts forMapper(
+      Object mapper,
+      TokenStreamFactory streams,
+      DeserializerFactory deserializers,
+      DeserializerCache cache) {
+    return new ExactBuffers(streams, deserializers, cache);
+  }
+
+  @Override
+  public DeserializationContextExt createContext(
+      DeserializationConfig config, FormatSchema schema, InjectableValues injected) {
+    return new DeserializationContextExt(
+        _streamFactory, _deserializerFactory, _cache, config, schema, injected) {
+      // The parser with which the reading began. Later ones may be chains of several.
+      private JsonParser first;
+
+      @Override
+      public DeserializationContextExt assignParser(JsonParser parser) {
+        first = parser;
+        return super.assignParser(parser);
+      }
+
+      @Override
+      public TokenBuffer bufferForInputBuffering(JsonParser source) {
+        return new Buffer(source, this, first);
+      }
+    };
+  }
+
+  private static final class Buffer extends TokenBuffer {
+    private final JsonParser original;
+
+    Buffer(JsonParser source, ObjectReadContext context, JsonParser original) {
+      super(source, context);
+      this.original = original;
+    }
+
+    @Override
+    public JsonParser asParser() {
+      return ExactNumberParser.like(original, super.asParser());
+    }
+
+    @Override
+    public JsonParser asParser(ObjectReadContext context) {
+      return ExactNumberParser.like(original, super.asParser(context));
+    }
+
+    @Override
+    public JsonParser asParser(ObjectReadContext context, JsonParser source) {
+      return ExactNumberParser.like(original, super.asParser(context, source));
+    }
+  }
+}

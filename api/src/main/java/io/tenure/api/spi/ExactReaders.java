@@ -1,0 +1,146 @@
+package io.tenure.api.spi;
+
+import java.math.BigDecimal;
+import java.util.Map;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.type.MapType;
+import tools.jackson.databind.util.TokenBuffer;
+
+/** Refuses the texts and the keys of maps that Jackson would read as something else. */
+final class ExactReaders extends ValueDeserializerModifier {
+  private static final long serialVersionUID = 1;
+
+  @Override
+  public ValueDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
+    TextRules.Rule rule = TextRules.of(bean.getBeanClass());
+    return rule == null ? standard : new TextReader(standard, rule);
+  }
+
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer standard) {
+    Class<?> keyClass = type.getRawClass();
+    boolean isNarrow =
+        keyClass == Byte.class || keyClass == Float.class || keyClass == Double.class;
+    TextRules.Rule rule =
+        isNarrow ? (text, number) -> ifItFits(text, (Number) number.get()) : TextRules.of(keyClass);
+    if (rule == null) {
+      return standard;
+    }
+    return new KeyDeserializer() {
+      @Override
+      public Object deserializeKey(String text, DeserializationContext context) {
+        Object key = rule.read(text, () -> standard.deserializeKey(text, context));
+        return key != null ? key : context.handleWeirdKey(keyClass, text, "it would change");
+      }
+    };
+  }
+
+  @Override
+  public ValueDeserializer<?> modifyMapDeserializer(
+      DeserializationConfig config,
+      MapType type,
+      BeanDescription.Supplier bean,
+      ValueDeserializer<?> standard) {
+    return type.getKeyType().hasRawClass(String.class) ? standard : new MapReader(standard);
+  }
+
+  /** As for a value, only a fraction may be rounded, and neither to zero nor to infinity. */
+  private static Number ifItFits(String text, Number key) {
+    if (text.equals(key.toString())) {
+      return key;
+    }
+    try {
+      var given = new BigDecimal(text);
+      boolean isRounded = given.scale() > 0 && key.doubleValue() != 0;
+      boolean isSame =
+          given.compareTo(new BigDecimal(key.toString())) == 0
+              || given.compareTo(new BigDecimal(key.doubleValue())) == 0;
+      return isSame || isRounded ? key : null;
+    } catch (NumberFormatException _) {
+      return null;
+    }
+  }
+
+  private static final class TextReader extends DelegatingDeserializer {
+    private final TextRules.Rule rule;
+
+    TextReader(ValueDeserializer<?> standard, TextRules.Rule rule) {
+      super(standard);
+      this.rule = rule;
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
+      return new TextReader(standard, rule);
+    }
+
+    /** The rules know nothing of a pattern that the author chose. */
+    @Override
+    public ValueDeserializer<?> createContextual(
+        DeserializationContext context, BeanProperty member) {
+      ValueDeserializer<?> reader = super.createContextual(context, member);
+      return findFormatOverrides(context, member, handledType()).hasPattern()
+          ? reader.getDelegatee()
+          : reader;
+    }
+
+    @Override
+    public Object deserialize(JsonParser in, DeserializationContext context) {
+      boolean isText = in.hasToken(JsonToken.VALUE_STRING) || in.currentToken().isNumeric();
+      String text = isText ? in.getString().strip() : "";
+      if (text.isEmpty()) {
+        return super.deserialize(in, context);
+      }
+      Object value = rule.read(text, () -> super.deserialize(in, context));
+      return value != null ? value : context.reportInputMismatch(this, "it would change");
+    }
+  }
+
+  /** Different names may give one key, as "7" and "07" do. An entry would then be dropped. */
+  private static final class MapReader extends DelegatingDeserializer {
+    MapReader(ValueDeserializer<?> standard) {
+      super(standard);
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
+      return new MapReader(standard);
+    }
+
+    @Override
+    public Object deserialize(JsonParser in, DeserializationContext context) {
+      if (!in.hasToken(JsonToken.START_OBJECT) && !in.hasToken(JsonToken.PROPERTY_NAME)) {
+        return super.deserialize(in, context);
+      }
+      TokenBuffer tokens = context.bufferForInputBuffering(in).deserialize(in, context);
+      Object read = super.deserialize(tokens.asParserOnFirstToken(context, in), context);
+      if (read instanceof Map<?, ?> map
+          && map.size() < namesIn(tokens.asParserOnFirstToken(context))) {
+        throw new MergedKeys(in);
+      }
+      return read;
+    }
+
+    private static int namesIn(JsonParser object) {
+      int names = 0;
+      while (object.nextName() != null) {
+        names++;
+        object.nextToken();
+        object.skipChildren();
+      }
+      return names;
+    }
+  }
+}
