@@ -87,7 +87,8 @@ final class SimulatedOwner {
       return new CallAnswer.Failed(CallAnswer.NOT_READ_ONLY, "");
     }
     activate();
-    var arguments = new Arguments(json, /* fromQuery= */ false, Optional::empty, 0, sender);
+    var arguments =
+        new Arguments(json, /* fromQuery= */ false, Optional::empty, 0, sender, !waiting.isEmpty());
     return switch (runTurn(method, arguments, waiting)) {
       case Outcome.Returned(var result) -> new CallAnswer.Returned(result);
       case Outcome.Rejected rejected -> new CallAnswer.Rejected(rejected);

@@ -153,7 +153,8 @@ public final class Request {
             call.getFromQuery(),
             this::caller,
             call.getSocket(),
-            call.getOrigin().getObject());
+            call.getOrigin().getObject(),
+            call.hasOrigin() && plan == null);
   }
 
   private Optional<Caller> caller() {

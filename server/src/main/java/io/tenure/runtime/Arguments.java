@@ -15,13 +15,24 @@ import tools.jackson.core.JsonParser;
  * @param caller is asked only if the object's code wants to know, since that parses the claims
  * @param socket the id of the socket that made the call, or 0
  * @param callingObject the "type/name" of the object that made the call, or empty
+ * @param isResultRead whether that object waits for the result, as it does not for a message's
  */
 public record Arguments(
     ByteString json,
     boolean fromQuery,
     Supplier<Optional<Caller>> caller,
     long socket,
-    String callingObject) {
+    String callingObject,
+    boolean isResultRead) {
+  public Arguments(
+      ByteString json,
+      boolean fromQuery,
+      Supplier<Optional<Caller>> caller,
+      long socket,
+      String callingObject) {
+    this(json, fromQuery, caller, socket, callingObject, /* isResultRead= */ false);
+  }
+
   public Arguments(
       ByteString json, boolean fromQuery, Supplier<Optional<Caller>> caller, long socket) {
     this(json, fromQuery, caller, socket, "");

@@ -72,7 +72,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
       if (!method.readOnly()) {
         guarded.allowWrites();
       }
-      var returned = new Outcome.Returned(method.invoke(target, values));
+      var returned = new Outcome.Returned(method.invoke(target, values, arguments));
       if (guarded.fault() == null) {
         return returned;
       }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableObject;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.values.Description;
 import io.tenure.runtime.values.TypeGenerator;
 import io.tenure.runtime.values.TypeGenerator.Change;
@@ -18,6 +20,8 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -32,9 +36,10 @@ class GeneratedValuesTest {
 
   @TempDir Path folder;
 
-  @Test
-  void storedValue_comesBackAsWritten() throws Exception {
-    ClassLoader jar = compile(seed -> new TypeGenerator(seed, false, Change.NONE), true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedValue_comesBackAsWritten(boolean hasRareKinds) throws Exception {
+    ClassLoader jar = compile(seed -> generator(seed, false, hasRareKinds), true);
     for (int seed = 0; seed < TYPES; seed++) {
       var subject = new Subject(jar, seed);
       subject.object.call("store");
@@ -46,8 +51,31 @@ class GeneratedValuesTest {
   }
 
   @Test
-  void resultOrEvent_sentBackAsAnArgument_isTheSameValue() throws Exception {
-    ClassLoader jar = compile(seed -> new TypeGenerator(seed, true, Change.NONE), true);
+  void effect_runsWithWhatItWasGiven_orItsTurnFails() throws Exception {
+    ClassLoader jar = compile(seed -> generator(seed, seed % 4 == 0, true), true);
+    int started = 0;
+    for (int seed = 0; seed < TYPES; seed++) {
+      var subject = new Subject(jar, seed);
+      if (subject.object.run("start") instanceof Outcome.Failed(String detail)) {
+        assertThat(detail).as("seed %d", seed).contains("cannot be sent as JSON");
+        continue;
+      }
+      started++;
+      var effect = (Outgoing.Effect) subject.object.state.outbox.getFirst();
+      assertThat(TestObject.typeOf(subject.type).runEffect(new EffectRun("a/b", effect, 1, null)))
+          .as("seed %d", seed)
+          .isInstanceOf(Outcome.Returned.class);
+      assertThat(Description.of(subject.seen()))
+          .as("seed %d", seed)
+          .isEqualTo(Description.of(subject.sample()));
+    }
+    assertThat(started).isGreaterThan(TYPES / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultOrEvent_sentBackAsAnArgument_isTheSameValue(boolean hasRareKinds) throws Exception {
+    ClassLoader jar = compile(seed -> generator(seed, true, hasRareKinds), true);
     for (int seed = 0; seed < TYPES; seed++) {
       var subject = new Subject(jar, seed);
       Outcome sent = subject.object.run("send");
@@ -114,6 +142,11 @@ class GeneratedValuesTest {
     assertThat(readable).isGreaterThan(TYPES / 5);
   }
 
+  private static TypeGenerator generator(int seed, boolean forJson, boolean hasRareKinds) {
+    var generator = new TypeGenerator(seed, forJson, Change.NONE);
+    return hasRareKinds ? generator.withRareKinds() : generator;
+  }
+
   private static boolean comesBack(JsonMapper mapper, byte[] json, Object value) {
     try {
       return Description.of(mapper.readValue(json, value.getClass())).equals(Description.of(value));
@@ -148,6 +181,10 @@ class GeneratedValuesTest {
         public void rewrite() { cell.set(cell.get()); }
         public %3$s send() { emit(sample()); return sample(); }
         public void take(%3$s value) { seen = value; }
+        record Show(%3$s input) implements Effect {
+          public Object run(Context context) { seen = input; return null; }
+        }
+        public void start() { startEffect(new Show(sample())); }
       }
       """
         .formatted(seed, declarations, type, sample);

@@ -14,11 +14,13 @@ class MemoryState implements TurnState {
   final NavigableMap<ByteString, ByteString> entries =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   final List<String> events = new ArrayList<>();
+  final List<Outgoing> outbox = new ArrayList<>();
 
   MemoryState copy() {
     var copy = new MemoryState();
     copy.entries.putAll(entries);
     copy.events.addAll(events);
+    copy.outbox.addAll(outbox);
     return copy;
   }
 
@@ -71,7 +73,7 @@ class MemoryState implements TurnState {
 
   @Override
   public void post(Outgoing item) {
-    throw new UnsupportedOperationException();
+    outbox.add(item);
   }
 
   @Override

@@ -6,7 +6,11 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Failures;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.Violation;
 import io.tenure.runtime.loading.Signatures;
+import io.tenure.runtime.values.SentValues;
+import io.tenure.runtime.values.UnfitValue;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -26,6 +30,7 @@ public final class UserMethod {
   private final JavaType resultType;
   private final boolean readOnly;
   private final Failures failures;
+  private final SentValues sent = new SentValues();
 
   /** Made within the first turn, because making it may run the user's code. */
   private volatile JsonEncoder results;
@@ -51,14 +56,27 @@ public final class UserMethod {
     return binder.bind(arguments);
   }
 
-  public ByteString invoke(Object target, Object[] values) throws Throwable {
+  public ByteString invoke(Object target, Object[] values, Arguments arguments) throws Throwable {
     Object result = (Object) handle.invokeExact(target, values);
     JsonEncoder encoder = results;
     if (encoder == null) {
       encoder = JsonEncoder.forResults(resultType);
       results = encoder;
     }
-    return encoder.encode(result);
+    ByteString json = encoder.encode(result);
+    if (arguments.isResultRead()) {
+      checkArrival(result, json);
+    }
+    return json;
+  }
+
+  /** The calling object cannot tell what JSON has left out, so this turn has to fail. */
+  private void checkArrival(Object result, ByteString json) {
+    try {
+      sent.checkArrival(result, resultType, () -> json);
+    } catch (UnfitValue e) {
+      throw new Violation(Limits.shorten("the result would arrive changed: " + e.getMessage()));
+    }
   }
 
   public boolean readOnly() {

@@ -12,13 +12,13 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
+import io.tenure.runtime.values.UnfitValue;
 import java.util.Optional;
 import java.util.UUID;
-import tools.jackson.core.JacksonException;
 
 /**
- * The effects of one type's objects. An effect is stored as the name of its class and its members
- * in JSON, so that any later owner can run it. Any thread may use this.
+ * The effects of one type's objects. An effect is stored as the name of its class and its members,
+ * so that any later owner can run it. Any thread may use this.
  */
 public final class Effects {
   /** What the hook's arguments hold. The effect's class is known only once they have been read. */
@@ -27,9 +27,11 @@ public final class Effects {
   private final ClassLoader loader;
   private final Environment environment;
   private final Failures failures;
+  private final EffectInputs inputs;
 
   public Effects(String typeName, ClassLoader loader, Environment environment) {
     this.loader = loader;
+    this.inputs = new EffectInputs(loader);
     this.environment = environment;
     this.failures = new Failures("an effect of " + typeName, System::nanoTime);
   }
@@ -39,9 +41,13 @@ public final class Effects {
     if (!effect.getClass().isRecord()) {
       throw new Violation("an effect must be a record, so that it can be saved and run elsewhere");
     }
-    ByteString json = JsonEncoder.ARGUMENTS.encode(effect);
-    restore(effect.getClass().getName(), json);
-    return new Outgoing.Effect(UUID.randomUUID().toString(), effect.getClass().getName(), json);
+    String className = effect.getClass().getName();
+    try {
+      return new Outgoing.Effect(UUID.randomUUID().toString(), className, inputs.write(effect));
+    } catch (UnfitValue e) {
+      throw new Violation(
+          Limits.shorten("the effect " + className + " cannot be read back: " + e.getMessage()), e);
+    }
   }
 
   /** Runs the user's code on this thread, and lets nothing that it throws escape. */
@@ -100,8 +106,8 @@ public final class Effects {
   private Effect restore(String className, ByteString json) {
     try {
       Class<?> type = Class.forName(className, /* initialize= */ false, loader);
-      return (Effect) Invocations.read(json, type.asSubclass(Effect.class));
-    } catch (ClassNotFoundException | ClassCastException | JacksonException e) {
+      return inputs.read(json, type.asSubclass(Effect.class));
+    } catch (ClassNotFoundException | ClassCastException | UnfitValue e) {
       throw new Violation(
           Limits.shorten("the effect " + className + " cannot be read back from JSON"), e);
     }

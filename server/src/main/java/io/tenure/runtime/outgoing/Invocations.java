@@ -19,6 +19,8 @@ import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.Signatures;
+import io.tenure.runtime.values.SentValues;
+import io.tenure.runtime.values.UnfitValue;
 import java.io.Serializable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
@@ -30,8 +32,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import tools.jackson.core.JacksonException;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.type.TypeBindings;
+import tools.jackson.databind.type.TypeFactory;
 
 /** The messages and calls of one type's objects, between Java and JSON. Any thread may use it. */
 public final class Invocations {
@@ -42,9 +47,11 @@ public final class Invocations {
 
   private record Reference(Class<?> lambda, Class<?> type) {}
 
-  private record Target(Method method, List<String> parameters) {}
+  private record Target(Method method, List<String> parameters, List<JavaType> types) {}
 
   private final Map<Reference, Target> targets = new ConcurrentHashMap<>();
+
+  private final SentValues sent = new SentValues();
 
   private final Map<Class<?>, String> typeNames = new ConcurrentHashMap<>();
 
@@ -64,17 +71,38 @@ public final class Invocations {
     Map<String, Object> arguments = new LinkedHashMap<>();
     for (int i = 0; i < values.size(); i++) {
       arguments.put(target.parameters.get(i), values.get(i));
+      checkArrival(values.get(i), target.types.get(i), target.parameters.get(i));
     }
-    return new Invocation(target.method.getName(), arguments, target.method.getGenericReturnType());
+    return new Invocation(target.method.getName(), arguments, target.types.getLast());
+  }
+
+  private void checkArrival(Object value, Type type, String parameter) {
+    try {
+      sent.checkArrival(value, type, () -> JsonEncoder.ARGUMENTS.encode(value));
+    } catch (UnfitValue e) {
+      throw new Violation(
+          Limits.shorten("argument '" + parameter + "' would arrive changed: " + e.getMessage()));
+    }
   }
 
   private static Target resolve(Serializable methodReference, Class<?> type) {
     try {
       Method method = MethodReferences.resolve(methodReference, type);
-      return new Target(method, Signatures.parameterNames(method));
+      return new Target(method, Signatures.parameterNames(method), typesOf(method, type));
     } catch (IllegalArgumentException e) {
       throw new Violation(e.getMessage(), e);
     }
+  }
+
+  /** Those of the parameters, and then that of the result, as the receiver's class binds them. */
+  private static List<JavaType> typesOf(Method method, Class<?> receiver) {
+    TypeFactory types = JsonMapping.VALUES.getTypeFactory();
+    TypeBindings generics =
+        types.constructType(receiver).findSuperType(method.getDeclaringClass()).getBindings();
+    return Stream.concat(
+            Stream.of(method.getGenericParameterTypes()), Stream.of(method.getGenericReturnType()))
+        .map(type -> types.resolveMemberType(type, generics))
+        .toList();
   }
 
   public static Outgoing.Message message(ObjectRef<?> receiver, Invocation message) {
@@ -129,12 +157,12 @@ public final class Invocations {
   }
 
   private static Object decode(ByteString json, Type type, ObjectCall call) {
-    if (type.equals(void.class)) {
+    if (type instanceof JavaType resolved && resolved.hasRawClass(void.class)) {
       return null;
     }
     try {
-      return read(json, type);
-    } catch (JacksonException e) {
+      return SentValues.read(json, type);
+    } catch (UnfitValue e) {
       throw new Violation(Limits.shorten("the result of " + call + " does not fit its type"), e);
     }
   }

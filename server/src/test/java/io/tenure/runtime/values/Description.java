@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.Spliterator;
 
 /**
  * Lists every fact about a value, one on each line, without the help of the code under test. Values
@@ -48,12 +48,17 @@ public final class Description {
       case Map.Entry<?, ?> entry ->
           add(path + ".key", entry.getKey()).add(path + ".value", entry.getValue());
       case Map<?, ?> map ->
-          addAll(path, map instanceof SortedMap ? "sorted map" : "map", map.entrySet());
-      case Set<?> set -> addAll(path, set instanceof SortedSet ? "sorted set" : "set", set);
+          addAll(path, isSorted(map.keySet()) ? "sorted map" : "map", map.entrySet());
+      case Set<?> set -> addAll(path, isSorted(set) ? "sorted set" : "set", set);
       case Collection<?> list -> addAll(path, "list", list);
       default -> addObject(path, value);
     }
     return this;
+  }
+
+  /** A wrapper is not a SortedSet, but its spliterator tells. */
+  private static boolean isSorted(Set<?> set) {
+    return set instanceof SortedSet || set.spliterator().hasCharacteristics(Spliterator.SORTED);
   }
 
   private void addAll(String path, String kind, Collection<?> elements) {

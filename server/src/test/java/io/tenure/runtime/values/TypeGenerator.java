@@ -37,6 +37,11 @@ public final class TypeGenerator {
         for (int i = 0; i < Math.min(keys.size(), values.size()); i++) map.put(keys.get(i), values.get(i));
         return map;
       }
+      static <V> Map<String, V> sorted(List<V> values) {
+        var map = new TreeMap<String, V>(String.CASE_INSENSITIVE_ORDER);
+        map.putAll(map(List.of("b", "C", "a"), values));
+        return map;
+      }
       """;
 
   /** Each line has a type, and then expressions for its awkward values. */
@@ -87,6 +92,9 @@ public final class TypeGenerator {
           new Generated("Long", () -> "Long.MIN_VALUE"),
           new Generated("UUID", () -> "new UUID(1, 2)"));
 
+  /** Matches the leaves that cannot be a key in JSON, which half a surrogate pair cannot. */
+  private static final String NO_KEYS = "String|Character|Json|.*\\[]|.*ZoneId";
+
   private final Random types;
   private final Random values;
   private final boolean forJson;
@@ -94,6 +102,7 @@ public final class TypeGenerator {
   private Change pendingChange;
   private int chancesToSkip;
   private int classes;
+  private boolean hasRareKinds;
 
   /**
    * @param forJson whether to leave out what JSON alone cannot describe: an open type that holds a
@@ -107,6 +116,12 @@ public final class TypeGenerator {
     this.chancesToSkip = types.nextInt(3);
   }
 
+  /** Adds wrappers, types that have a type member, and more kinds of key. */
+  public TypeGenerator withRareKinds() {
+    hasRareKinds = true;
+    return this;
+  }
+
   /** A record, with members nested up to this deep. */
   public Generated root(int depth) {
     return record(depth, "");
@@ -118,6 +133,14 @@ public final class TypeGenerator {
   }
 
   private Generated any(int depth) {
+    if (hasRareKinds && depth > 0 && types.nextBoolean()) {
+      return switch (types.nextInt(forJson ? 3 : 4)) {
+        case 0 -> wrappedList(any(depth - 1));
+        case 1 -> polymorphic(any(depth - 1));
+        case 2 -> map(key(), any(depth - 1));
+        default -> wrappedSortedMap(any(depth - 1));
+      };
+    }
     return switch (depth == 0 ? 0 : types.nextInt(forJson ? 11 : 15)) {
       case 0, 1 -> leaf(types.nextInt(LEAVES.size()));
       case 2 -> record(depth - 1, "");
@@ -159,6 +182,40 @@ public final class TypeGenerator {
     int other = types.nextInt(LEAVES.size());
     String[] leaf = LEAVES.get(isDue(Change.RETYPE) ? other : index);
     return new Generated(leaf[0], () -> leaf[1 + values.nextInt(leaf.length - 1)]);
+  }
+
+  private Generated key() {
+    List<String[]> keys = LEAVES.stream().filter(leaf -> !leaf[0].matches(NO_KEYS)).toList();
+    return leaf(LEAVES.indexOf(keys.get(types.nextInt(keys.size()))));
+  }
+
+  private String wrapper() {
+    return "Collections." + (values.nextBoolean() ? "unmodifiable" : "synchronized");
+  }
+
+  private Generated wrappedList(Generated inner) {
+    return wrap(inner, "List<%s>", type -> wrapper() + "List(" + several(type) + ")");
+  }
+
+  private Generated wrappedSortedMap(Generated inner) {
+    return wrap(inner, "Map<String, %s>", type -> wrapper() + "Map(sorted(" + several(type) + "))");
+  }
+
+  /** Its type member comes last, so Jackson has to keep the others in a buffer. */
+  private Generated polymorphic(Generated inner) {
+    String name = newName();
+    declarations.append(
+        """
+        @%3$sJsonTypeInfo(use = %3$sJsonTypeInfo.Id.SIMPLE_NAME, property = "kind",
+            include = %3$sJsonTypeInfo.As.EXISTING_PROPERTY)
+        public sealed interface %1$s {}
+        public record %1$sOnly(%2$s content, Number exact) implements %1$s {
+          public String getKind() { return "%1$sOnly"; }
+        }
+        """
+            .formatted(name, inner.name, "com.fasterxml.jackson.annotation."));
+    String exact = "new java.math.BigDecimal(\"12345678901234567.89\")";
+    return new Generated(name, () -> "new %sOnly(%s, %s)".formatted(name, orNull(inner), exact));
   }
 
   private Generated open(Generated inner) {

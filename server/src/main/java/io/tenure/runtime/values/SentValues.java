@@ -1,0 +1,136 @@
+package io.tenure.runtime.values;
+
+import static io.tenure.runtime.values.UnfitValue.nameOf;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.protobuf.ByteString;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.function.Supplier;
+
+/**
+ * Values that travel between objects as JSON, and become Java values again. The reader refuses a
+ * member that its type has no place for. But JSON shows no trace of a comparator, nor of a subclass
+ * that adds no member, so the writer has to look for those. Any thread may use this.
+ */
+public final class SentValues {
+  private final DeclaredTypes types = new DeclaredTypes(/* loader= */ null);
+
+  /**
+   * Reads the whole of a value. As in a stored one, a member that has been added may be absent.
+   *
+   * @throws UnfitValue if the type would change or lose any part of it
+   */
+  public static Object read(ByteString json, Type type) {
+    return StoredJson.read(json.toStringUtf8(), type);
+  }
+
+  /**
+   * Checks a value that is to be read as this type.
+   *
+   * @param json is asked only if the value has a part that might be lost
+   * @throws UnfitValue if the reader would get another value, and not notice
+   */
+  public void checkArrival(Object value, Type type, Supplier<ByteString> json) {
+    Set<String> lost = new Traits(value, types.of(type)).found;
+    if (lost.isEmpty()) {
+      return;
+    }
+    Object copy;
+    try {
+      copy = read(json.get(), type);
+    } catch (UnfitValue _) {
+      // The reader will refuse it too.
+      return;
+    }
+    lost.removeAll(new Traits(copy, types.of(type)).found);
+    if (!lost.isEmpty()) {
+      throw new UnfitValue("JSON cannot show that it has " + lost.iterator().next());
+    }
+  }
+
+  /** What a value has that its declared type does not imply. */
+  private static final class Traits {
+    final Set<String> found = new LinkedHashSet<>();
+    private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>(4));
+
+    Traits(Object value, DeclaredType declared) {
+      visit(value, declared);
+    }
+
+    /** A place of type Object asks for JSON's own kinds of value, and gets them. */
+    private void visit(Object value, DeclaredType declared) {
+      if (value == null || declared.boxed == Object.class) {
+        return;
+      }
+      switch (value) {
+        case Collection<?> elements -> {
+          noteOrder(value, declared);
+          elements.forEach(element -> visit(element, declared.element(0)));
+        }
+        case Map<?, ?> map -> {
+          noteOrder(value, declared);
+          map.entrySet().forEach(entry -> visit(entry, declared));
+        }
+        case Map.Entry<?, ?> entry -> {
+          visit(entry.getKey(), declared.element(0));
+          visit(entry.getValue(), declared.element(1));
+        }
+        case Object[] elements -> visit(Arrays.asList(elements), declared);
+        case Optional<?> optional -> visit(optional.orElse(null), declared.element(0));
+        case Enum<?> _ -> {}
+        default -> {
+          if (!ClassLayout.isOfJdk(value.getClass()) && visited.add(value)) {
+            visitUserClass(value, declared);
+          }
+        }
+      }
+    }
+
+    private void visitUserClass(Object value, DeclaredType declared) {
+      Class<?> actual = value.getClass();
+      ClassLayout layout = ClassLayout.of(actual);
+      boolean isSubclass = actual != declared.boxed && !(layout instanceof ClassLayout.Converted);
+      if (isSubclass) {
+        found.add("a %s in place of a %s".formatted(nameOf(actual), declared));
+      }
+      if (layout instanceof Struct struct) {
+        DeclaredType[] members =
+            (isSubclass ? declared.narrowedTo(actual) : declared).members(struct);
+        for (int i = 0; i < members.length; i++) {
+          if (!struct.members[i].field.isAnnotationPresent(JsonIgnore.class)) {
+            visit(struct.members[i].get(value), members[i]);
+          }
+        }
+      }
+    }
+
+    /** The reverse of the natural order finds the same keys, so only a sorted copy needs it. */
+    private void noteOrder(Object wrapper, DeclaredType declared) {
+      Object container = Wrapped.of(wrapper).collection();
+      Comparator<?> order = sorts(container.getClass()) ? Container.comparatorOf(container) : null;
+      if (order != null
+          && !order.equals(Comparator.naturalOrder())
+          && (!order.equals(Comparator.reverseOrder()) || sorts(declared.boxed))) {
+        found.add("a %s with a comparator".formatted(declared));
+      }
+    }
+
+    private static boolean sorts(Class<?> type) {
+      return SortedSet.class.isAssignableFrom(type)
+          || SortedMap.class.isAssignableFrom(type)
+          || PriorityQueue.class.isAssignableFrom(type);
+    }
+  }
+}

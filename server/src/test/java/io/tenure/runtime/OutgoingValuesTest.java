@@ -1,0 +1,157 @@
+package io.tenure.runtime;
+
+import static io.tenure.runtime.TestObject.body;
+import static io.tenure.runtime.TestObject.returned;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.DurableObject;
+import io.tenure.api.Effect;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Outgoing;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** What objects give to effects and to each other arrives whole, or is refused. */
+@SuppressWarnings("UnusedVariable")
+class OutgoingValuesTest {
+  static class Letter {
+    String to = "ann";
+  }
+
+  static final class Insured extends Letter {
+    long amount = 500;
+  }
+
+  static final class Urgent extends Letter {}
+
+  record Post(Object content) implements Effect {
+    @Override
+    public Object run(Context context) {
+      return List.of(content.getClass().getSimpleName(), content);
+    }
+  }
+
+  record Remind(String address, int times) implements Effect {
+    @Override
+    public Object run(Context context) {
+      return address + times;
+    }
+  }
+
+  public static final class Office extends DurableObject {
+    static Object next;
+
+    public void start() {
+      startEffect((Effect) next);
+    }
+
+    public void accept(List<Letter> letters) {}
+
+    public void index(Map<String, Integer> byName) {}
+
+    public Letter letter() {
+      return (Letter) next;
+    }
+
+    public void sendLetter() {
+      object(Office.class, "other").send(Office::accept, List.of((Letter) next));
+    }
+
+    @SuppressWarnings("unchecked")
+    public void sendIndex() {
+      object(Office.class, "other").send(Office::index, (Map<String, Integer>) next);
+    }
+
+    public String fetch() {
+      return object(Office.class, "other").call(Office::letter).to;
+    }
+  }
+
+  private final ObjectType type = TestObject.typeOf(Office.class);
+  private final TestObject office = new TestObject(type);
+
+  @Test
+  void effectThatJsonWouldChange_runsWithWhatItWasGiven() {
+    assertThat(run(start(new Post(new Insured()))))
+        .isEqualTo(returned("['Insured',{'to':'ann','amount':500}]"));
+    assertThat(run(start(new Post(5L)))).isEqualTo(returned("['Long',5]"));
+  }
+
+  @Test
+  void plainEffect_isSavedAsEarlierVersionsReadIt() {
+    assertThat(start(new Remind("bob", 2)).json())
+        .isEqualTo(body("{'address':'bob','times':2}").json());
+  }
+
+  @Test
+  void pendingEffect_waitsIfAMemberIsGone_andRunsIfOneWasAdded() {
+    assertThat(run(pendingReminder("{'recipient':'bob','times':1}")))
+        .isInstanceOf(Outcome.Unavailable.class);
+    assertThat(run(pendingReminder("{'address':'bob'}"))).isEqualTo(returned("'bob0'"));
+  }
+
+  @Test
+  void messageThatWouldArriveAsSomethingElse_failsItsTurn() {
+    Office.next = new Urgent();
+    assertThat(office.run("sendLetter")).asString().contains("a Urgent in place of a Letter");
+    Office.next = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    assertThat(office.run("sendIndex")).asString().contains("'byName' would arrive changed");
+    assertThat(office.state.outbox).isEmpty();
+  }
+
+  @Test
+  void messageThatArrivesWhole_isSent() {
+    Office.next = new Letter();
+    office.call("sendLetter");
+    Office.next = new TreeMap<>(Map.of("a", 1));
+    office.call("sendIndex");
+    assertThat(office.state.outbox).hasSize(2);
+  }
+
+  @Test
+  void resultOfACall_withAMemberThatItsTypeLacks_failsTheCaller() {
+    assertThat(fetch("{'to':'ann','amount':500}")).asString().contains("does not fit its type");
+    assertThat(fetch("{'to':'bob'}")).isEqualTo(returned("'bob'"));
+  }
+
+  @Test
+  void resultThatACallingObjectWouldMisread_failsTheCallee() {
+    Office.next = new Urgent();
+    var call = new Arguments(body("").json(), false, Optional::empty, 0, "office/other", true);
+    assertThat(office.run("letter", call)).asString().contains("the result would arrive changed");
+    assertThat(office.call("letter")).isEqualTo("{'to':'ann'}");
+  }
+
+  private Outgoing.Effect start(Effect effect) {
+    Office.next = effect;
+    office.call("start");
+    return (Outgoing.Effect) office.state.outbox.getLast();
+  }
+
+  private static Outgoing.Effect pendingReminder(String json) {
+    return new Outgoing.Effect("key", Remind.class.getName(), body(json).json());
+  }
+
+  private Outcome run(Outgoing.Effect effect) {
+    return type.runEffect(new EffectRun("office/a", effect, 1, _ -> {}));
+  }
+
+  private Outcome fetch(String result) {
+    var journal = new CallJournal();
+    var state =
+        new MemoryState() {
+          @Override
+          public CallJournal callJournal() {
+            return journal;
+          }
+        };
+    office.instance.run("fetch", body(""), state);
+    journal.answer(new CallAnswer.Returned(body(result).json()));
+    return office.instance.run("fetch", body(""), state);
+  }
+}
