@@ -87,6 +87,10 @@ public final class JsonEncoder {
 
   /** Fails as soon as the limit is passed, rather than once the heap is full. */
   private final class Output extends OutputStream {
+    /** A large value is kept in pieces, because growing one array would need thrice its size. */
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private ByteString earlierPieces = ByteString.EMPTY;
     private byte[] bytes = {};
     private int size;
 
@@ -97,8 +101,13 @@ public final class JsonEncoder {
 
     @Override
     public void write(byte[] more, int offset, int length) {
-      if (length > limitBytes - size) {
+      if (length > limitBytes - earlierPieces.size() - size) {
         throw new Violation(what + " is larger than " + (limitBytes >> 20) + " MiB");
+      }
+      if (length > PIECE_BYTES - size) {
+        earlierPieces = toByteString();
+        bytes = new byte[PIECE_BYTES];
+        size = 0;
       }
       if (length > bytes.length - size) {
         // A small value arrives in one piece, and so gets an array of just its size.
@@ -109,8 +118,9 @@ public final class JsonEncoder {
     }
 
     ByteString toByteString() {
-      return UnsafeByteOperations.unsafeWrap(
-          size == bytes.length ? bytes : Arrays.copyOf(bytes, size));
+      return earlierPieces.concat(
+          UnsafeByteOperations.unsafeWrap(
+              size == bytes.length ? bytes : Arrays.copyOf(bytes, size)));
     }
   }
 }

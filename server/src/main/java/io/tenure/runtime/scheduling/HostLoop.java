@@ -61,13 +61,13 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
 
   /** Starts the loop. */
   public HostLoop(String threadName, Duration turnLimit) {
-    this(threadName, turnLimit, new WatchdogThread(threadName + "-watchdog"));
+    this(threadName, turnLimit, SideLimits.LARGEST, new WatchdogThread(threadName + "-watchdog"));
   }
 
-  HostLoop(String name, Duration turnLimit, WatchdogThread watchdogThread) {
+  HostLoop(String name, Duration turnLimit, SideLimits limits, WatchdogThread watchdogThread) {
     watchdog = new Watchdog(watchdogThread, turnLimit, new Watched());
     var sideThreads = new SideThreads(name + "-side", watchdog, this::endedAside);
-    lanes = new SideLanes(this, sideThreads::run, turn -> execute(() -> runSlice(turn)));
+    lanes = new SideLanes(this, limits, sideThreads::run, turn -> execute(() -> runSlice(turn)));
     watchdog.start();
     home = new LoopThread(name);
     carrier = home;
@@ -105,6 +105,11 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     } else {
       execute(() -> runSlice(turn));
     }
+  }
+
+  /** Whether so many turns would not stop that only a restart helps. Any thread may ask. */
+  public boolean isExhausted() {
+    return lanes.isExhausted();
   }
 
   /**

@@ -23,11 +23,13 @@ public final class HostLoops implements AutoCloseable {
   /** Starts the loops. */
   public HostLoops(String threadName, int count) {
     var watchdogThread = new WatchdogThread(threadName + "-watchdog");
+    var limits = SideLimits.ofHeap(Runtime.getRuntime().maxMemory() / count);
     loops =
         IntStream.range(0, count)
             .mapToObj(
                 i ->
-                    new HostLoop(threadName + "-" + i, HostLoop.DEFAULT_TURN_LIMIT, watchdogThread))
+                    new HostLoop(
+                        threadName + "-" + i, HostLoop.DEFAULT_TURN_LIMIT, limits, watchdogThread))
             .toList();
     spreader = new LoadSpreader(count);
     if (count > 1) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -24,11 +25,14 @@ final class SideLanes {
   static final long FIRST_SPELL_NANOS = Duration.ofMillis(250).toNanos();
   static final long LONGEST_SPELL_NANOS = Duration.ofSeconds(16).toNanos();
 
-  /** Each lane may have this many threads, whatever the others have taken. */
+  /** These three are the {@link SideLimits} of a loop that has plenty of heap. */
   static final int ASSURED_THREADS = 8;
 
   static final int MAX_LANE_THREADS = 64;
   static final int MAX_SHARED_THREADS = 256;
+
+  /** With so many threads lost to turns that would not stop, only a restart helps. */
+  static final int MAX_ABANDONED_TURNS = 256;
 
   /**
    * A turn is fresh until the watchdog has found it slow. Starting only a few at a time keeps a
@@ -42,7 +46,7 @@ final class SideLanes {
     final Set<TurnExecution> abandoned = new HashSet<>();
     final QuickRun quickRun = new QuickRun();
 
-    /** Abandoned turns included, for they still hold theirs. */
+    /** Abandoned turns do not count, or a few objects could shut all others out of a method. */
     int threads;
 
     boolean hasStalled;
@@ -54,10 +58,17 @@ final class SideLanes {
   private final Consumer<TurnExecution> sideThread;
   private final Consumer<TurnExecution> loopThread;
   private final Map<String, Lane> lanes = new HashMap<>();
+  private final SideLimits limits;
   private int threads;
+  private final AtomicInteger abandonedTurns = new AtomicInteger();
 
-  SideLanes(Loop loop, Consumer<TurnExecution> sideThread, Consumer<TurnExecution> loopThread) {
+  SideLanes(
+      Loop loop,
+      SideLimits limits,
+      Consumer<TurnExecution> sideThread,
+      Consumer<TurnExecution> loopThread) {
     this.loop = loop;
+    this.limits = limits;
     this.sideThread = sideThread;
     this.loopThread = loopThread;
   }
@@ -103,12 +114,14 @@ final class SideLanes {
   void ended(TurnExecution turn, Outcome outcome) {
     Lane lane = lanes.get(turn.kind());
     lane.fresh.remove(turn);
-    lane.threads--;
-    threads--;
-    if (!lane.abandoned.remove(turn)) {
+    if (lane.abandoned.remove(turn)) {
+      abandonedTurns.decrementAndGet();
+    } else {
+      lane.threads--;
+      threads--;
       turn.finish(outcome);
     }
-    boolean hasSlowTurns = lane.threads > lane.fresh.size();
+    boolean hasSlowTurns = lane.threads > lane.fresh.size() || !lane.abandoned.isEmpty();
     if (lane.quickRun.isCompletedBy(turn.ranAsideNanos(), loop.nanoTime()) && !hasSlowTurns) {
       forgive(lane);
     }
@@ -131,9 +144,18 @@ final class SideLanes {
 
   void abandon(TurnExecution turn) {
     Lane lane = lanes.get(turn.kind());
+    lane.fresh.remove(turn);
     lane.abandoned.add(turn);
+    abandonedTurns.incrementAndGet();
+    lane.threads--;
+    threads--;
     turn.abandon();
     advance(lane);
+  }
+
+  /** Whether too many turns are stuck to start more of their kinds. Any thread may ask. */
+  boolean isExhausted() {
+    return abandonedTurns.get() >= MAX_ABANDONED_TURNS;
   }
 
   private void advance(Lane lane) {
@@ -145,21 +167,26 @@ final class SideLanes {
       sideThread.accept(turn);
     }
     // No thread of this lane can be expected back, so waiting would be for ever.
-    while (!lane.waiting.isEmpty() && lane.abandoned.size() == lane.threads) {
+    while (!lane.waiting.isEmpty() && lane.threads == 0) {
       TurnExecution turn = lane.waiting.remove();
-      turn.finish(
-          new Outcome.Failed(turn.kind() + " did not run: too many of its calls are stuck"));
+      String detail = turn.kind() + " did not run: too many of its calls are stuck";
+      turn.finish(new Outcome.Unavailable(detail, /* hasCalledOut= */ false));
     }
   }
 
   private boolean hasRoom(Lane lane) {
-    return lane.threads < ASSURED_THREADS
-        || (lane.threads < MAX_LANE_THREADS && threads < MAX_SHARED_THREADS);
+    if (!lane.abandoned.isEmpty() && isExhausted()) {
+      return false;
+    }
+    return lane.threads < limits.assuredThreads()
+        || (lane.threads < limits.laneThreads() && threads < limits.sharedThreads());
   }
 
   private void forgetOnceQuiet(String kind) {
     Lane lane = lanes.get(kind);
-    if (lane.threads == 0 && loop.nanoTime() - lane.spellEndNanos >= lane.spellNanos) {
+    if (lane.threads == 0
+        && lane.abandoned.isEmpty()
+        && loop.nanoTime() - lane.spellEndNanos >= lane.spellNanos) {
       lanes.remove(kind);
     } else {
       loop.after(Math.max(lane.spellNanos, FIRST_SPELL_NANOS), () -> forgetOnceQuiet(kind));

@@ -3,11 +3,13 @@ package io.tenure.runtime.scheduling;
 import static io.tenure.runtime.scheduling.SideLanes.ASSURED_THREADS;
 import static io.tenure.runtime.scheduling.SideLanes.FIRST_SPELL_NANOS;
 import static io.tenure.runtime.scheduling.SideLanes.LONGEST_SPELL_NANOS;
+import static io.tenure.runtime.scheduling.SideLanes.MAX_ABANDONED_TURNS;
 import static io.tenure.runtime.scheduling.SideLanes.MAX_LANE_THREADS;
 import static io.tenure.runtime.scheduling.SideLanes.MAX_SHARED_THREADS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.loop.Loop;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import java.util.ArrayList;
@@ -53,7 +55,7 @@ class SideLanesTest {
   private final List<TurnExecution> running = new ArrayList<>();
   private final List<Object> answers = new ArrayList<>();
   private final List<TurnExecution> backOnLoop = new ArrayList<>();
-  private final SideLanes lanes = new SideLanes(loop, running::add, backOnLoop::add);
+  private SideLanes lanes = new SideLanes(loop, SideLimits.LARGEST, running::add, backOnLoop::add);
 
   private TurnExecution turn(String kind) {
     return new TurnExecution(kind, () -> DONE, answers::add, () -> answers.add("abandoned"));
@@ -208,10 +210,36 @@ class SideLanesTest {
   }
 
   @Test
-  void laneOfAbandonedTurns_failsTheWaitingAndAnswersEachOnce() {
+  void smallHeap_runsOnlyAsManyTurnsAsItHasRoomForTheResultsOf() {
+    lanes = new SideLanes(loop, SideLimits.ofHeap(1L << 30), running::add, backOnLoop::add);
+    flood("slow");
+    flood("other");
+    assertThat(running.stream().map(TurnExecution::kind)).contains("other");
+    assertThat(running.size() * 2L * Limits.RESULT_BYTES).isLessThan((1L << 30) * 2 / 3);
+  }
+
+  @Test
+  void laneOfAbandonedTurns_goesOnRunningOthers() {
     flood("stuck");
-    running.forEach(lanes::abandon);
-    assertThat(answers).hasSize(MAX_LANE_THREADS + 1).last().isInstanceOf(Outcome.Failed.class);
+    List.copyOf(running).forEach(lanes::abandon);
+    lanes.ended(running.get(MAX_LANE_THREADS), DONE);
+    assertThat(answers).hasSize(MAX_LANE_THREADS + 1).last().isEqualTo(DONE);
+    assertThat(lanes.isExhausted()).isFalse();
+  }
+
+  @Test
+  void tooManyAbandonedTurns_refuseTheWaitingForNowAndAnswerEachOnce() {
+    stallTwice("stuck");
+    for (int i = 0; i < MAX_ABANDONED_TURNS; i++) {
+      lanes.divert(turn("stuck"));
+      lanes.abandon(running.getLast());
+    }
+    lanes.divert(turn("stuck"));
+    assertThat(lanes.isExhausted()).isTrue();
+    assertThat(answers)
+        .hasSize(MAX_ABANDONED_TURNS + 1)
+        .last()
+        .isInstanceOf(Outcome.Unavailable.class);
 
     answers.clear();
     lanes.ended(running.getFirst(), DONE);
