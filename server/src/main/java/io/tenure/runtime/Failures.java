@@ -8,6 +8,7 @@ import io.tenure.api.Rejected;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.sandbox.HeapMonitor;
+import io.tenure.runtime.sandbox.LargeArrays;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -44,6 +45,7 @@ public final class Failures {
     return switch (cause) {
       case TurnState.NotLoaded _ -> NOT_LOADED;
       case TurnState.OutboxFull full -> new Outcome.Unavailable(full.getMessage(), false);
+      case LargeArrays.NoRoom full -> new Outcome.Unavailable(full.getMessage(), false);
       case CallFailed call when CallAnswer.TIMEOUT.equals(call.code()) ->
           new Outcome.Unavailable(detailOf(call), /* hasCalledOut= */ true);
       case CallFailed call -> fail(" failed " + detailOf(call), thrown, objectName);

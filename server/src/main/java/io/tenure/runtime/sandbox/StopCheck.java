@@ -2,14 +2,14 @@ package io.tenure.runtime.sandbox;
 
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.scheduling.TurnThread;
+import java.lang.classfile.TypeKind;
 
 /** What the {@link Weaver} makes the user's code call. It is public for that reason only. */
 public final class StopCheck {
   /** How many threads, or loaders with all theirs, have yet to stop; nearly always none. */
   private static volatile int stopping;
 
-  private static final long MAX_ARRAY_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 30);
+  private static final int ARRAY_HEADER_BYTES = 16;
 
   private StopCheck() {}
 
@@ -27,12 +27,36 @@ public final class StopCheck {
     }
   }
 
-  /** An array that only just fits would leave nothing for the rest of the node. */
   public static int checkArray(int length, int elementBytes) {
-    if ((long) length * elementBytes > MAX_ARRAY_BYTES) {
-      throw new Violation("an array may not be larger than " + (MAX_ARRAY_BYTES >> 20) + " MiB");
+    long bytes = (long) length * elementBytes;
+    if (bytes > LargeArrays.UNCHARGED_BYTES) {
+      LargeArrays.admit((double) bytes);
     }
     return length;
+  }
+
+  /** For an array of arrays. Their headers count, since a billion empty ones are not free. */
+  public static void checkArrays(int[] lengths, int elementBytes) {
+    double arrays = 1;
+    double bytes = 0;
+    for (int i = 0; i < lengths.length && lengths[i] >= 0; i++) {
+      double slotBytes = i == lengths.length - 1 ? elementBytes : Long.BYTES;
+      bytes += arrays * (ARRAY_HEADER_BYTES + lengths[i] * slotBytes);
+      arrays *= lengths[i];
+    }
+    LargeArrays.admit(bytes);
+  }
+
+  public static void checkNewInstance(Class<?> element, int length) {
+    checkArray(length, AllocationChecks.bytesOf(TypeKind.from(element)));
+  }
+
+  public static void checkNewInstance(Class<?> element, int[] lengths) {
+    checkArrays(lengths, AllocationChecks.bytesOf(TypeKind.from(element)));
+  }
+
+  public static void checkRepeat(String text, int count) {
+    checkArray(count, text.length());
   }
 
   @SuppressWarnings("DoNotCallSuggester") // Only woven code calls it.

@@ -1,6 +1,5 @@
 package io.tenure.runtime.sandbox;
 
-import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.Attributes;
@@ -11,17 +10,13 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
-import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
-import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
-import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +24,7 @@ import java.util.Set;
 /**
  * Makes one method stoppable: a {@link StopCheck} at its entry and before each backward jump, since
  * code cannot run for long without passing one or the other. {@link ForbiddenCalls} go to StopCheck
- * too, and so do the sizes of new arrays.
+ * too, and so do {@link AllocationChecks}.
  *
  * <p>The check stands before the jump, not at its target, which may lie inside a {@code try}. A
  * compiler puts handlers after the code that they guard, so a failed check always moves the method
@@ -77,11 +72,8 @@ public final class Weaver implements CodeTransform {
       passed.add(target.label());
     } else if (jumpsBack(element)) {
       code.invokestatic(STOP_CHECK, "check", MTD_void);
-    } else if (element instanceof NewPrimitiveArrayInstruction array) {
-      checkArray(code, array.typeKind());
-    } else if (element instanceof NewReferenceArrayInstruction) {
-      checkArray(code, TypeKind.REFERENCE);
     }
+    AllocationChecks.emitBefore(code, element);
     ForbiddenCalls.emit(code, element);
   }
 
@@ -90,18 +82,6 @@ public final class Weaver implements CodeTransform {
     original
         .findAttribute(Attributes.stackMapTable())
         .ifPresent(maps -> code.with(StackMapTableAttribute.of(maps.entries())));
-  }
-
-  private static void checkArray(CodeBuilder code, TypeKind element) {
-    int elementBytes =
-        switch (element) {
-          case BOOLEAN, BYTE -> 1;
-          case CHAR, SHORT -> 2;
-          case INT, FLOAT -> 4;
-          default -> 8;
-        };
-    code.loadConstant(elementBytes)
-        .invokestatic(STOP_CHECK, "checkArray", MethodTypeDesc.of(CD_int, CD_int, CD_int));
   }
 
   private boolean jumpsBack(CodeElement element) {

@@ -50,6 +50,7 @@ final class TurnExecution {
     } finally {
       // A thread may remember a turn for long, and must not keep the object's classes with it.
       code = null;
+      thread.largeArrays.release();
       // The code may have interrupted its own thread, which the next task must not inherit.
       Thread.interrupted();
     }

@@ -1,6 +1,7 @@
 package io.tenure.runtime.scheduling;
 
 import com.sun.management.ThreadMXBean;
+import io.tenure.runtime.sandbox.LargeArrays;
 import io.tenure.runtime.sandbox.StopCheck;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -12,6 +13,8 @@ public final class TurnThread extends Thread {
 
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+  public final LargeArrays largeArrays = new LargeArrays();
 
   private final Runnable work;
   private volatile int systemId;

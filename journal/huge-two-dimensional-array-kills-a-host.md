@@ -1,0 +1,28 @@
+# An array of arrays escaped the check on sizes, and halted a node
+
+## How it showed
+
+In `checks/defects/huge-two-dimensional-array-kills-a-host.js`, a method made `new long[n][n]` with a caller's n. The heap filled, and whichever
+thread then got the `OutOfMemoryError` decided whether the node lived.
+
+## Cause
+
+Making an array cannot be stopped, so its size is checked first. The weaver did that for the two instructions with one length, but not for
+`multianewarray`, nor for the JDK's methods that are told a size. And several turns could each take a quarter of the heap at once.
+
+## Fix
+
+- `AllocationChecks` covers `multianewarray`, `Array.newInstance`, `Arrays.copyOf`, `String.repeat`, and the capacities of the JDK's
+  lists, maps, builders and buffers. The headers of the inner arrays count too.
+- The running turns of a process share a quarter of the heap for arrays of over 16 MiB (`LargeArrays`). A turn that finds no room gets a retryable 429.
+
+Other methods of the JDK can still fill the heap from inside, as `docs/objects.md` says. So can the listed ones if they are reached by
+reflection or a method reference.
+
+## Cost
+
+A comparison before each such call. Turns that need very large arrays at the same moment may be refused for now.
+
+## Tests
+
+`LargeAllocationTest`, which fails without the fix. The script passed five times in five.

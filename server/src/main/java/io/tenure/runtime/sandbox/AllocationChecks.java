@@ -1,0 +1,112 @@
+package io.tenure.runtime.sandbox;
+
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * Shows {@link StopCheck} the size of an array before it is made, since making it cannot be
+ * stopped. That covers the code's own arrays, and the JDK's methods that are simply told a size.
+ * Each check leaves the stack and the locals as they were.
+ */
+final class AllocationChecks {
+  private static final ClassDesc STOP_CHECK = ClassDesc.of(StopCheck.class.getName());
+  private static final ClassDesc CD_INTS = CD_int.arrayType();
+
+  /** The methods whose only parameter is a number of elements, and the bytes of an element. */
+  private static final Map<Pattern, Integer> SIZED_METHODS =
+      Map.of(
+          Pattern.compile(
+              "java/lang/String(Builder|Buffer)\\.(<init>|ensureCapacity|setLength)"
+                  + "|java/io/ByteArrayOutputStream\\.<init>|java/nio/ByteBuffer\\.allocate"),
+          1,
+          Pattern.compile(
+              "java/nio/(Int|Float)Buffer\\.allocate"
+                  + "|java/util/concurrent/atomic/AtomicIntegerArray\\.<init>"),
+          4,
+          Pattern.compile(
+              "java/nio/(Long|Double)Buffer\\.allocate"
+                  + "|java/util/concurrent/atomic/Atomic(Long|Reference)Array\\.<init>"
+                  + "|java/util/(concurrent/)?\\w*(List|Vector|ArrayDeque|PriorityQueue"
+                  + "|ArrayBlockingQueue|HashMap|HashSet|Hashtable)"
+                  + "\\.(<init>|ensureCapacity|setSize|new\\w+)"),
+          8);
+
+  private AllocationChecks() {}
+
+  /** Emits whatever check has to come before the element. */
+  static void emitBefore(CodeBuilder code, CodeElement element) {
+    switch (element) {
+      case NewPrimitiveArrayInstruction array -> checkLength(code, bytesOf(array.typeKind()));
+      case NewReferenceArrayInstruction _ -> checkLength(code, bytesOf(TypeKind.REFERENCE));
+      case NewMultiArrayInstruction array -> checkLengths(code, array);
+      case InvokeInstruction call when call.owner().asInternalName().startsWith("java/") ->
+          checkCall(code, call);
+      default -> {}
+    }
+  }
+
+  private static void checkCall(CodeBuilder code, InvokeInstruction call) {
+    String method = call.owner().asInternalName() + "." + call.name().stringValue();
+    MethodTypeDesc type = call.typeSymbol();
+    if (method.equals("java/lang/reflect/Array.newInstance")) {
+      code.dup2().invokestatic(STOP_CHECK, "checkNewInstance", type.changeReturnType(CD_void));
+    } else if (method.equals("java/lang/String.repeat")) {
+      code.dup2()
+          .invokestatic(
+              STOP_CHECK,
+              "checkRepeat",
+              MethodTypeDesc.of(CD_void, call.owner().asSymbol(), CD_int));
+    } else if (method.equals("java/util/Arrays.copyOf") && type.parameterCount() == 2) {
+      checkLength(code, bytesOf(TypeKind.from(type.returnType().componentType())));
+    } else if (type.parameterCount() == 1 && type.parameterType(0).equals(CD_int)) {
+      SIZED_METHODS.entrySet().stream()
+          .filter(sized -> sized.getKey().matcher(method).matches())
+          .findAny()
+          .ifPresent(sized -> checkLength(code, sized.getValue()));
+    }
+  }
+
+  private static void checkLength(CodeBuilder code, int elementBytes) {
+    code.loadConstant(elementBytes)
+        .invokestatic(STOP_CHECK, "checkArray", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+  }
+
+  /** Moves the lengths from the stack into an array, has that checked, and moves them back. */
+  private static void checkLengths(CodeBuilder code, NewMultiArrayInstruction array) {
+    int dimensions = array.dimensions();
+    ClassDesc element = array.arrayType().asSymbol();
+    code.loadConstant(dimensions).newarray(TypeKind.INT);
+    for (int i = dimensions - 1; i >= 0; i--) {
+      code.dup_x1().swap().loadConstant(i).swap().iastore();
+      element = element.componentType();
+    }
+    code.dup()
+        .loadConstant(bytesOf(TypeKind.from(element)))
+        .invokestatic(STOP_CHECK, "checkArrays", MethodTypeDesc.of(CD_void, CD_INTS, CD_int));
+    for (int i = 0; i < dimensions; i++) {
+      code.dup().loadConstant(i).iaload().swap();
+    }
+    code.pop();
+  }
+
+  static int bytesOf(TypeKind element) {
+    return switch (element) {
+      case BOOLEAN, BYTE -> 1;
+      case CHAR, SHORT -> 2;
+      case INT, FLOAT -> 4;
+      default -> 8;
+    };
+  }
+}

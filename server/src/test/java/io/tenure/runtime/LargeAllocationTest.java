@@ -1,0 +1,122 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.runtime.sandbox.StopCheck;
+import io.tenure.runtime.scheduling.HostLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Arrays whose size a caller chooses, and whose making cannot be stopped. */
+@Timeout(60)
+class LargeAllocationTest {
+  private static final String SOURCE =
+      """
+      public static class Sizes extends DurableObject {
+        public Object square(int n) { return new long[n][n].length; }
+        public Object empties(int n) { return new byte[n][n][0].length; }
+        public Object rows(int n) { return new int[n][n][].length; }
+        public Object reflected(int n) { return java.lang.reflect.Array.newInstance(long.class, n) != null; }
+        public Object reflectedSquare(int n) { return java.lang.reflect.Array.newInstance(long.class, n, n) != null; }
+        public Object copy(int n) { return Arrays.copyOf(new long[1], n).length; }
+        public Object list(int n) { return new ArrayList<String>(n).size(); }
+        public Object builder(int n) { return new StringBuilder(n).length(); }
+        public Object buffer(int n) { return java.nio.ByteBuffer.allocate(n).capacity(); }
+        public Object repeat(int n) { return "x".repeat(n).length(); }
+        public int[][][] shape(int n) { return n > 0 ? new int[1][n][3] : null; }
+      }
+      """;
+
+  @TempDir static Path folder;
+  private static ObjectType type;
+
+  @BeforeAll
+  static void compile() throws IOException {
+    type =
+        Application.load(List.of(Jars.compile(folder, "App", SOURCE, "-g")))
+            .type("sizes")
+            .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "square",
+        "empties",
+        "rows",
+        "reflected",
+        "reflectedSquare",
+        "copy",
+        "list",
+        "builder",
+        "buffer",
+        "repeat"
+      })
+  void hugeSize_failsBeforeAnythingIsAllocated(String method) {
+    var object = new TestObject(type);
+    assertThat(object.run(method, "{'n':3}")).isInstanceOf(Outcome.Returned.class);
+    assertThat(object.run(method, "{'n':" + Integer.MAX_VALUE + "}"))
+        .asString()
+        .contains("an array may not be larger");
+  }
+
+  @Test
+  void checkedArray_hasItsLengthsInOrder() {
+    assertThat(new TestObject(type).call("shape", "{'n':2}")).isEqualTo("[[[0,0,0],[0,0,0]]]");
+  }
+
+  @Test
+  void turnsThatEachAskForTheLargestArray_getAQuarterOfTheHeapBetweenThem() throws Exception {
+    long quarterBytes = Runtime.getRuntime().maxMemory() / 4;
+    int largestBytes = (int) Math.min(quarterBytes, 1 << 30);
+    var release = new Semaphore(0);
+    var ends = new ArrayList<CompletableFuture<Outcome>>();
+    try (var loop = new HostLoop("host", Duration.ofMinutes(1))) {
+      for (int i = 0; i < quarterBytes / largestBytes; i++) {
+        var admitted = new CompletableFuture<Void>();
+        ends.add(
+            ask(
+                loop,
+                "holder " + i,
+                largestBytes,
+                () -> {
+                  admitted.complete(null);
+                  release.acquireUninterruptibly();
+                }));
+        admitted.get();
+      }
+      assertThat(ask(loop, "late", largestBytes, () -> {}).get()).asString().contains("NoRoom");
+
+      release.release(ends.size());
+      ends.forEach(CompletableFuture::join);
+      assertThat(ask(loop, "later", largestBytes, () -> {}).get())
+          .isInstanceOf(Outcome.Returned.class);
+    }
+  }
+
+  private static CompletableFuture<Outcome> ask(
+      HostLoop loop, String kind, int bytes, Runnable then) {
+    var outcome = new CompletableFuture<Outcome>();
+    loop.run(
+        kind,
+        () -> {
+          StopCheck.checkArray(bytes, 1);
+          then.run();
+          return TestObject.returned("null");
+        },
+        outcome::complete,
+        () -> outcome.cancel(false));
+    return outcome;
+  }
+}
