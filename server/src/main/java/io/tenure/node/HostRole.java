@@ -12,7 +12,6 @@ import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
-import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationDescription;
@@ -43,11 +42,12 @@ final class HostRole {
   /** About a fiftieth of the heap, once objects have called so many others. */
   private static final long HINTS = Math.min(400_000, Runtime.getRuntime().maxMemory() / 12_500);
 
-  private record Running(Host host, Loop loop, Mailbox mailbox) {}
+  private record Running(Host host, HostLoop loop, Mailbox mailbox) {}
 
   private final Application types;
   private final Map<String, ObjectType> builtInTypes;
   private final HostLoops loops;
+  private final CodeRepair repair;
   private final List<Running> running = new ArrayList<>();
 
   HostRole(
@@ -108,6 +108,13 @@ final class HostRole {
           Duration.ofSeconds(1), () -> host.setNodeIsCatchingUp(isCatchingUp.getAsBoolean()));
     }
     heap.asLastResort(this::reloadCode);
+    repair =
+        new CodeRepair(
+            types,
+            this::dropOldInstances,
+            () -> running.stream().anyMatch(it -> it.loop().isExhausted()),
+            System.nanoTime());
+    repair.start();
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
   }
@@ -119,6 +126,11 @@ final class HostRole {
 
   Optional<String> obstacle() {
     return running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst();
+  }
+
+  /** Completes, with the reason, if object code has done damage that only a restart mends. */
+  CompletableFuture<String> failure() {
+    return repair.failure;
   }
 
   /** Begins to give up every object. The result says whether that is done. */
@@ -152,6 +164,10 @@ final class HostRole {
   private void reloadCode() {
     log.error("The heap stays nearly full. Reloading the object code, in case it leaks");
     types.reload();
+    dropOldInstances();
+  }
+
+  private void dropOldInstances() {
     running.forEach(it -> CompletableFuture.runAsync(it.host()::dropInstances, it.loop()).join());
     Application.forgetOldClasses();
   }

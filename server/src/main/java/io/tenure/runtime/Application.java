@@ -3,13 +3,16 @@ package io.tenure.runtime;
 import io.tenure.api.DurableObject;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.binding.JsonEncoder;
+import io.tenure.runtime.loading.BrokenClasses;
 import io.tenure.runtime.loading.JarDigest;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.JarScan;
 import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,12 +24,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** The object types that a host serves. Loading runs none of their code. Any thread may use it. */
 public final class Application {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
+
+  /** A little longer than an effect may run. */
+  private static final Duration SPARING_TIME = Duration.ofMinutes(31);
 
   /** It is replaced whole, and never changed once other threads can see it. */
   private volatile Map<String, ReloadableType> types = new HashMap<>();
@@ -35,6 +43,9 @@ public final class Application {
 
   /** Null if the classes did not come from jars. */
   private JarLoader loader;
+
+  /** Loaders that have been replaced, and whose threads have not been stopped yet. */
+  private final List<JarLoader> spared = new ArrayList<>();
 
   private volatile String digest = "";
 
@@ -69,6 +80,8 @@ public final class Application {
     }
     JsonEncoder.warmUp();
     ValueCodec.warmUp();
+    BrokenClasses.initialiseAllBeside(DurableObject.class);
+    BrokenClasses.initialiseAllBeside(Application.class);
     var application = new Application(classes, loader, environment);
     application.digest = JarDigest.of(jars);
     return application;
@@ -122,11 +135,43 @@ public final class Application {
    * running finish undisturbed.
    */
   public synchronized void reload() {
-    JarLoader old = loader;
-    loader = old.afresh();
+    loadAfresh();
+    stopOldest(spared.size());
+  }
+
+  /** As {@link #reload}, but the old threads go on until every running effect must have ended. */
+  public synchronized void reloadSparingEffects() {
+    var old = new WeakReference<>(loader);
+    loadAfresh();
+    CompletableFuture.delayedExecutor(SPARING_TIME.toSeconds(), TimeUnit.SECONDS)
+        .execute(() -> stopUpTo(old.get()));
+  }
+
+  /** Whether a turn may have left the static state of the jars' classes unsound. */
+  public synchronized boolean isDamaged() {
+    return loader != null && loader.isDamaged();
+  }
+
+  /** A class that a turn has left unusable, and that no reload would mend. */
+  public synchronized Optional<String> brokenSharedClass() {
+    return Optional.ofNullable(loader).flatMap(JarLoader::brokenSharedClass);
+  }
+
+  private void loadAfresh() {
+    spared.add(loader);
+    loader = loader.afresh();
     types.forEach(
         (name, type) -> type.replaceWith(inspect(name, classNamed(type.className(), loader))));
-    OwnThreads.stopAllOf(old);
+  }
+
+  private synchronized void stopUpTo(JarLoader old) {
+    stopOldest(spared.indexOf(old) + 1);
+  }
+
+  private void stopOldest(int loaders) {
+    for (int i = 0; i < loaders; i++) {
+      OwnThreads.stopAllOf(spared.removeFirst());
+    }
   }
 
   /**
@@ -144,7 +189,8 @@ public final class Application {
     types = merged;
     environment = next.environment;
     digest = next.digest;
-    OwnThreads.stopAllOf(loader);
+    spared.add(loader);
+    stopOldest(spared.size());
     loader = next.loader;
   }
 

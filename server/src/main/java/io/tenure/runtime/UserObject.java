@@ -89,6 +89,9 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     }
     // Its plain fields may remember writes that are now rolled back.
     target = null;
+    if (type.loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
+      return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
+    }
     return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name());
   }
 

@@ -44,7 +44,7 @@ public final class TestObject {
     return run(method, body(json));
   }
 
-  Outcome run(String method) {
+  public Outcome run(String method) {
     return run(method, "");
   }
 

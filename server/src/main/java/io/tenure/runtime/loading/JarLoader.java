@@ -11,6 +11,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Loads the user's classes through the {@link Weaver}. They see the JDK, the API and Jackson, but
@@ -35,6 +36,8 @@ public final class JarLoader extends ClassLoader {
   private final URLClassLoader jars;
 
   private volatile boolean retired;
+  private volatile boolean damaged;
+  private volatile String brokenSharedClass;
 
   private JarLoader(URLClassLoader jars) {
     super(NAME, getPlatformClassLoader());
@@ -56,6 +59,37 @@ public final class JarLoader extends ClassLoader {
 
   public boolean isRetired() {
     return retired;
+  }
+
+  /** A turn on this thread will not clean up after itself, so static fields may be unsound. */
+  public static void noteDamageBy(Thread thread) {
+    if (thread.getContextClassLoader() instanceof JarLoader loader) {
+      loader.damaged = true;
+    }
+  }
+
+  /** Returns whether a turn failed only because an earlier one had {@link BrokenClasses}. */
+  public boolean noteIfClassIsBroken(Throwable thrown) {
+    Optional<String> name = BrokenClasses.nameIn(thrown);
+    if (name.isPresent()) {
+      Class<?> type = findLoadedClass(name.get());
+      if (type != null && equals(type.getClassLoader())) {
+        damaged = true;
+      } else {
+        brokenSharedClass = name.get();
+      }
+    }
+    return name.isPresent();
+  }
+
+  /** Whether its classes should be loaded afresh. */
+  public boolean isDamaged() {
+    return damaged;
+  }
+
+  /** One that is the JDK's or the server's, and so cannot be loaded afresh. */
+  public Optional<String> brokenSharedClass() {
+    return Optional.ofNullable(brokenSharedClass);
   }
 
   @Override

@@ -15,13 +15,19 @@ public final class StopCheck {
 
   public static void check() {
     if (stopping != 0) {
-      throwIfToldToStop(Thread.currentThread());
+      throwIfToldToStop(Thread.currentThread(), /* isAtLoop= */ false);
     }
   }
 
-  private static void throwIfToldToStop(Thread current) {
+  public static void checkLoop() {
+    if (stopping != 0) {
+      throwIfToldToStop(Thread.currentThread(), /* isAtLoop= */ true);
+    }
+  }
+
+  private static void throwIfToldToStop(Thread current, boolean isAtLoop) {
     if (current instanceof TurnThread thread) {
-      thread.throwIfToldToStop();
+      thread.throwIfToldToStop(isAtLoop);
     } else if (OwnThreads.mustStop(current)) {
       throw new Violation("the code that started this thread has been reloaded");
     }

@@ -71,7 +71,7 @@ public final class Weaver implements CodeTransform {
     if (element instanceof LabelTarget target) {
       passed.add(target.label());
     } else if (jumpsBack(element)) {
-      code.invokestatic(STOP_CHECK, "check", MTD_void);
+      code.invokestatic(STOP_CHECK, "checkLoop", MTD_void);
     }
     AllocationChecks.emitBefore(code, element);
     ForbiddenCalls.emit(code, element);

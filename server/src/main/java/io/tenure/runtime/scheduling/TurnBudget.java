@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.AllocationMonitor;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import java.time.Duration;
@@ -91,7 +92,7 @@ final class TurnBudget {
       stoppingNanos += starved ? elapsedNanos / 4 : elapsedNanos;
     }
     if (stopReason != null) {
-      turn.stop(stopReason, !closing && isToBlame());
+      turn.stop(stopReason, !closing && isToBlame(), appetite.threatensHeap());
     }
     if (stoppingNanos < GRACE_NANOS && !goesOnHoarding()) {
       return true;
@@ -154,6 +155,7 @@ final class TurnBudget {
     lowerPriority(GREEDY_NICENESS);
     // Under the turn's lock, so that the loop hears of this before it hears of the turn's end.
     turn.ifRunning(() -> watched.abandon(turn));
+    JarLoader.noteDamageBy(turn.thread());
     var where = new Throwable("it is here");
     where.setStackTrace(turn.thread().getStackTrace());
     LOG.warn("{} could not be stopped ({}), and keeps its thread", turn.kind(), stopReason, where);

@@ -80,12 +80,12 @@ final class TurnExecution {
   }
 
   /** May be repeated, for code that swallows an interrupt and blocks again. */
-  synchronized void stop(String reason, boolean isToBlame) {
+  synchronized void stop(String reason, boolean isToBlame, boolean isHoarding) {
     if (!ended) {
       if (stopped == null) {
         String detail = kind + " was stopped: " + reason;
         stopped = isToBlame ? new Outcome.Harmed(detail, false) : new Outcome.Failed(detail);
-        thread.tellToStop();
+        thread.tellToStop(isHoarding);
       }
       thread.interrupt();
     }

@@ -1,6 +1,7 @@
 package io.tenure.runtime.scheduling;
 
 import com.sun.management.ThreadMXBean;
+import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.LargeArrays;
 import io.tenure.runtime.sandbox.StopCheck;
 import java.lang.management.ManagementFactory;
@@ -18,7 +19,10 @@ public final class TurnThread extends Thread {
 
   private final Runnable work;
   private volatile int systemId;
-  private volatile boolean mustStop;
+
+  /** Null until it is told to stop. */
+  private volatile Unwinding unwinding;
+
   private volatile boolean spent;
   private boolean lostLoop;
   private Stopped stop;
@@ -49,8 +53,12 @@ public final class TurnThread extends Thread {
     work.run();
   }
 
-  public void throwIfToldToStop() {
-    if (mustStop) {
+  public void throwIfToldToStop(boolean isAtLoop) {
+    Unwinding stopping = unwinding;
+    if (stopping != null && stopping.mustThrow(isAtLoop)) {
+      if (stopping.isCutOff()) {
+        JarLoader.noteDamageBy(this);
+      }
       // Made once: deep recursion passes thousands of checks on its way out, and a stack trace for
       // each takes seconds. The first trace also shows the author where the code was stuck.
       if (stop == null) {
@@ -60,9 +68,11 @@ public final class TurnThread extends Thread {
     }
   }
 
-  void tellToStop() {
+  void tellToStop(boolean isHoarding) {
     spent = true;
-    mustStop = true;
+    Unwinding.State doing =
+        getState() == State.RUNNABLE ? Unwinding.State.RUNNING : Unwinding.State.INTERRUPTED;
+    unwinding = new Unwinding(isHoarding ? Unwinding.State.HOARDING : doing);
     StopCheck.addStopping(1);
   }
 

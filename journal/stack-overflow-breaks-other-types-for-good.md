@@ -1,0 +1,25 @@
+# A stack overflow in one type broke a shared class for all
+
+## How it showed
+
+In `checks/defects/stack-overflow-breaks-other-types-for-good.js`, a method caught a `StackOverflowError` and was the first on its host to use
+`Rejected`. From then on every rejection of every type was a 500, and was recorded under its key.
+
+## Cause
+
+Shared classes were initialised by the first turn that used them, on whatever stack it had left. A failed initialiser never runs again.
+
+## Fix
+
+- A host initialises all classes of the API and of its runtime as it starts.
+- A turn that meets a class which was broken in this way gets a retryable error. If the class is the jar's, the jars are loaded afresh. If it is the
+  JDK's or a library's of the server, the node hands its work over as on SIGTERM, and exits with 1 to be started again (`CodeRepair`).
+
+## Cost
+
+A host loads about 250 classes sooner. A node with a broken shared class restarts, with all its roles.
+
+## Tests
+
+`AftermathTest.classThatAnOverflowBroke_isLoadedAfresh_andCallsMayBeRetriedMeanwhile`, which fails without the fix,
+`brokenClassThatIsNotTheJars_isReported`, and `CodeRepairTest`. The script passes.
