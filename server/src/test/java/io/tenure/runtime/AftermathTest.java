@@ -44,7 +44,7 @@ class AftermathTest {
         public void resist() throws Exception {
           try (var _ = new Loan()) { while (true) { try { while (true) {} } catch (Throwable t) {} } }
         }
-        public Object note() { try { Thread.sleep(99_999); return 0; } catch (Exception e) { return status(); } }
+        public Object note() { try { Thread.sleep(99_999); return 0; } catch (Exception e) { return Status.DONE; } }
         public String status() { return Status.FAILED.name(); }
         public int fragile() { return Fragile.depth; }
         public int faulty() { return Faulty.n; }
