@@ -76,6 +76,12 @@ public final class Limiter {
     return !hasRoomFor(0);
   }
 
+  /** Whether half of this limit, or of the process's, is taken. */
+  public boolean isHalfFull() {
+    return bytes.get() > budget.limiterBytes / 2
+        || budget.heldBytes.get() > budget.processBytes / 2;
+  }
+
   /** Counts a call of this size, if there is room for it. */
   public boolean tryAcquire(long itemBytes) {
     boolean hasRoom = hasRoomFor(itemBytes);

@@ -27,7 +27,14 @@ public final class Awareness {
 
   private static final int MAX_PRESENCE_BYTES = 1 << 10;
   private static final int MOST_REMEMBERED = 1_000;
+
+  /**
+   * A message names no more clients than its sender knows of. The rest of a longer one is not read.
+   */
+  private static final int MOST_ENTRIES_READ = MOST_REMEMBERED + 1;
+
   private static final String GONE = "null";
+  private static final ByteString GONE_BYTES = ByteString.copyFromUtf8(GONE);
   private static final Pattern PRESENCE = Pattern.compile("(?s)\\[(\\d{1,15}),(\\d{1,15}),(.*)]");
 
   /** What this client has been told, by socket id. */
@@ -42,20 +49,27 @@ public final class Awareness {
   /** Takes a client's message, and returns its new presence if that has changed. */
   public Optional<ByteString> received(ByteString message) {
     var in = new Decoder(message);
-    ByteString presence = null;
-    for (long count = in.number(); count > 0; count--) {
-      var entry = new Entry(in.number(), in.number(), in.string());
-      if (ownClient == null && !entry.state.equals(GONE) && !others.contains(entry.client)) {
-        ownClient = entry.client;
+    Optional<Entry> own = Optional.empty();
+    for (long count = Math.min(in.number(), MOST_ENTRIES_READ); count > 0; count--) {
+      long client = in.number();
+      long clock = in.number();
+      ByteString state = in.bytes();
+      if (ownClient == null && !state.equals(GONE_BYTES) && !others.contains(client)) {
+        ownClient = client;
       }
-      if (ownClient != null && ownClient == entry.client) {
-        Decoder.requireJson(entry.state);
-        presence =
-            ByteString.copyFromUtf8(
-                "[" + entry.client + "," + entry.clock + "," + entry.state + "]");
+      if (ownClient != null && ownClient == client) {
+        own =
+            state.size() > MAX_PRESENCE_BYTES
+                ? Optional.empty()
+                : Optional.of(new Entry(client, clock, Decoder.requireUtf8(state)));
       }
     }
-    return Optional.ofNullable(presence).filter(json -> json.size() <= MAX_PRESENCE_BYTES);
+    return own.map(Awareness::presenceOf).filter(json -> json.size() <= MAX_PRESENCE_BYTES);
+  }
+
+  private static ByteString presenceOf(Entry entry) {
+    String state = Decoder.requireJson(entry.state);
+    return ByteString.copyFromUtf8("[" + entry.client + "," + entry.clock + "," + state + "]");
   }
 
   /** Takes a whole view by socket id, and returns a message with what is new in it, if anything. */

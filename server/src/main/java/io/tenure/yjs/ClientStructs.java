@@ -17,14 +17,8 @@ final class ClientStructs {
 
   /** Takes the parts that are new, and returns whether there were any. Nothing is overwritten. */
   boolean add(Struct struct) {
-    for (long from = struct.start(); from < struct.end(); ) {
-      long to = Math.min(struct.end(), known.nextChangeAfter(from));
-      if (!known.contains(from)) {
-        byStart.put(from, struct.slice(from, to));
-      }
-      from = to;
-    }
-    return known.add(struct.start(), struct.end());
+    return known.add(
+        struct.start(), struct.end(), (from, to) -> byStart.put(from, struct.slice(from, to)));
   }
 
   /** The first clock that is missing. */

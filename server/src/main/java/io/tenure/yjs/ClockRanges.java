@@ -6,6 +6,10 @@ import java.util.TreeMap;
 
 /** A set of one client's clock values, as ranges that neither overlap nor touch. */
 final class ClockRanges {
+  interface Receiver {
+    void accept(long from, long to);
+  }
+
   private final NavigableMap<Long, Long> endByStart = new TreeMap<>();
 
   /** Returns whether any of it was new. */
@@ -20,6 +24,18 @@ final class ClockRanges {
     absorbed.clear();
     endByStart.put(from, to);
     return true;
+  }
+
+  /** The same, and passes on each range that is new, in order. */
+  boolean add(long start, long end, Receiver news) {
+    for (long from = start; from < end; ) {
+      long to = Math.min(end, nextChangeAfter(from));
+      if (!contains(from)) {
+        news.accept(from, to);
+      }
+      from = to;
+    }
+    return add(start, end);
   }
 
   boolean contains(long clock) {

@@ -131,18 +131,18 @@ sealed interface Content {
     }
   }
 
+  /** For any kind but the two of {@link Values}. */
   static Content read(int kind, Decoder in) {
     return switch (kind) {
       case COLLECTED, DELETED, GAP -> new Absent(kind, in.number());
       case TEXT -> new Text(in.string());
-      case JSON_VALUES, VALUES -> readValues(kind, in);
       default -> readSingle(kind, in);
     };
   }
 
-  private static Content readValues(int kind, Decoder in) {
+  static Content readValues(int kind, int count, Decoder in) {
     var values = new ArrayList<ByteString>();
-    for (long count = in.number(); count > 0; count--) {
+    while (values.size() < count) {
       int start = in.position();
       if (kind == VALUES) {
         in.skipValue();

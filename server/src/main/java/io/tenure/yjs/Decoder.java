@@ -44,7 +44,10 @@ final class Decoder {
   }
 
   String string() {
-    ByteString text = bytes();
+    return requireUtf8(bytes());
+  }
+
+  static String requireUtf8(ByteString text) {
     if (!text.isValidUtf8()) {
       throw new MalformedException("a string is not UTF-8");
     }

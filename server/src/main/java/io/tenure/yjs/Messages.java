@@ -2,7 +2,7 @@ package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.util.List;
+import java.util.OptionalLong;
 
 /** The messages of the y-websocket protocol. Each is one binary frame. */
 public final class Messages {
@@ -25,9 +25,6 @@ public final class Messages {
   /** It says that nobody's awareness has changed. */
   public static final ByteString KEEP_ALIVE = of(Kind.AWARENESS, new byte[] {0});
 
-  /** In Base64, so much still fits into a call's 1 MiB. */
-  public static final int MAX_PART_BYTES = 750 << 10;
-
   private Messages() {}
 
   public static Message parse(ByteString frame) {
@@ -48,6 +45,11 @@ public final class Messages {
   }
 
   public static ByteString of(Kind kind, byte[] body) {
+    return of(kind, UnsafeByteOperations.unsafeWrap(body));
+  }
+
+  /** A large body is not copied. */
+  public static ByteString of(Kind kind, ByteString body) {
     Encoder out =
         switch (kind) {
           case STATE -> new Encoder().number(SYNC).number(0);
@@ -56,20 +58,26 @@ public final class Messages {
           case AWARENESS -> new Encoder().number(AWARENESS);
           case OTHER -> throw new IllegalArgumentException("this kind is only ever received");
         };
-    return out.bytes(UnsafeByteOperations.unsafeWrap(body)).finish();
+    return out.number(body.size()).finish().concat(body);
   }
 
   public static boolean insertsAnything(ByteString update) {
     return new Decoder(update).number() > 0;
   }
 
-  /** Divides a large update into several that mean the same together, so that turns stay short. */
-  public static List<ByteString> inParts(ByteString update) {
-    if (update.size() <= Yjs.CHUNK_BYTES / 2 || !insertsAnything(update)) {
-      return List.of(update);
-    }
-    var parts = new UpdateWriter(Yjs.CHUNK_BYTES);
-    UpdateReader.read(update, parts::add, parts::add);
-    return parts.finish();
+  /**
+   * The event that stands for a large update: it is in the chunks from this one on. It is an empty
+   * update with the number after it. No client can forge one, since what is empty is never emitted.
+   */
+  static byte[] notice(long firstChunk) {
+    return new Encoder().number(0).number(0).number(firstChunk).finish().toByteArray();
+  }
+
+  /** The chunk that this event names, if it is a {@link #notice} and not an update. */
+  public static OptionalLong noticeIn(byte[] event) {
+    var in = new Decoder(UnsafeByteOperations.unsafeWrap(event));
+    boolean hasStructs = in.number() > 0;
+    boolean isEmpty = !hasStructs && in.number() == 0;
+    return isEmpty ? OptionalLong.of(in.number()) : OptionalLong.empty();
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
 import java.util.Objects;
+import java.util.function.IntFunction;
 
 /**
  * A run of things that one client inserted, and where it inserted them.
@@ -23,11 +24,12 @@ record Struct(Id id, Id left, Id right, ByteString parent, boolean isInMap, Cont
   /** The first byte, two ids and a length. */
   private static final int MOST_HEADER_BYTES = 1 + 5 * Long.BYTES;
 
-  static Struct read(Id id, Decoder in) {
+  /** Reads the place here, and has the content of its kind read by the caller. */
+  static Struct read(Id id, Decoder in, IntFunction<Content> content) {
     int info = in.oneByte();
     int kind = info & KIND;
     if (kind == Content.COLLECTED || info == Content.GAP) {
-      return placeless(id, Content.read(kind, in));
+      return placeless(id, content.apply(kind));
     }
     if (kind == Content.GAP) {
       throw new MalformedException("a gap has a place");
@@ -43,7 +45,7 @@ record Struct(Id id, Id left, Id right, ByteString parent, boolean isInMap, Cont
         in.string();
       }
     }
-    return new Struct(id, left, right, in.since(start), isInMap, Content.read(kind, in));
+    return new Struct(id, left, right, in.since(start), isInMap, content.apply(kind));
   }
 
   /** Yjs would throw on a struct that depends on itself, in every client that received it. */
@@ -57,6 +59,17 @@ record Struct(Id id, Id left, Id right, ByteString parent, boolean isInMap, Cont
 
   static Struct placeless(Id id, Content content) {
     return new Struct(id, null, null, ByteString.EMPTY, false, content);
+  }
+
+  /** Stands for clocks that an update passes over. */
+  static Struct gap(long client, long from, long to) {
+    return placeless(new Id(client, from), new Content.Absent(Content.GAP, to - from));
+  }
+
+  /** The struct that goes on where this one ends, as if the two had been cut from one. */
+  Struct followedBy(Content rest) {
+    var last = new Id(id.client, end() - 1);
+    return new Struct(new Id(id.client, end()), last, right, ByteString.EMPTY, isInMap, rest);
   }
 
   void write(Encoder out) {
@@ -100,6 +113,7 @@ record Struct(Id id, Id left, Id right, ByteString parent, boolean isInMap, Cont
     long half = Math.ceilDiv(content.length(), 2);
     boolean cutsPair =
         content instanceof Content.Text(String text)
+            && half > 0
             && Character.isHighSurrogate(text.charAt((int) half - 1));
     return start() + half + (cutsPair ? 1 : 0);
   }

@@ -3,33 +3,121 @@ package io.tenure.yjs;
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 
-/** Reads an update in version 1 of Yjs's format, which is what y-websocket speaks. */
+/**
+ * Reads an update in version 1 of Yjs's format, which is what y-websocket speaks. It goes a step at
+ * a time, so that a large update can be read with pauses. Throws {@link MalformedException},
+ * perhaps after it has passed on a part of the update.
+ */
 final class UpdateReader {
   /** The clocks from {@code start} up to but not including {@code end}. */
   record Deletion(long client, long start, long end) {}
 
-  private UpdateReader() {}
+  /** A struct with more values is read as several, which mean the same together. */
+  private static final int MOST_VALUES_PER_STEP = 4096;
 
-  /** Throws {@link MalformedException}, perhaps after it has passed on a part of the update. */
+  private final Decoder in;
+  private final Consumer<Struct> structs;
+  private final Consumer<Deletion> deletions;
+
+  private boolean isInDeletions;
+  private long sectionsLeft;
+  private long entriesLeft;
+  private long valuesLeft;
+  private long client;
+  private long clock;
+  private Struct previous;
+
+  UpdateReader(ByteString update, Consumer<Struct> structs, Consumer<Deletion> deletions) {
+    this.in = new Decoder(update);
+    this.structs = structs;
+    this.deletions = deletions;
+    this.sectionsLeft = in.number();
+  }
+
   static void read(ByteString update, Consumer<Struct> structs, Consumer<Deletion> deletions) {
-    var in = new Decoder(update);
-    for (long sections = in.number(); sections > 0; sections--) {
-      long count = in.number();
-      long client = in.number();
-      for (long clock = in.number(); count > 0; count--) {
-        Struct struct = Struct.read(new Struct.Id(client, clock), in);
-        clock = inRange(struct.end());
-        if (struct.content().kind() != Content.GAP) {
-          structs.accept(struct);
-        }
-      }
+    var reader = new UpdateReader(update, structs, deletions);
+    while (reader.hasNext()) {
+      reader.next();
     }
-    for (long sections = in.number(); sections > 0; sections--) {
-      long client = in.number();
-      for (long count = in.number(); count > 0; count--) {
-        long start = in.number();
-        deletions.accept(new Deletion(client, start, inRange(start + in.number())));
-      }
+  }
+
+  /** Returns the rest of the update, which is its deletions, unread. */
+  static ByteString readStructs(ByteString update, Consumer<Struct> structs) {
+    var reader = new UpdateReader(update, structs, _ -> {});
+    while (!reader.isAtEndOfSections()) {
+      reader.next();
+    }
+    return update.substring(reader.position());
+  }
+
+  boolean hasNext() {
+    return !(isInDeletions && isAtEndOfSections());
+  }
+
+  /** How many bytes have been read. */
+  int position() {
+    return in.position();
+  }
+
+  /** Reads one struct, one deletion or one header. */
+  void next() {
+    if (valuesLeft > 0) {
+      passOn(previous.followedBy(readValues(previous.content().kind())));
+    } else if (entriesLeft > 0) {
+      entriesLeft--;
+      readEntry();
+    } else if (sectionsLeft > 0) {
+      sectionsLeft--;
+      readSectionHeader();
+    } else {
+      isInDeletions = true;
+      sectionsLeft = in.number();
+    }
+  }
+
+  private boolean isAtEndOfSections() {
+    return valuesLeft == 0 && entriesLeft == 0 && sectionsLeft == 0;
+  }
+
+  private void readSectionHeader() {
+    if (isInDeletions) {
+      client = in.number();
+      entriesLeft = in.number();
+    } else {
+      entriesLeft = in.number();
+      client = in.number();
+      clock = in.number();
+    }
+  }
+
+  private void readEntry() {
+    if (isInDeletions) {
+      long start = in.number();
+      deletions.accept(new Deletion(client, start, inRange(start + in.number())));
+    } else {
+      passOn(Struct.read(new Struct.Id(client, clock), in, this::readContent));
+    }
+  }
+
+  private Content readContent(int kind) {
+    if (kind != Content.VALUES && kind != Content.JSON_VALUES) {
+      return Content.read(kind, in);
+    }
+    valuesLeft = in.number();
+    return readValues(kind);
+  }
+
+  private Content readValues(int kind) {
+    int count = (int) Math.min(valuesLeft, MOST_VALUES_PER_STEP);
+    valuesLeft -= count;
+    return Content.readValues(kind, count, in);
+  }
+
+  private void passOn(Struct struct) {
+    previous = struct;
+    clock = inRange(struct.end());
+    if (struct.content().kind() != Content.GAP) {
+      structs.accept(struct);
     }
   }
 

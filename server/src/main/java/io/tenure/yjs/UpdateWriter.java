@@ -32,8 +32,7 @@ final class UpdateWriter {
     if ((bytes > 0 && bytes + struct.mostBytes() > mostBytes) || struct.start() < end) {
       finishUpdate();
     } else if (struct.start() > end) {
-      var gap = new Content.Absent(Content.GAP, struct.start() - end);
-      section.add(Struct.placeless(new Struct.Id(client, end), gap));
+      section.add(Struct.gap(client, end, struct.start()));
     }
     structs.computeIfAbsent(client, _ -> new ArrayList<>()).add(struct);
     bytes += struct.mostBytes();
@@ -46,7 +45,14 @@ final class UpdateWriter {
   /** Returns at least one update. */
   List<ByteString> finish() {
     finishUpdate();
-    return finished;
+    return takeFinished();
+  }
+
+  /** Returns the updates that have become full since the last call, and forgets them. */
+  List<ByteString> takeFinished() {
+    List<ByteString> taken = List.copyOf(finished);
+    finished.clear();
+    return taken;
   }
 
   private void finishUpdate() {

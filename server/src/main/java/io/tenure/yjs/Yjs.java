@@ -20,10 +20,14 @@ import java.util.function.Supplier;
  * updates with the oldest few chunks, drops what was deleted, and puts the result at the end of the
  * queue. So every chunk is cleaned in its turn, and no turn handles the whole document. Only what
  * is stored here is merged: a client's own snapshot is never trusted, as it may lack others' edits.
+ *
+ * <p>An update that is too large for one turn is staged in parts, which nobody can read, and then
+ * joins the document in one turn. So between turns the document holds only whole updates.
  */
 public final class Yjs extends DurableObject {
   /**
-   * A part of what a client lacks.
+   * A part of what a client lacks. It must not reach one without the others: see {@link
+   * JoinedPages}.
    *
    * @param next the chunk from which to go on, or null if this is the last page
    * @param state the document's own state vector if this is the last page, and otherwise null
@@ -34,6 +38,12 @@ public final class Yjs extends DurableObject {
   private record Tally(int updates, int updateBytes, long nextChunk) {}
 
   public static final String TYPE = "yjs";
+
+  /** The code of a refusal that will not be repeated if the client connects again. */
+  public static final String START_AGAIN = "start_again";
+
+  /** In Base64, so much still fits into a call's 1 MiB. */
+  public static final int MAX_PART_BYTES = 750 << 10;
 
   /** An upper estimate. Most chunks come to between a sixth and a third of it. */
   static final int CHUNK_BYTES = 256 << 10;
@@ -53,10 +63,46 @@ public final class Yjs extends DurableObject {
    */
   private final Cell<byte[]> outline = cell("outline", new byte[] {0, 0});
 
+  private final StagedUpdates staged =
+      new StagedUpdates(
+          map("staged", StagedUpdates.Progress.class),
+          map("staged-chunks", byte[].class),
+          map("staged-order", String.class),
+          cell("staged-parts", 0L));
+
   /** Takes an edit. It usually reads nothing of the document. */
   public void edit(byte[] update) {
     if (unlessMalformed(() -> new MergedUpdates().add(ByteString.copyFrom(update)))) {
       store(update);
+    }
+  }
+
+  /** Takes several edits, in order. */
+  public void editAll(List<byte[]> batch) {
+    batch.forEach(this::edit);
+  }
+
+  /** Takes the next part of a large update, counting from 0. It has no effect until its commit. */
+  public void stage(String id, int index, byte[] part) {
+    var merged = new MergedUpdates();
+    var _ = unlessMalformed(() -> merged.add(ByteString.copyFrom(part)));
+    staged.add(id, index, merged);
+    countWritten(0, part.length);
+  }
+
+  /** Adds a staged update to the document. Its event says only where to read it. */
+  public void commit(String id, int parts) {
+    StagedUpdates.Complete update = staged.take(id, parts);
+    MergedUpdates known = outlineWith(updates.all().values());
+    if (known.add(update.outline())) {
+      outline.set(outlineOf(known));
+      Tally before = tally.get();
+      long next = before.nextChunk;
+      for (byte[] chunk : update.chunks()) {
+        chunks.put(keyOf(next++), chunk);
+      }
+      tally.set(new Tally(before.updates, before.updateBytes, next));
+      emit(Messages.notice(before.nextChunk));
     }
   }
 
@@ -75,6 +121,9 @@ public final class Yjs extends DurableObject {
   @ReadOnly
   public Page since(byte[] state, long chunk) {
     StateVector theirs = unlessMalformed(() -> StateVector.decode(ByteString.copyFrom(state)));
+    if (chunk > tally.get().nextChunk) {
+      throw new Rejected(START_AGAIN, "the document was deleted while it was being read");
+    }
     SequencedMap<String, byte[]> some = chunks.from(keyOf(chunk)).first(CHUNKS_PER_TURN);
     long next =
         some.isEmpty() ? chunk : HexFormat.fromHexDigitsToLong(some.lastEntry().getKey()) + 1;
@@ -89,21 +138,22 @@ public final class Yjs extends DurableObject {
   }
 
   private void store(byte[] update) {
+    updates.put(keyOf(tally.get().updates), update);
+    countWritten(1, update.length);
+    emit(update);
+  }
+
+  private void countWritten(int count, int bytes) {
     Tally before = tally.get();
-    updates.put(keyOf(before.updates), update);
-    var after = new Tally(before.updates + 1, before.updateBytes + update.length, before.nextChunk);
+    var after = new Tally(before.updates + count, before.updateBytes + bytes, before.nextChunk);
     boolean isDue = after.updates >= MOST_UPDATES || after.updateBytes >= MOST_UPDATE_BYTES;
     tally.set(isDue ? compact(after.nextChunk) : after);
-    emit(update);
   }
 
   private Tally compact(long firstNewChunk) {
     SequencedMap<String, byte[]> oldest = chunks.first(CHUNKS_PER_TURN);
     SequencedMap<String, byte[]> recent = updates.all();
-    ByteString newOutline = outlineWith(recent.values()).outline();
-    if (newOutline.size() > Messages.MAX_PART_BYTES) {
-      throw new Rejected("the document has too many separate deletions");
-    }
+    byte[] newOutline = outlineOf(outlineWith(recent.values()));
     List<ByteString> merged = merge(oldest.values(), recent.values()).compactedStructs(CHUNK_BYTES);
     oldest.keySet().forEach(chunks::remove);
     recent.keySet().forEach(updates::remove);
@@ -111,7 +161,7 @@ public final class Yjs extends DurableObject {
     for (ByteString chunk : merged) {
       chunks.put(keyOf(next++), chunk.toByteArray());
     }
-    outline.set(newOutline.toByteArray());
+    outline.set(newOutline);
     return new Tally(0, 0, next);
   }
 
@@ -131,7 +181,15 @@ public final class Yjs extends DurableObject {
     return merged;
   }
 
-  private static String keyOf(long number) {
+  static byte[] outlineOf(MergedUpdates merged) {
+    ByteString encoded = merged.outline();
+    if (encoded.size() > MAX_PART_BYTES) {
+      throw new Rejected("the document has too many separate deletions");
+    }
+    return encoded.toByteArray();
+  }
+
+  static String keyOf(long number) {
     return HexFormat.of().toHexDigits(number);
   }
 

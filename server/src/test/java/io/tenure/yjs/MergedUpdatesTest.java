@@ -1,5 +1,6 @@
 package io.tenure.yjs;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,6 +115,30 @@ class MergedUpdatesTest {
       assertThat(again.outline()).isEqualTo(merged.outline());
     }
     assertThat(accepted).isGreaterThan(1_000);
+  }
+
+  @Test
+  void pagesOverlapAndAreOutOfOrder_theyAreJoinedWithEachClockOnceAndTheLastDeletions() {
+    var pages = new JoinedPages();
+    pages.add(Updates.typing(7, 20, 10, 1));
+    pages.add(Updates.typing(7, 50, 10, 1));
+    pages.add(Updates.typing(9, 0, 3, 0));
+
+    ByteString joined = pages.finish(Updates.typing(7, 0, 40, 2));
+
+    assertThat(Updates.describe(joined)).isEqualTo("9:0-3 7:0-40 7:50-60 -7:0-2");
+  }
+
+  @Test
+  void structHasVeryManyValues_itIsReadAsSlicesOfItself() {
+    var values = new Content.Values(Content.VALUES, nCopies(5_000, ByteString.copyFromUtf8("~")));
+    var whole =
+        new Struct(new Struct.Id(7, 0), null, new Struct.Id(9, 0), ByteString.EMPTY, false, values);
+    var read = new ArrayList<Struct>();
+
+    UpdateReader.read(updateOf(whole), read::add, _ -> {});
+
+    assertThat(read).containsExactly(whole.slice(0, 4_096), whole.slice(4_096, 5_000));
   }
 
   /** Client 7 types at the end of the text "t". */

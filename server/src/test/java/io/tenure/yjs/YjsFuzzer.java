@@ -23,7 +23,11 @@ public final class YjsFuzzer {
       switch (message.kind()) {
         case STATE -> merged.since(StateVector.decode(message.body()));
         case AWARENESS -> presence = new Awareness().received(message.body());
-        case UPDATE, MISSING_UPDATES -> Messages.inParts(message.body()).forEach(merged::add);
+        case UPDATE, MISSING_UPDATES -> {
+          for (var parts = new UpdateSplitter(message.body()); parts.hasNext(); ) {
+            merged.add(parts.next());
+          }
+        }
         case OTHER -> {}
       }
     } catch (MalformedException _) {
@@ -33,6 +37,10 @@ public final class YjsFuzzer {
         .flatMap(own -> new Awareness().show(Map.of("socket", own)))
         .ifPresent(shown -> assertThat(new Awareness().received(shown)).isPresent());
     assertThat(merged.add(merged.since(new StateVector()))).as("news to itself").isFalse();
+    ByteString whole = merged.since(new StateVector());
+    var pages = new JoinedPages();
+    pages.add(whole);
+    assertThat(pages.finish(whole)).isEqualTo(whole);
     var compacted = new MergedUpdates();
     compacted.addDeletionsOf(merged.outline());
     merged.compactedStructs(100).forEach(compacted::add);

@@ -57,6 +57,10 @@ final class Holdings {
     return limiter.bytes();
   }
 
+  boolean isHalfFull() {
+    return limiter.isHalfFull();
+  }
+
   long shedCount() {
     return shedCount;
   }

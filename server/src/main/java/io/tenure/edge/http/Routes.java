@@ -57,6 +57,7 @@ final class Routes {
   private final AccessControl access;
   private final Lane lane;
   private final Flusher flusher;
+  private final YjsLoadQueue yjsLoads;
 
   /** The lane is null on a node that is not an edge. */
   Routes(NodeControls node, Lane lane, EventLoop loop, Budgets budgets) {
@@ -66,6 +67,7 @@ final class Routes {
     this.lane = lane;
     this.loop = loop;
     this.holdings = new Holdings(budgets.connections(), System::nanoTime);
+    this.yjsLoads = new YjsLoadQueue(loop, holdings);
     this.flusher = new Flusher(loop);
   }
 
@@ -209,7 +211,7 @@ final class Routes {
       OptionalLong after = Inputs.after(query);
       var socket =
           request.uri().startsWith(YJS)
-              ? new YjsSocket(request, client, flusher)
+              ? new YjsSocket(request, client, flusher, yjsLoads)
               : new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.setParameters(Inputs.socketParameters(query));
       socket.setHistory(edge, Inputs.generation(query));

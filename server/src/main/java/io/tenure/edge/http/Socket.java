@@ -135,7 +135,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   /** Later, because a write that fails can close the channel while the room is going round. */
-  private void leave() {
+  void leave() {
     channel.eventLoop().execute(seat::leave);
   }
 
@@ -428,7 +428,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     session.takeFromRate();
   }
 
-  private void countUnanswered(int change) {
+  final void countUnanswered(int change) {
     unanswered += change;
     readIfAllowed();
     closeIfDismissed();

@@ -30,6 +30,9 @@ final class SocketWriter {
   private static final byte TEXT = (byte) 0x81;
   private static final byte BINARY = (byte) 0x82;
 
+  /** The bit of that byte which says that the message ends with this frame. */
+  private static final byte FINAL = (byte) 0x80;
+
   private static final ByteBuffer END = ByteBuffer.wrap(new byte[] {'}'});
 
   private static final int SECONDS_TO_READ_CLOSE = 60;
@@ -68,8 +71,14 @@ final class SocketWriter {
   }
 
   static ByteBuffer binaryFrame(ByteString message) {
-    ByteBuffer frame = header(BINARY, message.size(), message.size());
-    message.copyTo(frame);
+    return binaryFragment(message, /* isFirst= */ true, /* isLast= */ true);
+  }
+
+  /** No frame of another message may be written between the first fragment and the last. */
+  static ByteBuffer binaryFragment(ByteString part, boolean isFirst, boolean isLast) {
+    int kind = (isFirst ? BINARY & ~FINAL : 0) | (isLast ? FINAL : 0);
+    ByteBuffer frame = header((byte) kind, part.size(), part.size());
+    part.copyTo(frame);
     return frame.flip();
   }
 

@@ -3,6 +3,7 @@ package io.tenure.edge.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -14,9 +15,8 @@ import io.tenure.yjs.Awareness;
 import io.tenure.yjs.MalformedException;
 import io.tenure.yjs.Messages;
 import io.tenure.yjs.Yjs;
-import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * A socket that speaks the y-websocket protocol, on behalf of a {@link Yjs} object. A client's
@@ -25,6 +25,9 @@ import java.util.Map;
  * <p>The protocol has no acknowledgements and no errors. So whenever an update cannot be saved or
  * delivered, the socket is closed. The client then connects again, and the handshake finds out what
  * either side lacks. That is why no update is ever lost without anybody noticing.
+ *
+ * <p>A client must never apply a part of an update as if it were whole. {@link YjsUpload} and
+ * {@link YjsDownload} see to that, each for its direction.
  */
 final class YjsSocket extends Socket {
   /** A client gives up on a socket that has been silent for 30 s. */
@@ -33,27 +36,38 @@ final class YjsSocket extends Socket {
   /** After a failover, the first views lack those whose edges have not reported yet. */
   private static final int ABSENCE_SECONDS = 2;
 
+  /** How many keep-alives a client that edits may leave the handshake unanswered for. */
+  private static final int MOST_UNANSWERED_KEEP_ALIVES = 6;
+
   /** A client does not connect again after a code from 4400 to 4499. */
   private static final int LASTING_FAILURE = 4000;
 
   private final Channel channel;
+  private final Holding holding;
+  private final YjsUpload upload;
+  private final YjsDownload download;
   private final Awareness awareness = new Awareness();
   private Map<String, ByteString> latestView = Map.of();
+
+  private boolean hasBegunHandshake;
 
   /** Until it has, it is shown nobody, so that the first state which it sends must be its own. */
   private boolean hasAnsweredHandshake;
 
   private boolean isAwaitingAbsence;
 
-  /** Null unless the next page is waiting for the client to read the last. */
-  private Long nextChunk;
+  /** An update came during the handshake, and is saved only if the client answers that. */
+  private boolean owesAnswer;
 
-  /** Null unless the document is being sent. */
-  private byte[] clientState;
+  private int unansweredKeepAlives;
 
-  YjsSocket(FullHttpRequest request, HttpConnection connection, Flusher flusher) throws Refusal {
+  YjsSocket(FullHttpRequest request, HttpConnection connection, Flusher flusher, YjsLoadQueue loads)
+      throws Refusal {
     super(request, connection, flusher, /* wantsViews= */ true);
     this.channel = connection.context().channel();
+    this.holding = connection.holding;
+    this.upload = new YjsUpload(this, loads.holdings);
+    this.download = new YjsDownload(this, channel.eventLoop(), loads);
   }
 
   @Override
@@ -61,9 +75,23 @@ final class YjsSocket extends Socket {
     var keepAlive =
         channel
             .eventLoop()
-            .scheduleAtFixedRate(
-                () -> send(Messages.KEEP_ALIVE), KEEP_ALIVE_SECONDS, KEEP_ALIVE_SECONDS, SECONDS);
+            .scheduleAtFixedRate(this::keepAlive, KEEP_ALIVE_SECONDS, KEEP_ALIVE_SECONDS, SECONDS);
     channel.closeFuture().addListener(_ -> keepAlive.cancel(false));
+  }
+
+  private void keepAlive() {
+    boolean isSilent = owesAnswer && download.isLive() && !holding.isReading();
+    if (isSilent && ++unansweredKeepAlives > MOST_UNANSWERED_KEEP_ALIVES) {
+      close(Code.UNAVAILABLE, "updates are saved only once the handshake has been answered");
+    } else if (!download.isInMidMessage()) {
+      send(Messages.KEEP_ALIVE);
+    }
+  }
+
+  @Override
+  void leave() {
+    channel.eventLoop().execute(download::end);
+    upload.whenIdle(super::leave);
   }
 
   @Override
@@ -74,18 +102,19 @@ final class YjsSocket extends Socket {
   @Override
   void receiveBinary(byte[] bytes) {
     try {
-      Messages.Message message = Messages.parse(ByteString.copyFrom(bytes));
+      Messages.Message message = Messages.parse(UnsafeByteOperations.unsafeWrap(bytes));
       if (message.kind() != Messages.Kind.AWARENESS) {
         takeFromRate();
       }
       switch (message.kind()) {
-        case STATE -> beginDocument(message.body());
+        case STATE -> beginHandshake(message.body());
         case MISSING_UPDATES -> {
-          save("restore", message.body());
           hasAnsweredHandshake = true;
+          owesAnswer = false;
+          save(message.body(), /* isHandshake= */ true);
           showPeers();
         }
-        case UPDATE -> save("edit", message.body());
+        case UPDATE -> save(message.body(), /* isHandshake= */ false);
         case AWARENESS -> awareness.received(message.body()).ifPresent(this::present);
         case OTHER -> {}
       }
@@ -96,78 +125,45 @@ final class YjsSocket extends Socket {
     }
   }
 
-  private void save(String method, ByteString update) {
-    // Somebody who may only read answers the handshake too, with the deletions that they know of.
-    boolean mayBeRefused = method.equals("restore") && !Messages.insertsAnything(update);
-    List<ByteString> parts = Messages.inParts(update);
-    for (ByteString part : parts) {
-      if (part.size() > Messages.MAX_PART_BYTES) {
-        close(Code.TOO_LARGE, "one value is at most 750 KiB");
-        return;
+  private void beginHandshake(ByteString state) throws Refusal {
+    if (state.size() > Yjs.MAX_PART_BYTES) {
+      throw new Refusal(Code.TOO_LARGE, "a state vector is at most 750 KiB");
+    }
+    hasBegunHandshake = true;
+    download.answerHandshake(state);
+  }
+
+  private void save(ByteString update, boolean isHandshake) throws Refusal {
+    if (caller().getReadOnly()) {
+      // Yjs sends deletions that nobody asked for: all that it knows of in the handshake, and spare
+      // format marks that it has tidied away. So only an insertion shows that a follower has
+      // edited.
+      if (Messages.insertsAnything(update)) {
+        throw new Refusal(Code.FORBIDDEN, "the token may only read this object");
       }
-      call(
-          parts.size() == 1 ? method : "edit",
-          json(Map.of("update", part.toByteArray())),
-          result -> {
-            if (result.code() != Code.OK && !(mayBeRefused && result.code() == Code.FORBIDDEN)) {
-              close(result);
-            }
-          });
-    }
-  }
-
-  /** The socket has joined its room already, so whatever the pages miss comes as an event. */
-  private void beginDocument(ByteString state) {
-    if (clientState == null) {
-      clientState = state.toByteArray();
-      askForPage(0);
-    }
-  }
-
-  private void askForPage(long chunk) {
-    call("since", json(Map.of("state", clientState, "chunk", chunk)), this::sendPage);
-  }
-
-  private void sendPage(Result result) {
-    if (result.code() != Code.OK) {
-      close(result);
-      return;
-    }
-    Yjs.Page page = Responses.JSON.readValue(result.value().toByteArray(), Yjs.Page.class);
-    if (page.next() == null) {
-      clientState = null;
-      send(Messages.of(Messages.Kind.STATE, page.state()));
-      send(Messages.of(Messages.Kind.MISSING_UPDATES, page.update()));
+    } else if (hasBegunHandshake && !hasAnsweredHandshake) {
+      // It may follow edits that were made offline. The answer will bring those, and this too.
+      owesAnswer = true;
     } else {
-      send(Messages.of(Messages.Kind.UPDATE, page.update()));
-      nextChunk = page.next();
-      // Later, because the room is in the middle of answering.
-      channel.eventLoop().execute(this::continueDocument);
+      upload.add(update, isHandshake);
     }
   }
 
-  private void continueDocument() {
-    if (nextChunk != null && isReady()) {
-      long chunk = nextChunk;
-      nextChunk = null;
-      askForPage(chunk);
-    }
+  /** The result is passed on later, because the room is then in the middle of answering. */
+  void call(String method, Map<String, ?> arguments, Consumer<Result> then) {
+    ByteString json = UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(arguments));
+    call(method, json, result -> channel.eventLoop().execute(() -> then.accept(result)));
   }
 
   @Override
   void drained() {
+    download.sendMore();
     super.drained();
-    continueDocument();
   }
 
   @Override
   void deliver(Event event) {
-    writer().writeAnySize(event.encodedBy(YjsSocket::frameOf));
-  }
-
-  private static ByteBuffer frameOf(Event event) {
-    byte[] update = Responses.JSON.readValue(event.json.toByteArray(), byte[].class);
-    return SocketWriter.binaryFrame(Messages.of(Messages.Kind.UPDATE, update));
+    download.deliver(event);
   }
 
   @Override
@@ -183,8 +179,8 @@ final class YjsSocket extends Socket {
     showPeers();
   }
 
-  private void showPeers() {
-    if (!hasAnsweredHandshake) {
+  void showPeers() {
+    if (!hasAnsweredHandshake || download.isInMidMessage()) {
       return;
     }
     awareness.show(latestView).ifPresent(this::sendAwareness);
@@ -196,27 +192,30 @@ final class YjsSocket extends Socket {
 
   private void dropAbsentPeers() {
     isAwaitingAbsence = false;
-    awareness.dropMissing().ifPresent(this::sendAwareness);
+    if (!download.isInMidMessage()) {
+      awareness.dropMissing().ifPresent(this::sendAwareness);
+    }
   }
 
   private void sendAwareness(ByteString states) {
-    send(Messages.of(Messages.Kind.AWARENESS, states.toByteArray()));
+    send(Messages.of(Messages.Kind.AWARENESS, states));
   }
 
-  private void send(ByteString message) {
+  void send(ByteString message) {
     writer().writeAnySize(SocketWriter.binaryFrame(message));
   }
 
-  private static ByteString json(Map<String, ?> arguments) {
-    return ByteString.copyFrom(Responses.JSON.writeValueAsBytes(arguments));
-  }
-
-  private void close(Result failure) {
-    close(failure.code(), failure.value().toStringUtf8());
+  void close(Result failure) {
+    Result.Explanation why = failure.explanation();
+    // A host of an older version lacks some methods, but the room will not stay there.
+    boolean isPassing =
+        failure.code() == Code.UNKNOWN_METHOD || Yjs.START_AGAIN.equals(why.objectsCode());
+    close(isPassing ? Code.UNAVAILABLE : failure.code(), why.detail());
   }
 
   /** A close frame has room for 123 bytes of reason. */
-  private void close(Code code, String reason) {
+  void close(Code code, String reason) {
+    download.end();
     String ascii = reason.replaceAll("[^ -~]", "?");
     int status =
         code.httpStatus < 500 && !code.isRetryable()

@@ -34,6 +34,7 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
+import io.tenure.yjs.Yjs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -59,11 +60,12 @@ final class OneNode implements NodeControls {
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
   private static final Application QUILLROOM =
-      Application.of(Counter.class, Register.class, Chat.class, Board.class);
+      Application.of(Counter.class, Register.class, Chat.class, Board.class, Yjs.class);
 
   final ManualLoop loop = new ManualLoop();
   final Lane lane;
   OriginPolicy origins = new OriginPolicy(List.of(), HostNames.LOOPBACK);
+  HttpSecurity security = HttpSecurity.OPEN;
 
   /** What the host's replies are made to say of their objects. */
   int objectPressure;
@@ -141,6 +143,11 @@ final class OneNode implements NodeControls {
   @Override
   public OriginPolicy originPolicy() {
     return origins;
+  }
+
+  @Override
+  public HttpSecurity httpSecurity() {
+    return security;
   }
 
   @Override

@@ -78,6 +78,25 @@ class YjsTest {
   }
 
   @Test
+  void authorsWriteALargeDocumentAndItsOwnerDies_everyClientHasWhatTheyMeant() throws IOException {
+    Name room = Name.fresh("yjs");
+    Path harmIsOver = cluster.folder().resolve("harm-is-over");
+    String script = scripts.resolve("yjs-authors.js").toString();
+    var command =
+        new ArrayList<>(List.of("node", script, room.name(), "" + harmIsOver, "1", "2000000"));
+    cluster.edges().forEach(edge -> command.add(edge.url().toString()));
+    try (Program authors = Program.start(cluster.folder().resolve("authors.log"), command)) {
+      awaitEdits(authors);
+      cluster.ownerOf(room).kill();
+      cluster.restartTheDead();
+      Files.createFile(harmIsOver);
+      // The script limits each of its own waits, and may take longer than any one of them.
+      authors.handle().onExit().join();
+      assertThat(authors.awaitExit()).as(authors.output()).isZero();
+    }
+  }
+
+  @Test
   void exampleInTheDocsIsRun_itSynchronises() throws IOException {
     String example = Markdown.firstBlock("docs/yjs.md", "js", cluster.edge("a").url().getPort());
     // A browser has its own WebSocket, and would not have to be told when to stop.

@@ -1,0 +1,183 @@
+package io.tenure.edge.http;
+
+import com.google.protobuf.ByteString;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.yjs.MalformedException;
+import io.tenure.yjs.UpdateSplitter;
+import io.tenure.yjs.Yjs;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+
+/**
+ * Saves one Yjs client's updates: each of them whole, and none without all that came before it.
+ *
+ * <p>Yjs puts aside the insertions of an update that follows a missing one, but applies its
+ * deletions, which is half an update. So one call is out at a time, and the first that fails is the
+ * last. Small updates that gather meanwhile share the next call. A large one is staged in parts,
+ * and then committed.
+ */
+final class YjsUpload {
+  private record Update(ByteString bytes, boolean isHandshake, boolean needsParts) {
+    boolean sharesACall() {
+      return !isHandshake && !needsParts;
+    }
+
+    /** The parts of a large update that are made but not yet sent can be as large again. */
+    long heldBytes() {
+      return (needsParts ? 3L : 1L) * bytes.size() + OVERHEAD_BYTES;
+    }
+
+    /** As so many unanswered calls, by which a socket that is 4 MiB ahead is no longer read. */
+    int weight() {
+      return 1 + bytes.size() / (4 << 10);
+    }
+  }
+
+  private static final int OVERHEAD_BYTES = 128;
+  private static final int MOST_BYTES_PER_CALL = 64 << 10;
+  private static final int MOST_UPDATES_PER_CALL = 500;
+
+  private final YjsSocket socket;
+  private final YjsMemory memory;
+
+  /** Those that are not known to be saved. The call that is out is for the first of them. */
+  private final Queue<Update> unsaved = new ArrayDeque<>();
+
+  private long heldBytes;
+  private boolean hasFailed;
+
+  /** Null unless the first update is being staged. */
+  private UpdateSplitter parts;
+
+  private Runnable onIdle = () -> {};
+
+  YjsUpload(YjsSocket socket, Holdings holdings) {
+    this.socket = socket;
+    this.memory =
+        new YjsMemory(
+            holdings, () -> fail(Result.refusal(Code.OVERLOADED, "this edge is short of memory")));
+  }
+
+  /** Throws {@link MalformedException}. */
+  void add(ByteString bytes, boolean isHandshake) {
+    if (hasFailed) {
+      return;
+    }
+    var update = new Update(bytes, isHandshake, UpdateSplitter.isNeededFor(bytes));
+    unsaved.add(update);
+    heldBytes += update.heldBytes();
+    socket.countUnanswered(update.weight());
+    memory.set(heldBytes);
+    if (unsaved.size() == 1) {
+      saveNext();
+    }
+  }
+
+  /** What a client sent just before it left is still saved. */
+  void whenIdle(Runnable then) {
+    if (unsaved.isEmpty()) {
+      then.run();
+    } else {
+      onIdle = then;
+    }
+  }
+
+  private void saveNext() {
+    Update first = unsaved.element();
+    if (first.needsParts) {
+      parts = new UpdateSplitter(first.bytes);
+      stage(UUID.randomUUID().toString(), 0);
+    } else if (first.isHandshake) {
+      call("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
+    } else {
+      saveSmallOnes();
+    }
+  }
+
+  private void saveSmallOnes() {
+    var batch = new ArrayList<byte[]>();
+    int bytes = 0;
+    for (Update update : unsaved) {
+      bytes += update.bytes.size();
+      boolean fits = bytes <= MOST_BYTES_PER_CALL && batch.size() < MOST_UPDATES_PER_CALL;
+      if (!batch.isEmpty() && !(fits && update.sharesACall())) {
+        break;
+      }
+      batch.add(update.bytes.toByteArray());
+    }
+    int count = batch.size();
+    if (count == 1) {
+      call("edit", Map.of("update", batch.getFirst()), () -> saved(1));
+    } else {
+      call("editAll", Map.of("batch", batch), () -> saved(count));
+    }
+  }
+
+  private void stage(String id, int index) {
+    if (!parts.hasNext()) {
+      parts = null;
+      call("commit", Map.of("id", id, "parts", index), () -> saved(1));
+      return;
+    }
+    ByteString part;
+    try {
+      part = parts.next();
+    } catch (MalformedException e) {
+      fail(Result.refusal(Code.BAD_REQUEST, e.getMessage()));
+      return;
+    }
+    if (part.size() > Yjs.MAX_PART_BYTES) {
+      fail(Result.refusal(Code.TOO_LARGE, "one value is at most 750 KiB"));
+    } else {
+      var arguments = Map.of("id", id, "index", index, "part", part.toByteArray());
+      call("stage", arguments, () -> stage(id, index + 1));
+    }
+  }
+
+  private void call(String method, Map<String, ?> arguments, Runnable then) {
+    socket.call(
+        method,
+        arguments,
+        result -> {
+          if (result.code() != Code.OK) {
+            fail(result);
+          } else if (!hasFailed) {
+            then.run();
+          }
+        });
+  }
+
+  private void saved(int count) {
+    forget(count);
+    if (!unsaved.isEmpty()) {
+      saveNext();
+    }
+  }
+
+  private void fail(Result why) {
+    if (!hasFailed) {
+      hasFailed = true;
+      parts = null;
+      socket.close(why);
+      forget(unsaved.size());
+    }
+  }
+
+  private void forget(int count) {
+    int weight = 0;
+    for (int i = 0; i < count; i++) {
+      Update update = unsaved.remove();
+      heldBytes -= update.heldBytes();
+      weight += update.weight();
+    }
+    socket.countUnanswered(-weight);
+    if (unsaved.isEmpty()) {
+      onIdle.run();
+    }
+    memory.set(heldBytes);
+  }
+}

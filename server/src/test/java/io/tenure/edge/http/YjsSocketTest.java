@@ -1,0 +1,312 @@
+package io.tenure.edge.http;
+
+import static io.tenure.yjs.Messages.Kind.AWARENESS;
+import static io.tenure.yjs.Messages.Kind.MISSING_UPDATES;
+import static io.tenure.yjs.Messages.Kind.STATE;
+import static io.tenure.yjs.Messages.Kind.UPDATE;
+import static io.tenure.yjs.Updates.typing;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.tenure.edge.admission.Budgets;
+import io.tenure.flow.ByteBudget;
+import io.tenure.security.tokens.SigningKeys;
+import io.tenure.security.tokens.TokenIssuer;
+import io.tenure.security.tokens.TokenVerifier;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A client is only ever given whole states of a document. */
+class YjsSocketTest {
+  private static final ByteString NO_STATE = bytes("00");
+  private static final ByteString NOTHING = bytes("0000");
+
+  /** The same struct 16,384 times over, and each repeat begins a new part. */
+  private static final ByteString VERY_MANY_PARTS =
+      bytes("808001" + ("010100" + "0401017401" + "78").repeat(1 << 14) + "00");
+
+  private final OneNode node = new OneNode();
+  private final List<YjsClient> clients = new ArrayList<>();
+  private Budgets budgets = Budgets.ofHeap();
+  private String query = "";
+
+  @AfterEach
+  void hangUp_nothingIsStillHeld() {
+    clients.forEach(client -> client.wire.hangUp());
+    pass(100);
+    assertThat(clients).allMatch(client -> client.routes.holdings.bytes() == 0);
+  }
+
+  @Test
+  void documentHasSeveralPages_itComesAsOneUpdateInTheOrderOfItsClocks() {
+    writeLargeDocument();
+
+    assertThat(synced().heard()).containsExactly("synced 2:0-700000 1:0-700000 -1:0-5");
+  }
+
+  @Test
+  void editsAreCompactedWhileItIsRead_noneOvertakesItAndNoneIsMissed() {
+    YjsClient author = writeLargeDocument();
+    YjsClient visitor = connect();
+
+    visitor.send(STATE, NO_STATE);
+    for (int edit = 0; edit < 12; edit++) {
+      author.send(UPDATE, typing(3, edit * 40_000L, 40_000, 0));
+      pass(1);
+    }
+    pass(100);
+
+    assertThat(visitor.heard().getFirst()).matches("synced 3:0-\\d+ 2:0-700000 1:0-700000 -1:0-5");
+    assertThat(String.join(" ", visitor.heard())).containsPattern("3:\\d+-480000");
+  }
+
+  @Test
+  void clientReadsSlowly_nothingComesBetweenTheFragmentsAndNoEditIsMissed() {
+    YjsClient author = writeLargeDocument();
+    YjsClient visitor = connect();
+    var stall =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void flush(ChannelHandlerContext context) {}
+        };
+    visitor.wire.channel.pipeline().addFirst(stall);
+    visitor.send(STATE, NO_STATE);
+    visitor.send(MISSING_UPDATES, NOTHING);
+    pass(100);
+
+    author.send(UPDATE, typing(3, 0, 1, 0));
+    author.send(AWARENESS, bytes("010301027b7d"));
+    visitor.wire.channel.advanceTimeBy(11, SECONDS);
+    pass(500);
+    assertThat(visitor.routes.holdings.bytes()).isBetween(1_400_000L, 2_000_000L);
+    visitor.wire.channel.pipeline().remove(stall).flush();
+    pass(100);
+
+    assertThat(visitor.heard()).containsExactly("synced 2:0-700000 1:0-700000 -1:0-5", "3:0-1");
+  }
+
+  @Test
+  void documentIsLargerThanTheEdgesBudget_noPartOfItIsSent() {
+    writeLargeDocument();
+    var small = new ByteBudget(0, 500_000, 500_000);
+    budgets = new Budgets(small, small, small, small, small);
+
+    assertThat(synced().heard()).containsExactly("close 1013");
+  }
+
+  @Test
+  void updateIsLarge_aWatcherGetsItWholeAndBeforeTheNext() {
+    YjsClient author = synced();
+    YjsClient watcher = synced();
+    author.send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+
+    author.send(UPDATE, typing(1, 10, 2_000_000, 5));
+    pass(200);
+    author.send(UPDATE, typing(1, 2_000_010, 1, 0));
+    pass(100);
+
+    assertThat(watcher.heard()).hasSize(4).endsWith("1:2000010-2000011");
+    assertThat(watcher.heard().get(2)).matches("1:1?0-2000010 -1:0-5");
+  }
+
+  @Test
+  void largeUpdateEndsInNonsense_nobodyGetsItsFirstParts() {
+    YjsClient author = synced();
+    YjsClient watcher = synced();
+    ByteString update = typing(1, 0, 1_000_000, 5);
+
+    author.send(UPDATE, update.substring(0, update.size() - 1));
+    pass(200);
+
+    assertThat(author.heard()).endsWith("close 4400");
+    assertThat(watcher.heard()).containsExactly("synced ");
+    assertThat(synced().heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void authorsEdgeStallsBetweenTwoParts_theyAreHiddenAndGiveWayToOthers() {
+    YjsClient author = synced();
+    YjsClient watcher = synced();
+    author.send(UPDATE, typing(1, 0, 1_000_000, 5));
+    pass(5);
+
+    clients.remove(author);
+    assertThat(synced().heard()).containsExactly("synced ");
+    synced().send(UPDATE, VERY_MANY_PARTS);
+    pass(10_000);
+    clients.add(author);
+    pass(200);
+
+    assertThat(author.heard()).endsWith("close 1013");
+    assertThat(watcher.heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void anUpdateIsRefused_thoseBehindItAreNotSaved() {
+    YjsClient author = synced();
+
+    author.send(UPDATE, bytes("01"));
+    author.send(UPDATE, typing(1, 10, 1, 5));
+    pass(100);
+
+    assertThat(synced().heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void authorLeavesRightAfterABurst_allOfItIsSaved() {
+    YjsClient author = synced();
+
+    for (int clock = 0; clock < 900; clock++) {
+      author.send(UPDATE, typing(1, clock, 1, 0));
+    }
+    author.wire.hangUp();
+    pass(100);
+
+    assertThat(synced().heard()).containsExactly("synced 1:0-900");
+  }
+
+  @Test
+  void authorTypesBeforeItsOfflineEditsAreSent_theyArriveTogether() {
+    YjsClient watcher = synced();
+    YjsClient author = connect();
+
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 10, 1, 5));
+    pass(100);
+    author.send(MISSING_UPDATES, typing(1, 0, 11, 5));
+    pass(100);
+
+    assertThat(watcher.heard()).containsExactly("synced ", "1:0-11 -1:0-5");
+  }
+
+  @Test
+  void authorNeverAnswersTheHandshake_itIsToldThatItsEditWasNotSaved() {
+    YjsClient author = connect();
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 0, 1, 0));
+
+    for (int tick = 0; tick < 8; tick++) {
+      pass(20);
+      author.wire.channel.advanceTimeBy(10, SECONDS);
+    }
+
+    assertThat(author.heard()).containsExactly("synced ", "close 1013");
+  }
+
+  @Test
+  void followerTidies_itGoesOnFollowingAndChangesNothing(@TempDir Path folder) throws Exception {
+    TokenIssuer issuer = demandTokens(folder);
+    useToken(issuer, "write");
+    YjsClient author = synced();
+    useToken(issuer, "read");
+    YjsClient follower = synced();
+
+    follower.send(UPDATE, typing(1, 0, 0, 1));
+    pass(100);
+    author.send(UPDATE, typing(1, 0, 3, 0));
+    pass(100);
+
+    assertThat(follower.heard()).containsExactly("synced ", "1:0-3");
+    assertThat(synced().heard()).containsExactly("synced 1:0-3");
+  }
+
+  @Test
+  void followerInserts_itIsRefusedBeforeTheUpdateIsRead(@TempDir Path folder) throws Exception {
+    useToken(demandTokens(folder), "read");
+    YjsClient follower = synced();
+
+    follower.send(UPDATE, bytes("01" + "ff".repeat(200_000)));
+    follower.wire.settle();
+
+    assertThat(follower.heard()).endsWith("close 4403");
+  }
+
+  @Test
+  void oneFrameFallsIntoVeryManyParts_oneCallIsOutAtATime() {
+    YjsClient author = synced();
+    node.heldReplies = new ArrayList<>();
+
+    author.send(UPDATE, VERY_MANY_PARTS);
+    pass(100);
+
+    assertThat(node.heldReplies).hasSize(1);
+    node.heldReplies.forEach(node.loop::execute);
+    node.heldReplies = null;
+    pass(10_000);
+    assertThat(author.heard()).endsWith("close 4409");
+  }
+
+  @Test
+  void awarenessHasVeryManyEntries_onlyTheFirstAreRead() {
+    YjsClient client = synced();
+
+    // It announces 16,384 entries, so reading them all would find that it ends too early.
+    client.send(AWARENESS, bytes("808001" + "0101025b5d".repeat(2_000)));
+    pass(10);
+
+    assertThat(client.heard()).containsExactly("synced ");
+  }
+
+  /** Two clients' edits take turns, so compaction leaves their chunks in no useful order. */
+  private YjsClient writeLargeDocument() {
+    YjsClient author = synced();
+    for (int clock = 0; clock < 700_000; clock += 35_000) {
+      author.send(UPDATE, typing(1, clock, 35_000, 5));
+      author.send(UPDATE, typing(2, clock, 35_000, 0));
+      pass(10);
+    }
+    return author;
+  }
+
+  private TokenIssuer demandTokens(Path folder) throws Exception {
+    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(64));
+    SigningKeys keys = SigningKeys.inSecretFile(secret);
+    var tokens = Optional.of(new TokenVerifier(() -> keys, null, null));
+    var access = new AccessControl(tokens, Optional.empty(), ClientLimits.DEFAULTS);
+    node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+    return new TokenIssuer(secret, null, null);
+  }
+
+  private void useToken(TokenIssuer issuer, String access) throws Exception {
+    query = "?access_token=" + issuer.issue(access, List.of(access + ":yjs/*"), Duration.ofDays(1));
+  }
+
+  private YjsClient connect() {
+    var client = new YjsClient(node, budgets, query);
+    clients.add(client);
+    pass(1_100);
+    return client;
+  }
+
+  private YjsClient synced() {
+    YjsClient client = connect();
+    client.send(STATE, NO_STATE);
+    pass(100);
+    client.send(MISSING_UPDATES, NOTHING);
+    pass(10);
+    return client;
+  }
+
+  private void pass(int millis) {
+    for (int step = 0; step < millis; step++) {
+      node.loop.runFor(1);
+      clients.forEach(client -> client.wire.settle());
+    }
+  }
+
+  private static ByteString bytes(String hex) {
+    return ByteString.copyFrom(HexFormat.of().parseHex(hex));
+  }
+}
