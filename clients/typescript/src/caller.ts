@@ -54,8 +54,10 @@ export class Caller {
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path: string, args: object, options: ReadOptions): Promise<unknown> {
     const query = Object.entries(args)
-      .filter(([, value]) => value !== undefined)
-      .map(([name, value]) => `${encodeURIComponent(name)}=${this.#inQuery(value)}`)
+      .map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" }))
+      // A query cannot tell null from the text "null". To an object, null and absent are alike.
+      .filter(({ json }) => json !== "null")
+      .map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`)
       .join("&");
     const headers: Record<string, string> = options.quorum ? { "Tenure-Read": "quorum" } : {};
     const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
@@ -63,12 +65,6 @@ export class Caller {
       return ending.value;
     }
     throw new RefusedError(ending.problem);
-  }
-
-  /** Whatever is a string in JSON, such as a date, goes without its quotes. */
-  #inQuery(value: unknown): string {
-    const text = this.settings.json.stringify(value) ?? "null";
-    return encodeURIComponent(text.startsWith('"') ? JSON.parse(text) : text);
   }
 
   async #send(path: string, init: RequestInit, options: CallOptions): Promise<Ending> {
@@ -110,6 +106,11 @@ export class Caller {
     }
     return { problem: ABORTED, mayHaveApplied };
   }
+}
+
+/** Whatever is a string in JSON, such as a date, goes without its quotes. */
+function inQuery(json: string): string {
+  return encodeURIComponent(json.startsWith('"') ? JSON.parse(json) : json);
 }
 
 /** Overload is usually the object's, and would only follow the client to the next edge. */

@@ -156,3 +156,11 @@ test("no token can be had after a lost answer, and the outcome stays unknown", a
     name: "OutcomeUnknownError",
   });
 });
+
+test("a read leaves out what is null in JSON, and keeps the text null", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+
+  await counterAt(edge.url).read("find", { a: null, b: new Date(NaN), c: "null", d: [null] });
+
+  assert.equal(edge.requests[0].url.split("?")[1], "c=null&d=%5Bnull%5D");
+});

@@ -200,18 +200,13 @@ var Caller = class {
   }
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path, args, options) {
-    const query = Object.entries(args).filter(([, value]) => value !== void 0).map(([name, value]) => `${encodeURIComponent(name)}=${this.#inQuery(value)}`).join("&");
+    const query = Object.entries(args).map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" })).filter(({ json }) => json !== "null").map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`).join("&");
     const headers = options.quorum ? { "Tenure-Read": "quorum" } : {};
     const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
     if ("value" in ending) {
       return ending.value;
     }
     throw new RefusedError(ending.problem);
-  }
-  /** Whatever is a string in JSON, such as a date, goes without its quotes. */
-  #inQuery(value) {
-    const text = this.settings.json.stringify(value) ?? "null";
-    return encodeURIComponent(text.startsWith('"') ? JSON.parse(text) : text);
   }
   async #send(path, init, options) {
     const { attemptTimeoutMs, json } = this.settings;
@@ -248,6 +243,9 @@ var Caller = class {
     return { problem: ABORTED, mayHaveApplied };
   }
 };
+function inQuery(json) {
+  return encodeURIComponent(json.startsWith('"') ? JSON.parse(json) : json);
+}
 function blamesTheEdge(problem) {
   return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);
 }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.sun.net.httpserver.HttpHandler;
+import io.tenure.api.Json;
 import io.tenure.api.ReadOnly;
 import java.io.IOException;
 import java.net.URI;
@@ -53,6 +54,17 @@ class CallsTest {
     for (AutoCloseable each : opened) {
       each.close();
     }
+  }
+
+  @Test
+  void readHasNullArguments_theyAreLeftOutAndTheTextNullIsNot() throws IOException {
+    record Query(Optional<String> empty, String missing, Json json, String text) {}
+    ScriptedEdge edge = edge(ok("1"));
+
+    var query = new Query(Optional.empty(), null, Json.parse("null"), "null");
+    objectAt(edge.url()).read("find", query, Json.class);
+
+    assertThat(edge.requests.getFirst().target()).endsWith("/find?text=null");
   }
 
   @Test
