@@ -74,6 +74,10 @@ export class ResumingSubscription<Event> implements Subscription {
     ) {
       throw new RangeError("after must be the number of an event, or 0");
     }
+    // This throws on half an emoji, which a URL would silently replace.
+    Object.entries(options.parameters ?? {})
+      .flat()
+      .forEach(encodeURIComponent);
     this.#lastSeq = options.after;
     this.#lastGeneration = caller.reloads.generationOf(path);
     this.closed = this.#run();

@@ -148,3 +148,12 @@ test("an object's messages are delivered, and its refusal ends the subscription"
     ["name=a%26b"],
   );
 });
+
+test("a parameter with half an emoji is refused", () => {
+  const subscribe = () =>
+    chatAt(DEAD_EDGE)
+      .subscribe({ parameters: { name: "a\ud83d" } })
+      .close();
+
+  assert.throws(subscribe, URIError);
+});

@@ -359,6 +359,7 @@ var ResumingSubscription = class {
     if (options.after !== void 0 && !(Number.isSafeInteger(options.after) && options.after >= 0)) {
       throw new RangeError("after must be the number of an event, or 0");
     }
+    Object.entries(options.parameters ?? {}).flat().forEach(encodeURIComponent);
     this.#lastSeq = options.after;
     this.#lastGeneration = caller.reloads.generationOf(path);
     this.closed = this.#run();

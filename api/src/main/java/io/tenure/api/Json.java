@@ -2,6 +2,7 @@ package io.tenure.api;
 
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.SurrogateEscapes;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -66,7 +67,8 @@ public final class Json {
   private static <T> T read(String text, Class<T> type) {
     try (JsonParser in =
         new ExactNumberParser(
-            JsonMapping.VALUES.createParser(text), /* mayRoundFractions= */ true)) {
+            JsonMapping.VALUES.createParser(SurrogateEscapes.resolve(text)),
+            /* mayRoundFractions= */ true)) {
       return JsonMapping.VALUES.readValue(in, type);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(e.getOriginalMessage(), e);

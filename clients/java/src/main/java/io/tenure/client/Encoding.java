@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.SurrogateEscapes;
 import java.lang.reflect.Type;
 import java.net.URLEncoder;
 import java.util.LinkedHashMap;
@@ -36,7 +37,8 @@ final class Encoding {
   }
 
   static String asBody(Object arguments) {
-    String body = JSON.writeValueAsString(arguments);
+    // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
+    String body = new String(JSON.writeValueAsBytes(arguments), UTF_8);
     if (!body.startsWith("{")) {
       throw new IllegalArgumentException("arguments go by name, so give a map or a record");
     }
@@ -49,7 +51,9 @@ final class Encoding {
    */
   static String asQuery(Object arguments) {
     var query = new StringJoiner("&", "?", "").setEmptyValue("");
-    JSON.readValue(asBody(arguments), new TypeReference<LinkedHashMap<String, Json>>() {})
+    JSON.readValue(
+            SurrogateEscapes.resolve(asBody(arguments)),
+            new TypeReference<LinkedHashMap<String, Json>>() {})
         .forEach(
             (name, value) -> {
               String text = String.valueOf(value);
@@ -67,7 +71,9 @@ final class Encoding {
   static <T> T decode(String json, Type type) {
     try {
       boolean isIgnored = type == void.class || type == Void.class;
-      return isIgnored ? null : JSON.readValue(json, JSON.constructType(type));
+      return isIgnored
+          ? null
+          : JSON.readValue(SurrogateEscapes.resolve(json), JSON.constructType(type));
     } catch (JacksonException e) {
       throw new IllegalStateException(
           "the object sent a value, but it is not a " + type.getTypeName(), e);

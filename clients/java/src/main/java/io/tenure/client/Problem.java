@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import io.tenure.api.Json;
+import io.tenure.api.spi.SurrogateEscapes;
 import java.io.Serializable;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
@@ -34,7 +35,7 @@ public record Problem(
   public Optional<Rejection> rejection() {
     record Body(Rejection rejection) {}
     return Optional.ofNullable(body)
-        .map(json -> Encoding.JSON.readValue(json, Body.class).rejection());
+        .map(json -> Encoding.<Body>decode(json, Body.class).rejection());
   }
 
   static Problem unreachable(String detail, boolean mayHaveApplied) {
@@ -43,7 +44,7 @@ public record Problem(
 
   static Problem in(int status, String body) {
     try {
-      JsonNode json = Encoding.JSON.readTree(body);
+      JsonNode json = Encoding.JSON.readTree(SurrogateEscapes.resolve(body));
       if (json.path("code").isString() && json.path("applied").isString()) {
         return new Problem(
             json.get("code").stringValue(),

@@ -107,7 +107,7 @@ final class ResumingSubscription<E> implements Subscription {
       WebSocket socket = opening.get();
       long openedNanos = System.nanoTime();
       for (String text; (text = reader.next(socket, heartbeat)) != null && isWanted(); ) {
-        deliver(Encoding.JSON.readValue(text, Frame.class), edge);
+        deliver(Encoding.decode(text, Frame.class), edge);
       }
       if (isWanted()) {
         subscriber.onDisconnected();

@@ -57,6 +57,29 @@ class CallsTest {
   }
 
   @Test
+  void argumentsAndResultHaveHalfAnEmoji_bothArriveWhole() throws IOException {
+    ScriptedEdge edge = edge(ok("{\"b\\ud83d\":\"\\\\ud83d\"}"));
+
+    Map<?, ?> result = objectAt(edge.url()).call("put", Map.of("id", "a\ud83d"), Map.class);
+
+    assertThat(edge.requests.getFirst().body()).isEqualToIgnoringCase("{\"id\":\"a\\ud83d\"}");
+    assertThat(result).isEqualTo(Map.of("b\ud83d", "\\ud83d"));
+  }
+
+  @Test
+  void rejectionHasHalfAnEmojiInAName_itIsStillARefusal() throws IOException {
+    String body =
+        "{\"code\":\"rejected\",\"applied\":\"no\",\"rejection\":{\"code\":\"x\",\"data\":{\"\\ude00\":1}}}";
+    ScriptedEdge edge = edge(answer(409, body, 0));
+
+    var refused =
+        (RefusedException) catchThrowable(() -> objectAt(edge.url()).as(Ledger.class).add(1));
+
+    Map<?, ?> data = refused.problem().rejection().orElseThrow().data().as(Map.class);
+    assertThat(data).isEqualTo(Map.of("\ude00", 1));
+  }
+
+  @Test
   void readHasNullArguments_theyAreLeftOutAndTheTextNullIsNot() throws IOException {
     record Query(Optional<String> empty, String missing, Json json, String text) {}
     ScriptedEdge edge = edge(ok("1"));
