@@ -1,22 +1,40 @@
 const MOST_OBJECTS = 1024;
 
+/** A subscriber that reloads does so at once. */
+const MOST_RELOAD_MS = 30_000;
+
+/** A reset that a subscription was given, and the generation of the cluster that gave it. */
+export interface Reset {
+  seq: number;
+  generation: number;
+  atMs: number;
+}
+
 /**
- * The generation in which each object's subscriber was last told to reload. Many subscribers then
- * subscribe afresh, after a number that they have just read. That number is from this generation,
- * and a cluster that was lately restored has to be told so, or it would ask for another reload.
+ * Many subscribers answer a reset by closing their subscription, reading the state, and subscribing
+ * afresh. Their new number is from the reset's generation, and a cluster that was lately restored
+ * has to be told so, or it would ask for another reload. No other subscription may claim that
+ * generation, since its number may be from the lost history.
  */
 export class Reloads {
-  readonly #generations = new Map<string, number>();
+  readonly #resets = new Map<string, Reset>();
 
-  note(path: string, generation: number): void {
-    this.#generations.delete(path);
-    this.#generations.set(path, generation);
-    if (this.#generations.size > MOST_OBJECTS) {
-      this.#generations.delete(this.#generations.keys().next().value!);
+  /** A subscription that had this reset has been closed. */
+  expectSuccessor(path: string, reset: Reset): void {
+    this.#resets.delete(path);
+    this.#resets.set(path, reset);
+    if (this.#resets.size > MOST_OBJECTS) {
+      this.#resets.delete(this.#resets.keys().next().value!);
     }
   }
 
-  generationOf(path: string): number | undefined {
-    return this.#generations.get(path);
+  /** The generation of a new subscription's number, if that subscription is such a successor. */
+  claim(path: string, after: number): number | undefined {
+    const reset = this.#resets.get(path);
+    if (!reset || after < reset.seq || performance.now() - reset.atMs > MOST_RELOAD_MS) {
+      return undefined;
+    }
+    this.#resets.delete(path);
+    return reset.generation;
   }
 }

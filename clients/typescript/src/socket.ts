@@ -1,3 +1,6 @@
+/** Browsers cannot send the protocol's own pings. */
+export const PING = '{"t":"ping"}';
+
 /** The platform's WebSocket. Node has had one only since version 22. */
 export async function webSocketClass(): Promise<typeof WebSocket> {
   return globalThis.WebSocket ?? ((await import("ws")).default as unknown as typeof WebSocket);
@@ -5,13 +8,13 @@ export async function webSocketClass(): Promise<typeof WebSocket> {
 
 /**
  * Resolves when the socket has closed, has stopped answering pings, or is no longer wanted. In the
- * first case it gives the close code.
+ * first case it gives the close code. `onFrame` returns whether the socket is still wanted.
  */
 export function listen(
   socket: WebSocket,
   heartbeatMs: number,
   signal: AbortSignal,
-  onFrame: (text: string) => void,
+  onFrame: (text: string) => boolean,
 ): Promise<number | undefined> {
   return new Promise((resolve) => {
     // The heartbeat counts its own ticks and not the time, so that a page which was suspended
@@ -22,8 +25,7 @@ export function listen(
       if (silentTicks > 2) {
         end();
       } else if (socket.readyState === socket.OPEN && silentTicks > 1) {
-        // Browsers cannot send the protocol's own pings.
-        socket.send('{"t":"ping"}');
+        socket.send(PING);
       }
     }, heartbeatMs);
     const end = (event?: Event) => {
@@ -37,7 +39,9 @@ export function listen(
     };
     socket.onmessage = (message) => {
       silentTicks = 0;
-      onFrame(message.data);
+      if (!onFrame(message.data)) {
+        end();
+      }
     };
     socket.onerror = () => {}; // A close follows every error.
     socket.onclose = end;

@@ -2,7 +2,8 @@ import { attempt, unlessAborted } from "./attempt.js";
 import { Backoff, sleep } from "./backoff.js";
 import type { Caller } from "./caller.js";
 import { RefusedError } from "./errors.js";
-import { listen, webSocketClass } from "./socket.js";
+import type { Reset } from "./reloads.js";
+import { listen, PING, webSocketClass } from "./socket.js";
 
 /** Who is viewing an object. */
 export interface Presence {
@@ -60,6 +61,7 @@ export class ResumingSubscription<Event> implements Subscription {
   #lastSeq?: number;
   /** The history that the last number is from, if that is known. */
   #lastGeneration?: number;
+  #lastReset?: Reset;
   #presenceFrame?: string;
   /** The present socket, once its edge has said hello. */
   #live?: { socket: WebSocket; id: string; generation: number };
@@ -79,7 +81,9 @@ export class ResumingSubscription<Event> implements Subscription {
       .flat()
       .forEach(encodeURIComponent);
     this.#lastSeq = options.after;
-    this.#lastGeneration = caller.reloads.generationOf(path);
+    if (options.after !== undefined) {
+      this.#lastGeneration = caller.reloads.claim(path, options.after);
+    }
     this.closed = this.#run();
   }
 
@@ -96,6 +100,9 @@ export class ResumingSubscription<Event> implements Subscription {
   }
 
   close(): void {
+    if (this.#lastReset && !this.#stop.signal.aborted) {
+      this.#caller.reloads.expectSuccessor(this.#path, this.#lastReset);
+    }
     this.#stop.abort();
   }
 
@@ -123,10 +130,11 @@ export class ResumingSubscription<Event> implements Subscription {
       const socket = new Socket(this.#urlAt(edge), protocols);
       const closeCode = await listen(socket, settings.heartbeatMs, signal, (text) => {
         try {
-          this.#receive(settings.json.parse(text), socket, edge);
+          return this.#receive(settings.json.parse(text), socket, edge);
         } catch (error) {
           this.#failure = { error };
           this.close();
+          return false;
         }
       });
       const wasLive = this.#live !== undefined;
@@ -169,24 +177,40 @@ export class ResumingSubscription<Event> implements Subscription {
     return url.href;
   }
 
-  #receive(frame: any, socket: WebSocket, edge: string): void {
+  /** Returns false if an event is not the next. The socket is then given up, and another resumes. */
+  #receive(frame: any, socket: WebSocket, edge: string): boolean {
     switch (frame.t) {
       case "hello":
         this.#live = { socket, id: frame.id, generation: Number(frame.generation ?? 0) };
-        // A number that was sent with the request may still be answered with a reset.
         if (this.#lastSeq === undefined) {
           this.#reach(frame.seq);
+        }
+        // The caller's own number may still be answered with a reset, which may be lost with the
+        // socket. So it counts as from before any restore, until a pong shows that none has come.
+        this.#lastGeneration ??= 0;
+        if (this.#lastGeneration !== this.#live.generation) {
+          socket.send(PING);
         }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
         break;
+      case "pong":
+        this.#reach(this.#lastSeq);
+        break;
       case "event":
+        if (Number(frame.seq) !== this.#lastSeq! + 1) {
+          return false;
+        }
         this.#reach(frame.seq);
         this.#options.onEvent?.(frame.data, Number(frame.seq));
         break;
       case "reset":
         this.#reach(frame.seq);
-        this.#caller.reloads.note(this.#path, this.#live!.generation);
+        this.#lastReset = {
+          seq: Number(frame.seq),
+          generation: this.#live!.generation,
+          atMs: performance.now(),
+        };
         if (this.#options.onReset) {
           this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
@@ -202,6 +226,7 @@ export class ResumingSubscription<Event> implements Subscription {
         this.#options.onPresence?.({ id: this.#live!.id, count: frame.count, peers: frame.peers });
         break;
     }
+    return true;
   }
 
   #reach(seq: unknown): void {

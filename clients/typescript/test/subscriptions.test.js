@@ -58,7 +58,7 @@ test("a restored cluster's generation is named only once its reset has arrived",
   await reloaded.closed;
 
   const queries = edge.urls.filter((url) => url.includes("?")).map((url) => url.split("?")[1]);
-  assert.deepEqual(queries, ["after=15", "after=15", "after=21&generation=7"]);
+  assert.deepEqual(queries, ["after=15", "after=15&generation=0", "after=21&generation=7"]);
 });
 
 test("a silent edge is left, and the presence is sent again to the next", async (t) => {
@@ -156,4 +156,71 @@ test("a parameter with half an emoji is refused", () => {
       .close();
 
   assert.throws(subscribe, URIError);
+});
+
+for (const generation of [undefined, 7]) {
+  test(`a quiet subscription learns the generation ${generation ?? 0} from its hello`, async (t) => {
+    const edge = await socketEdge(
+      t,
+      (send, socket) => {
+        send({ ...hello(5), generation });
+        if (generation) {
+          socket.on("message", () => [send({ t: "pong" }), socket.close(1013)]);
+        } else {
+          socket.close(1013);
+        }
+      },
+      (send) => [{ ...hello(5), generation }, event(6)].forEach(send),
+    );
+
+    const chat = new Tenure({ edges: edge.url, heartbeatMs: 60_000 }).object("chat", "lobby");
+    const subscription = chat.subscribe({ after: 5, onEvent: () => subscription.close() });
+    await subscription.closed;
+
+    assert.equal(edge.urls[1].split("?")[1], `after=5&generation=${generation ?? 0}`);
+  });
+}
+
+test("only the subscription that replaces one with a reset inherits its generation", async (t) => {
+  const reset = (send) =>
+    [
+      { ...hello(15), generation: 7 },
+      { t: "reset", seq: 20 },
+    ].forEach(send);
+  const edge = await socketEdge(t, ...Array(5).fill(reset));
+  const chat = new Tenure({ edges: edge.url, heartbeatMs: 60_000 }).object("chat", "lobby");
+  const subscribe = (after) =>
+    new Promise((resolve) => {
+      const subscription = chat.subscribe({ after, onReset: () => resolve(subscription) });
+      t.after(() => subscription.close());
+    });
+
+  const first = await subscribe(15);
+  await subscribe(21);
+  first.close();
+  await subscribe(19);
+  await subscribe(22);
+  await subscribe(23);
+
+  assert.deepEqual(
+    edge.urls.map((url) => url.split("?")[1]),
+    ["after=15", "after=21", "after=19", "after=22&generation=7", "after=23"],
+  );
+});
+
+test("an event that is not the next is not delivered, and the subscription resumes", async (t) => {
+  const edge = await socketEdge(
+    t,
+    (send) => [hello(0), event(1), event(3), event(4)].forEach(send),
+    (send) => [hello(1), event(2), event(2)].forEach(send),
+    (send) => [hello(2), event(3), event(4)].forEach(send),
+  );
+  const seen = [];
+
+  const subscription = chatAt(edge.url).subscribe({
+    onEvent: (_, seq) => seen.push(seq) && seq === 4 && subscription.close(),
+  });
+  await subscription.closed;
+
+  assert.deepEqual(seen, [1, 2, 3, 4]);
 });

@@ -144,17 +144,25 @@ function randomKey() {
 
 // src/reloads.ts
 var MOST_OBJECTS = 1024;
+var MOST_RELOAD_MS = 3e4;
 var Reloads = class {
-  #generations = /* @__PURE__ */ new Map();
-  note(path, generation) {
-    this.#generations.delete(path);
-    this.#generations.set(path, generation);
-    if (this.#generations.size > MOST_OBJECTS) {
-      this.#generations.delete(this.#generations.keys().next().value);
+  #resets = /* @__PURE__ */ new Map();
+  /** A subscription that had this reset has been closed. */
+  expectSuccessor(path, reset) {
+    this.#resets.delete(path);
+    this.#resets.set(path, reset);
+    if (this.#resets.size > MOST_OBJECTS) {
+      this.#resets.delete(this.#resets.keys().next().value);
     }
   }
-  generationOf(path) {
-    return this.#generations.get(path);
+  /** The generation of a new subscription's number, if that subscription is such a successor. */
+  claim(path, after) {
+    const reset = this.#resets.get(path);
+    if (!reset || after < reset.seq || performance.now() - reset.atMs > MOST_RELOAD_MS) {
+      return void 0;
+    }
+    this.#resets.delete(path);
+    return reset.generation;
   }
 };
 
@@ -303,6 +311,7 @@ function withDefaults(options) {
 }
 
 // src/socket.ts
+var PING = '{"t":"ping"}';
 async function webSocketClass() {
   return globalThis.WebSocket ?? (await import("ws")).default;
 }
@@ -314,7 +323,7 @@ function listen(socket, heartbeatMs, signal, onFrame) {
       if (silentTicks > 2) {
         end();
       } else if (socket.readyState === socket.OPEN && silentTicks > 1) {
-        socket.send('{"t":"ping"}');
+        socket.send(PING);
       }
     }, heartbeatMs);
     const end = (event) => {
@@ -327,7 +336,9 @@ function listen(socket, heartbeatMs, signal, onFrame) {
     };
     socket.onmessage = (message) => {
       silentTicks = 0;
-      onFrame(message.data);
+      if (!onFrame(message.data)) {
+        end();
+      }
     };
     socket.onerror = () => {
     };
@@ -349,6 +360,7 @@ var ResumingSubscription = class {
   #lastSeq;
   /** The history that the last number is from, if that is known. */
   #lastGeneration;
+  #lastReset;
   #presenceFrame;
   /** The present socket, once its edge has said hello. */
   #live;
@@ -361,7 +373,9 @@ var ResumingSubscription = class {
     }
     Object.entries(options.parameters ?? {}).flat().forEach(encodeURIComponent);
     this.#lastSeq = options.after;
-    this.#lastGeneration = caller.reloads.generationOf(path);
+    if (options.after !== void 0) {
+      this.#lastGeneration = caller.reloads.claim(path, options.after);
+    }
     this.closed = this.#run();
   }
   setPresence(data) {
@@ -376,6 +390,9 @@ var ResumingSubscription = class {
     this.#sendPresence();
   }
   close() {
+    if (this.#lastReset && !this.#stop.signal.aborted) {
+      this.#caller.reloads.expectSuccessor(this.#path, this.#lastReset);
+    }
     this.#stop.abort();
   }
   async #run() {
@@ -400,10 +417,11 @@ var ResumingSubscription = class {
       const socket = new Socket(this.#urlAt(edge), protocols);
       const closeCode = await listen(socket, settings.heartbeatMs, signal, (text) => {
         try {
-          this.#receive(settings.json.parse(text), socket, edge);
+          return this.#receive(settings.json.parse(text), socket, edge);
         } catch (error) {
           this.#failure = { error };
           this.close();
+          return false;
         }
       });
       const wasLive = this.#live !== void 0;
@@ -444,6 +462,7 @@ var ResumingSubscription = class {
     }
     return url.href;
   }
+  /** Returns false if an event is not the next. The socket is then given up, and another resumes. */
   #receive(frame, socket, edge) {
     switch (frame.t) {
       case "hello":
@@ -451,16 +470,30 @@ var ResumingSubscription = class {
         if (this.#lastSeq === void 0) {
           this.#reach(frame.seq);
         }
+        this.#lastGeneration ??= 0;
+        if (this.#lastGeneration !== this.#live.generation) {
+          socket.send(PING);
+        }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
         break;
+      case "pong":
+        this.#reach(this.#lastSeq);
+        break;
       case "event":
+        if (Number(frame.seq) !== this.#lastSeq + 1) {
+          return false;
+        }
         this.#reach(frame.seq);
         this.#options.onEvent?.(frame.data, Number(frame.seq));
         break;
       case "reset":
         this.#reach(frame.seq);
-        this.#caller.reloads.note(this.#path, this.#live.generation);
+        this.#lastReset = {
+          seq: Number(frame.seq),
+          generation: this.#live.generation,
+          atMs: performance.now()
+        };
         if (this.#options.onReset) {
           this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
@@ -476,6 +509,7 @@ var ResumingSubscription = class {
         this.#options.onPresence?.({ id: this.#live.id, count: frame.count, peers: frame.peers });
         break;
     }
+    return true;
   }
   #reach(seq) {
     this.#lastSeq = Number(seq);

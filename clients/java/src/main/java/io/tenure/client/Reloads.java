@@ -1,28 +1,44 @@
 package io.tenure.client;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 
 /**
- * The generation in which each object's subscriber was last told to reload. Many subscribers then
- * subscribe afresh, after a number that they have just read. That number is from this generation,
- * and a cluster that was lately restored has to be told so, or it would ask for another reload.
+ * Many subscribers answer a reset by closing their subscription, reading the state, and subscribing
+ * afresh. Their new number is from the reset's generation, and a cluster that was lately restored
+ * has to be told so, or it would ask for another reload. No other subscription may claim that
+ * generation, since its number may be from the lost history.
  */
 final class Reloads {
+  /** A reset that a subscription was given, and the generation of the cluster that gave it. */
+  record Reset(long seq, long generation, long atNanos) {}
+
   private static final int MOST_OBJECTS = 1024;
 
-  private final SequencedMap<String, Long> generations = new LinkedHashMap<>();
+  /** A subscriber that reloads does so at once. */
+  private static final long MOST_RELOAD_NANOS = Duration.ofSeconds(30).toNanos();
 
-  synchronized void note(String path, long generation) {
-    generations.putLast(path, generation);
-    if (generations.size() > MOST_OBJECTS) {
-      generations.pollFirstEntry();
+  private final SequencedMap<String, Reset> resets = new LinkedHashMap<>();
+
+  /** A subscription that had this reset has been closed. */
+  synchronized void expectSuccessor(String path, Reset reset) {
+    resets.putLast(path, reset);
+    if (resets.size() > MOST_OBJECTS) {
+      resets.pollFirstEntry();
     }
   }
 
-  synchronized OptionalLong generationOf(String path) {
-    Long generation = generations.get(path);
-    return generation == null ? OptionalLong.empty() : OptionalLong.of(generation);
+  /** The generation of a new subscription's number, if that subscription is such a successor. */
+  synchronized OptionalLong claim(String path, long after) {
+    Reset reset = resets.get(path);
+    if (reset == null
+        || after < reset.seq
+        || System.nanoTime() - reset.atNanos > MOST_RELOAD_NANOS) {
+      return OptionalLong.empty();
+    }
+    resets.remove(path);
+    return OptionalLong.of(reset.generation);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Opens one socket after another, each starting after the last event that was delivered. */
 final class ResumingSubscription<E> implements Subscription {
@@ -33,6 +34,9 @@ final class ResumingSubscription<E> implements Subscription {
 
   private long socketsGeneration;
 
+  /** It holds null unless there has been a reset that no successor has been told of. */
+  private final AtomicReference<Reloads.Reset> lastReset = new AtomicReference<>();
+
   ResumingSubscription(
       Caller caller,
       String path,
@@ -44,7 +48,8 @@ final class ResumingSubscription<E> implements Subscription {
     this.path = path;
     this.heartbeat = heartbeat;
     this.lastSeq = after;
-    this.lastGeneration = caller.reloads.generationOf(path);
+    this.lastGeneration =
+        after.isPresent() ? caller.reloads.claim(path, after.getAsLong()) : OptionalLong.empty();
     this.eventType = eventType;
     this.subscriber = subscriber;
   }
@@ -62,8 +67,16 @@ final class ResumingSubscription<E> implements Subscription {
 
   @Override
   public void close() {
+    expectSuccessor();
     isClosing = true;
     thread.interrupt();
+  }
+
+  private void expectSuccessor() {
+    Reloads.Reset reset = lastReset.getAndSet(null);
+    if (reset != null) {
+      caller.reloads.expectSuccessor(path, reset);
+    }
   }
 
   private boolean isWanted() {
@@ -89,6 +102,7 @@ final class ResumingSubscription<E> implements Subscription {
       // It was closed.
     } catch (RuntimeException | Error e) {
       if (isWanted()) {
+        expectSuccessor();
         closed.completeExceptionally(e);
       }
     } finally {
@@ -107,7 +121,12 @@ final class ResumingSubscription<E> implements Subscription {
       WebSocket socket = opening.get();
       long openedNanos = System.nanoTime();
       for (String text; (text = reader.next(socket, heartbeat)) != null && isWanted(); ) {
-        deliver(Encoding.decode(text, Frame.class), edge);
+        Frame frame = Encoding.decode(text, Frame.class);
+        if (frame.t.equals("event") && frame.seq != lastSeq.orElseThrow() + 1) {
+          // Another socket resumes with the event that is really the next.
+          break;
+        }
+        deliver(frame, socket, edge);
       }
       if (isWanted()) {
         subscriber.onDisconnected();
@@ -136,23 +155,29 @@ final class ResumingSubscription<E> implements Subscription {
     lastGeneration = OptionalLong.of(socketsGeneration);
   }
 
-  private void deliver(Frame frame, URI edge) {
+  private void deliver(Frame frame, WebSocket socket, URI edge) {
     switch (frame.t) {
       case "hello" -> {
         socketsGeneration = Objects.requireNonNullElse(frame.generation, 0L);
-        // A number that was sent with the request may still be answered with a reset.
         if (lastSeq.isEmpty()) {
           reached(frame.seq);
         }
+        // The caller's own number may still be answered with a reset, which may be lost with the
+        // socket. So it counts as from before any restore, until a pong shows that none has come.
+        lastGeneration = OptionalLong.of(lastGeneration.orElse(0));
+        if (lastGeneration.getAsLong() != socketsGeneration) {
+          var _ = socket.sendText("{\"t\":\"ping\"}", true);
+        }
         subscriber.onConnected(edge, lastSeq.getAsLong());
       }
+      case "pong" -> reached(lastSeq.orElseThrow());
       case "event" -> {
         reached(frame.seq);
         subscriber.onEvent(Encoding.decode(String.valueOf(frame.data), eventType), frame.seq);
       }
       case "reset" -> {
         reached(frame.seq);
-        caller.reloads.note(path, socketsGeneration);
+        lastReset.set(new Reloads.Reset(frame.seq, socketsGeneration, System.nanoTime()));
         subscriber.onReset(frame.seq);
       }
       case "message" -> subscriber.onMessage(frame.data);

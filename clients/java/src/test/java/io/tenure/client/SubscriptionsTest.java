@@ -1,0 +1,110 @@
+package io.tenure.client;
+
+import static io.tenure.client.ScriptedSockets.AWAIT_TEXT;
+import static io.tenure.client.ScriptedSockets.CLOSE;
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class SubscriptionsTest implements Subscriber<Json> {
+  private static final String HELLO = "{'t':'hello','seq':5}";
+  private static final String RESTORED_HELLO = "{'t':'hello','seq':5,'generation':7}";
+  private static final String RESET = "{'t':'reset','seq':20}";
+
+  private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+
+  @AutoClose private ScriptedSockets edge;
+  @AutoClose private TenureClient client;
+
+  @Test
+  void roomIsQuiet_theSubscriptionStillNamesItsGenerationWhenItResumes() throws Exception {
+    play(List.of(List.of(HELLO, CLOSE), List.of(HELLO, event(6))));
+
+    subscribeAndAwait(5, "event 6");
+
+    assertThat(edge.queries).containsExactly("after=5", "after=5&generation=0");
+  }
+
+  @Test
+  void clusterIsRestored_itsGenerationIsNamedOnlyOnceAPongShowsThatNoResetCame() throws Exception {
+    play(
+        List.of(
+            List.of(RESTORED_HELLO, CLOSE),
+            List.of(RESTORED_HELLO, AWAIT_TEXT, "{'t':'pong'}", CLOSE),
+            List.of(RESTORED_HELLO, event(6))));
+
+    subscribeAndAwait(5, "event 6");
+
+    assertThat(edge.queries)
+        .containsExactly("after=5", "after=5&generation=0", "after=5&generation=7");
+  }
+
+  @Test
+  void subscriptionHadAReset_onlyTheOneThatReplacesItInheritsItsGeneration() throws Exception {
+    play(nCopies(5, List.of(RESTORED_HELLO, RESET)));
+
+    Subscription first = subscribeAndAwait(15, "reset 20");
+    subscribeAndAwait(21, "reset 20");
+    first.close();
+    for (long after : List.of(19L, 22L, 23L)) {
+      subscribeAndAwait(after, "reset 20");
+    }
+
+    assertThat(edge.queries)
+        .containsExactly("after=15", "after=21", "after=19", "after=22&generation=7", "after=23");
+  }
+
+  @Test
+  void eventIsNotTheNext_itIsNotDeliveredAndTheSubscriptionResumes() throws Exception {
+    play(
+        List.of(
+            List.of(HELLO, event(6), event(8)),
+            List.of(HELLO, event(7), event(7)),
+            List.of(HELLO, event(8))));
+
+    subscribeAndAwait(5, "event 6");
+
+    assertThat(heard.take()).isEqualTo("event 7");
+    assertThat(heard.take()).isEqualTo("event 8");
+  }
+
+  @Override
+  public void onEvent(Json data, long seq) {
+    heard.add("event " + seq);
+  }
+
+  @Override
+  public void onReset(long seq) {
+    heard.add("reset " + seq);
+  }
+
+  private void play(List<List<String>> scripts) throws IOException {
+    edge = new ScriptedSockets(scripts);
+    client =
+        TenureClient.builder(List.of(URI.create(edge.url())))
+            .heartbeat(Duration.ofMinutes(1))
+            .build();
+  }
+
+  private Subscription subscribeAndAwait(long after, String first) throws InterruptedException {
+    Subscription subscription = client.object("chat", "x").subscribeAfter(after, Json.class, this);
+    assertThat(heard.take()).isEqualTo(first);
+    return subscription;
+  }
+
+  /** Its data has half an emoji in a name, which must not end the subscription. */
+  private static String event(int seq) {
+    return "{'t':'event','seq':" + seq + ",'data':{'\\ud83d':1}}";
+  }
+}
