@@ -12,6 +12,21 @@ const NEVER_CONNECTED = new Set([
   "UND_ERR_CONNECT_TIMEOUT",
 ]);
 
+/**
+ * The refusals that speak for every copy of a request: one that is stored under its key, and those
+ * that follow from the request alone.
+ */
+const REFUSALS_OF_EVERY_COPY = new Set([
+  "rejected",
+  "bad_request",
+  "forbidden",
+  "key_reused",
+  "not_found",
+  "too_large",
+  "unknown_method",
+  "unknown_type",
+]);
+
 /** Sends a request once. It throws only if the request is malformed, and so was not sent. */
 export async function attempt(
   url: string,
@@ -40,7 +55,7 @@ export async function attempt(
       return { body };
     }
     const retryAfterMs = 1_000 * (Number(response.headers.get("retry-after")) || 0);
-    return { problem: problemIn(body, response.status, json), retryAfterMs };
+    return { problem: forEveryCopy(problemIn(body, response.status, json)), retryAfterMs };
   } catch (error) {
     const cause = (error as { cause?: { code?: string } }).cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : (cause ?? String(error));
@@ -55,6 +70,17 @@ export async function attempt(
     clearTimeout(timer);
     init.signal?.removeEventListener("abort", abort);
   }
+}
+
+/**
+ * A browser sends a request again by itself when a kept-alive connection breaks, and does not say
+ * so. The edge's "no" is then about the second copy only. Node is known not to do that.
+ */
+function forEveryCopy(problem: Problem): Problem {
+  const isNode = !globalThis.navigator || globalThis.navigator.userAgent?.startsWith("Node.js");
+  return isNode || REFUSALS_OF_EVERY_COPY.has(problem.code)
+    ? problem
+    : { ...problem, applied: "unknown" };
 }
 
 /** Adds the token to the request. If there is none to be had just now, it says why. */

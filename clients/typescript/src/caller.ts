@@ -40,12 +40,16 @@ export class Caller {
     if ("value" in ending) {
       return ending.value;
     }
+    const isClockWrong =
+      options.key === undefined && makeKey === newKey && blamesTheClock(ending.problem);
+    if (isClockWrong) {
+      this.#makeKey = randomKey;
+    }
     if (ending.mayHaveApplied) {
       throw new OutcomeUnknownError(ending.problem, key);
     }
-    if (options.key === undefined && makeKey === newKey && blamesTheClock(ending.problem)) {
+    if (isClockWrong) {
       // Nothing was applied under the refused key, so it is safe to start again under another.
-      this.#makeKey = randomKey;
       return this.write(path, args, options);
     }
     throw new RefusedError(ending.problem);

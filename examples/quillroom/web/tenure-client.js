@@ -7,6 +7,16 @@ var NEVER_CONNECTED = /* @__PURE__ */ new Set([
   "EAI_AGAIN",
   "UND_ERR_CONNECT_TIMEOUT"
 ]);
+var REFUSALS_OF_EVERY_COPY = /* @__PURE__ */ new Set([
+  "rejected",
+  "bad_request",
+  "forbidden",
+  "key_reused",
+  "not_found",
+  "too_large",
+  "unknown_method",
+  "unknown_type"
+]);
 async function attempt(url, init, timeoutMs, { json, token }) {
   const controller = new AbortController();
   const request = new Request(url, {
@@ -29,7 +39,7 @@ async function attempt(url, init, timeoutMs, { json, token }) {
       return { body };
     }
     const retryAfterMs = 1e3 * (Number(response.headers.get("retry-after")) || 0);
-    return { problem: problemIn(body, response.status, json), retryAfterMs };
+    return { problem: forEveryCopy(problemIn(body, response.status, json)), retryAfterMs };
   } catch (error) {
     const cause = error.cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : cause ?? String(error);
@@ -44,6 +54,10 @@ async function attempt(url, init, timeoutMs, { json, token }) {
     clearTimeout(timer);
     init.signal?.removeEventListener("abort", abort);
   }
+}
+function forEveryCopy(problem) {
+  const isNode = !globalThis.navigator || globalThis.navigator.userAgent?.startsWith("Node.js");
+  return isNode || REFUSALS_OF_EVERY_COPY.has(problem.code) ? problem : { ...problem, applied: "unknown" };
 }
 async function authorize(request, token, signal) {
   try {
@@ -197,11 +211,14 @@ var Caller = class {
     if ("value" in ending) {
       return ending.value;
     }
+    const isClockWrong = options.key === void 0 && makeKey === newKey && blamesTheClock(ending.problem);
+    if (isClockWrong) {
+      this.#makeKey = randomKey;
+    }
     if (ending.mayHaveApplied) {
       throw new OutcomeUnknownError(ending.problem, key);
     }
-    if (options.key === void 0 && makeKey === newKey && blamesTheClock(ending.problem)) {
-      this.#makeKey = randomKey;
+    if (isClockWrong) {
       return this.write(path, args, options);
     }
     throw new RefusedError(ending.problem);
