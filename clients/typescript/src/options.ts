@@ -11,6 +11,7 @@ export interface ClientOptions {
   /**
    * How often a subscription checks its socket. One that was silent since the last check is pinged,
    * and is replaced if it is still silent at the next. The default is 3 seconds.
+   * The socket that replaces it gets twice as long, in case a large event was on its way.
    */
   heartbeatMs?: number;
   /**

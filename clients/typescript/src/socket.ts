@@ -1,3 +1,5 @@
+import type { Patience } from "./patience.js";
+
 /** Browsers cannot send the protocol's own pings. */
 export const PING = '{"t":"ping"}';
 
@@ -13,6 +15,7 @@ export async function webSocketClass(): Promise<typeof WebSocket> {
 export function listen(
   socket: WebSocket,
   heartbeatMs: number,
+  patience: Patience,
   signal: AbortSignal,
   onFrame: (text: string) => boolean,
 ): Promise<number | undefined> {
@@ -20,11 +23,15 @@ export function listen(
     // The heartbeat counts its own ticks and not the time, so that a page which was suspended
     // does not blame the edge for the silence.
     let silentTicks = 0;
+    let hasHeard = false;
     const heartbeat = setInterval(() => {
       silentTicks++;
-      if (silentTicks > 2) {
+      if (silentTicks > patience.silentTicks(hasHeard)) {
+        if (hasHeard) {
+          patience.ranOut();
+        }
         end();
-      } else if (socket.readyState === socket.OPEN && silentTicks > 1) {
+      } else if (socket.readyState === socket.OPEN && silentTicks === 2) {
         socket.send(PING);
       }
     }, heartbeatMs);
@@ -39,6 +46,7 @@ export function listen(
     };
     socket.onmessage = (message) => {
       silentTicks = 0;
+      hasHeard = true;
       if (!onFrame(message.data)) {
         end();
       }

@@ -2,6 +2,7 @@ import { attempt, unlessAborted } from "./attempt.js";
 import { Backoff, sleep } from "./backoff.js";
 import type { Caller } from "./caller.js";
 import { RefusedError } from "./errors.js";
+import { Patience } from "./patience.js";
 import type { Reset } from "./reloads.js";
 import { listen, PING, webSocketClass } from "./socket.js";
 
@@ -57,6 +58,7 @@ export class ResumingSubscription<Event> implements Subscription {
   readonly #path: string;
   readonly #options: SubscribeOptions<Event>;
   readonly #stop = new AbortController();
+  readonly #patience = new Patience();
   #failure?: { error: unknown };
   #lastSeq?: number;
   /** The history that the last number is from, if that is known. */
@@ -128,15 +130,21 @@ export class ResumingSubscription<Event> implements Subscription {
       // A browser cannot set a header here, and a token in the URL would end up in logs.
       const protocols = token === undefined ? [] : ["tenure", `bearer.${token}`];
       const socket = new Socket(this.#urlAt(edge), protocols);
-      const closeCode = await listen(socket, settings.heartbeatMs, signal, (text) => {
-        try {
-          return this.#receive(settings.json.parse(text), socket, edge);
-        } catch (error) {
-          this.#failure = { error };
-          this.close();
-          return false;
-        }
-      });
+      const closeCode = await listen(
+        socket,
+        settings.heartbeatMs,
+        this.#patience,
+        signal,
+        (text) => {
+          try {
+            return this.#receive(settings.json.parse(text), socket, edge);
+          } catch (error) {
+            this.#failure = { error };
+            this.close();
+            return false;
+          }
+        },
+      );
       const wasLive = this.#live !== undefined;
       this.#live = undefined;
       if (signal.aborted) {
@@ -195,6 +203,7 @@ export class ResumingSubscription<Event> implements Subscription {
         this.#options.onConnection?.(edge);
         break;
       case "pong":
+        this.#patience.caughtUp();
         this.#reach(this.#lastSeq);
         break;
       case "event":

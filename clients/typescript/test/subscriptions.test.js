@@ -224,3 +224,21 @@ test("an event that is not the next is not delivered, and the subscription resum
 
   assert.deepEqual(seen, [1, 2, 3, 4]);
 });
+
+test("an event that takes longer than a socket may be silent arrives in the end", async (t) => {
+  const slowly = (send) => {
+    send(hello(0));
+    setTimeout(() => send(event(1)), 500).unref();
+  };
+  const edge = await socketEdge(t, ...Array(20).fill(slowly));
+  const chat = new Tenure({ edges: edge.url, heartbeatMs: 100 }).object("chat", "lobby");
+  let [connections, hasArrived] = [0, false];
+
+  const subscription = chat.subscribe({
+    onEvent: () => [(hasArrived = true), subscription.close()],
+    onConnection: (url) => url && ++connections > 4 && subscription.close(),
+  });
+  await subscription.closed;
+
+  assert.ok(hasArrived);
+});

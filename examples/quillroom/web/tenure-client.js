@@ -327,19 +327,41 @@ function withDefaults(options) {
   };
 }
 
+// src/patience.ts
+var LEAST_TICKS = 2;
+var MOST_TICKS = 128;
+var Patience = class {
+  #ticks = LEAST_TICKS;
+  /** A socket's first frame is small, so there is no reason to wait longer for that. */
+  silentTicks(hasHeard) {
+    return hasHeard ? this.#ticks : LEAST_TICKS;
+  }
+  ranOut() {
+    this.#ticks = Math.min(2 * this.#ticks, MOST_TICKS);
+  }
+  /** A pong has come, so whatever was on its way before it has arrived. */
+  caughtUp() {
+    this.#ticks = LEAST_TICKS;
+  }
+};
+
 // src/socket.ts
 var PING = '{"t":"ping"}';
 async function webSocketClass() {
   return globalThis.WebSocket ?? (await import("ws")).default;
 }
-function listen(socket, heartbeatMs, signal, onFrame) {
+function listen(socket, heartbeatMs, patience, signal, onFrame) {
   return new Promise((resolve) => {
     let silentTicks = 0;
+    let hasHeard = false;
     const heartbeat = setInterval(() => {
       silentTicks++;
-      if (silentTicks > 2) {
+      if (silentTicks > patience.silentTicks(hasHeard)) {
+        if (hasHeard) {
+          patience.ranOut();
+        }
         end();
-      } else if (socket.readyState === socket.OPEN && silentTicks > 1) {
+      } else if (socket.readyState === socket.OPEN && silentTicks === 2) {
         socket.send(PING);
       }
     }, heartbeatMs);
@@ -353,6 +375,7 @@ function listen(socket, heartbeatMs, signal, onFrame) {
     };
     socket.onmessage = (message) => {
       silentTicks = 0;
+      hasHeard = true;
       if (!onFrame(message.data)) {
         end();
       }
@@ -373,6 +396,7 @@ var ResumingSubscription = class {
   #path;
   #options;
   #stop = new AbortController();
+  #patience = new Patience();
   #failure;
   #lastSeq;
   /** The history that the last number is from, if that is known. */
@@ -432,15 +456,21 @@ var ResumingSubscription = class {
       const openedMs = performance.now();
       const protocols = token === void 0 ? [] : ["tenure", `bearer.${token}`];
       const socket = new Socket(this.#urlAt(edge), protocols);
-      const closeCode = await listen(socket, settings.heartbeatMs, signal, (text) => {
-        try {
-          return this.#receive(settings.json.parse(text), socket, edge);
-        } catch (error) {
-          this.#failure = { error };
-          this.close();
-          return false;
+      const closeCode = await listen(
+        socket,
+        settings.heartbeatMs,
+        this.#patience,
+        signal,
+        (text) => {
+          try {
+            return this.#receive(settings.json.parse(text), socket, edge);
+          } catch (error) {
+            this.#failure = { error };
+            this.close();
+            return false;
+          }
         }
-      });
+      );
       const wasLive = this.#live !== void 0;
       this.#live = void 0;
       if (signal.aborted) {
@@ -495,6 +525,7 @@ var ResumingSubscription = class {
         this.#options.onConnection?.(edge);
         break;
       case "pong":
+        this.#patience.caughtUp();
         this.#reach(this.#lastSeq);
         break;
       case "event":
