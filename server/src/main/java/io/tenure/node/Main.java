@@ -32,6 +32,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // The JVM has put U+FFFD for bytes that it could not decode, so two names could have become
+    // one.
+    if (String.join("", args).contains("\ufffd")) {
+      System.err.println(
+          "tenure: an argument is not valid text in this locale; set LC_ALL to suit it");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     var commands =
         new CommandLine(new Main())
             .registerConverter(Duration.class, Durations::parse)

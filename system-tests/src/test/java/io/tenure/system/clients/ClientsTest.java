@@ -224,6 +224,18 @@ class ClientsTest {
   }
 
   @Test
+  void localeIsAscii_aCommandsArgumentsArriveAsTypedOrAreRefused() {
+    assertScript(
+        """
+        export LC_ALL=C
+        add() { ./tenure call "$(printf "counter/%s$1")" add by=1; }
+        echo "$(add '\\303\\253') $(add '\\303\\251') $(add '\\351' 2>/dev/null || echo refused $?)"
+        """
+            .formatted(Name.fresh("counter").name().replaceAll("\\W", "")),
+        "1 1 refused 2");
+  }
+
+  @Test
   void javaAndShellExamplesInTheDocsAreRun_theySucceed() throws IOException {
     int port = edges.getFirst().getPort();
     Path folder = Files.createDirectories(cluster.folder().resolve("example"));
