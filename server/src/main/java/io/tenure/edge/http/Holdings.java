@@ -67,6 +67,10 @@ final class Holdings {
     return limiter.bytes();
   }
 
+  boolean isHalfFull() {
+    return limiter.isHalfFull();
+  }
+
   long shedCount() {
     return shedCount;
   }

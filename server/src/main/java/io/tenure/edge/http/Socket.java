@@ -158,7 +158,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   /** Later, because a write that fails can close the channel while the room is going round. */
-  private void leave() {
+  void leave() {
     forgetRequest();
     channel.eventLoop().execute(seat::leave);
   }
@@ -460,7 +460,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     session.takeFromRate();
   }
 
-  private void countUnanswered(int change) {
+  final void countUnanswered(int change) {
     unanswered += change;
     readIfAllowed();
     closeIfDismissed();
