@@ -73,7 +73,12 @@ final class BackupWriter {
             layout.map().getCluster(),
             layout.map().getGeneration(),
             sources);
-    storage.write(Manifest.FILE, manifest.encode());
+    if (!storage.create(Manifest.FILE, manifest.encode())) {
+      var refusal =
+          new BackupException("another backup has taken this place meanwhile; name a new place");
+      deleteWritten(refusal);
+      throw refusal;
+    }
     return manifest;
   }
 

@@ -82,6 +82,24 @@ final class ClusterClient {
     return ask(group, question.build(), readers);
   }
 
+  /** Sends the question once to each replica, and ignores what they answer. */
+  void tellEachReplica(int group, Question.Builder question)
+      throws BackupException, IOException, InterruptedException {
+    Question built = question.build();
+    List<String> members = membersOf(group);
+    Parallel.map(
+        members,
+        members.size(),
+        node -> {
+          try {
+            return relay.ask(view.layout.map().getCluster(), group, node, built);
+          } catch (IOException _) {
+            // The others must still be told.
+            return Answer.getDefaultInstance();
+          }
+        });
+  }
+
   private Answer ask(int group, Question question, Map<Integer, String> lastToAnswer)
       throws BackupException, InterruptedException {
     long deadlineNanos = System.nanoTime() + patience.toNanos();

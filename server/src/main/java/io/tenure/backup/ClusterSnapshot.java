@@ -58,7 +58,8 @@ final class ClusterSnapshot implements AutoCloseable {
   }
 
   private Held take(int group) throws BackupException, InterruptedException {
-    var taken = new Held(order(group, Action.TAKE, 0).getSnapshot(), new CountDownLatch(1));
+    long logIndex = cluster.askLeader(group, order(Action.TAKE, 0)).getSnapshot();
+    var taken = new Held(logIndex, new CountDownLatch(1));
     held.put(group, taken);
     keepers.execute(() -> keep(group, taken));
     return taken;
@@ -88,8 +89,13 @@ final class ClusterSnapshot implements AutoCloseable {
       while (!isReleased) {
         isReleased = snapshot.released().await(KEEP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         try {
-          order(group, isReleased ? Action.DROP : Action.KEEP, snapshot.logIndex());
-        } catch (BackupException _) {
+          if (isReleased) {
+            cluster.askLeader(group, order(Action.DROP, snapshot.logIndex()));
+          } else {
+            // The group may have no leader any more, and one replica is enough to read from.
+            cluster.tellEachReplica(group, order(Action.KEEP, snapshot.logIndex()));
+          }
+        } catch (BackupException | IOException _) {
           // If the snapshot lapses, the next read finds that out.
         }
       }
@@ -98,11 +104,10 @@ final class ClusterSnapshot implements AutoCloseable {
     }
   }
 
-  private Answer order(int group, Action action, long logIndex)
-      throws BackupException, InterruptedException {
+  private static Question.Builder order(Action action, long logIndex) {
     SnapshotOrder.Builder order =
         SnapshotOrder.newBuilder().setAction(action).setSnapshot(logIndex);
-    return cluster.askLeader(group, Question.newBuilder().setSnapshot(order));
+    return Question.newBuilder().setSnapshot(order);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tenure.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +33,7 @@ public record Manifest(
         || sources.stream().map(Source::group).distinct().count() != sources.size()) {
       throw new IllegalArgumentException("its id or its groups make no sense");
     }
-    Objects.requireNonNull(takenAt);
+    millisOf(takenAt);
     Objects.requireNonNull(cluster);
     sources = List.copyOf(sources);
   }
@@ -55,6 +56,14 @@ public record Manifest(
     public Chunk {
       Objects.requireNonNull(sha256);
     }
+  }
+
+  long takenAtMillis() {
+    return millisOf(takenAt);
+  }
+
+  private static long millisOf(String time) {
+    return Instant.parse(time).toEpochMilli();
   }
 
   static String fileOf(String id, int group, int chunk) {

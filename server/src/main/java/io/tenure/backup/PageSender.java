@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.tenure.backup.Manifest.Source;
 import io.tenure.cluster.Layout;
+import io.tenure.store.shard.KeyClockLag;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ExportPage;
@@ -20,7 +21,12 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 
 /** Deals a backup's pages out to the groups of a new cluster. Any thread may use it. */
-record PageSender(ClusterClient cluster, Layout layout, RestorePlan plan, MovedObjects moved) {
+record PageSender(
+    ClusterClient cluster,
+    Layout layout,
+    RestorePlan plan,
+    MovedObjects moved,
+    long takenAtMillis) {
   private static final int ROWS_BYTES = 512 << 10;
 
   /** Less, since a partition looks up each name as it applies the entry. */
@@ -34,6 +40,7 @@ record PageSender(ClusterClient cluster, Layout layout, RestorePlan plan, MovedO
     List<ObjectPiece> pieces =
         page.getPiecesList().stream()
             .map(piece -> moved.settled(shard.group(), piece))
+            .map(KeyClockLag.of(page, takenAtMillis)::removeFrom)
             .map(this::inNewGeneration)
             .toList();
     ToIntFunction<ObjectPiece> shardOf =

@@ -3,6 +3,7 @@ package io.tenure.backup;
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Question;
@@ -28,12 +29,19 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
   void restore(Map<String, String> renaming, Duration reloadSocketsFor)
       throws BackupException, IOException, InterruptedException {
     Manifest manifest = backup.manifest;
-    Layout layout = cluster.layout();
-    requireLaterGeneration(layout.map());
+    Layout layout = cluster.currentLayout();
+    requireAwaitingCluster(layout.map());
     Restore begun = layout.map().getRestore();
     boolean hasBegun = !begun.getBackup().isEmpty();
     Restore wanted = hasBegun ? begun : RestorePlan.propose(manifest, awaitShards(), renaming);
     RestorePlan.requireSame(wanted, manifest, renaming);
+    if (begun.getIsComplete()) {
+      progress.accept(
+          "Nothing was changed: this cluster took this backup earlier, and has kept what was written"
+              + " since. To go back to the backup, start a new cluster with --await-restore.");
+      return;
+    }
+    requireLater(Math.max(layout.map().getGeneration(), presentGeneration()));
     // Nothing is begun with a damaged backup, so the cluster can still take another.
     MovedObjects moved = backup.verify();
     progress.accept("The backup is sound: " + manifest.summary() + ".");
@@ -52,19 +60,27 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
       progress.accept("Some shards have no host yet. See ./tenure status.");
     }
     progress.accept(
-        "Restored. The cluster serves, as generation %d.".formatted(layout.map().getGeneration()));
+        "Restored. The cluster serves, as generation %d."
+            .formatted(cluster.currentLayout().map().getGeneration()));
   }
 
-  private void requireLaterGeneration(ClusterMap map) throws BackupException {
+  private static long presentGeneration() {
+    return Generations.foundedAt(System.currentTimeMillis());
+  }
+
+  private static void requireAwaitingCluster(ClusterMap map) throws BackupException {
     if (map.getGeneration() == 0) {
       throw new BackupException(
           "a backup goes only into a new cluster whose coordinators were first started with"
               + " --await-restore, and this is not one");
     }
-    if (map.getGeneration() <= backup.manifest.generation()) {
+  }
+
+  private void requireLater(long generation) throws BackupException {
+    if (generation <= backup.manifest.generation()) {
       throw new BackupException(
-          "this cluster was not founded later than the one that was backed up, so its epochs would"
-              + " not be higher. Check the clocks, and start a new cluster");
+          "this cluster's generation would not be later than the backup's, so its epochs would not"
+              + " be higher. Check the clocks");
     }
   }
 
@@ -105,8 +121,12 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
               .formatted(to.getOldRegion(), to.getRegion(), to.getShardsList()));
     }
     Manifest manifest = backup.manifest;
+    Layout layout = cluster.currentLayout();
+    // Coordinators of an earlier version keep the generation with which they were founded.
+    requireLater(layout.map().getGeneration());
     var sender =
-        new PageSender(cluster, cluster.currentLayout(), new RestorePlan(manifest, begun), moved);
+        new PageSender(
+            cluster, layout, new RestorePlan(manifest, begun), moved, manifest.takenAtMillis());
     backup.forEachPage(manifest.shards(), sender::sendObjects);
     progress.accept("The objects are in place.");
     // A name keeps its first home, so the shard that has an object outranks the old directory.
@@ -118,7 +138,8 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
       throws BackupException, InterruptedException {
     long deadlineNanos = System.nanoTime() + cluster.patience().toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      Question.Builder question = Question.newBuilder().setRestore(wanted);
+      Question.Builder question =
+          Question.newBuilder().setRestore(wanted.toBuilder().setGeneration(presentGeneration()));
       Restore state = cluster.askLeader(Layout.MAP_GROUP, question).getRestore();
       if (isTaken.test(state)) {
         return state;

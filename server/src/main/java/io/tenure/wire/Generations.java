@@ -8,7 +8,8 @@ import java.util.OptionalLong;
  * have gone on to grant epochs and to number events that the backup knows nothing of.
  *
  * <p>Nobody can ask a lost cluster how far it got, and one backup may be restored twice. So a
- * generation is not counted, but taken from the clock: it is the second in which the cluster was
+ * generation is not counted, but taken from the clock: it is the second in which the restore was
+ * completed. Until then it is provisional, and starts as the second in which the cluster was
  * founded.
  */
 public final class Generations {

@@ -11,6 +11,13 @@ public interface BackupStorage extends AutoCloseable {
   /** Returns once the file is durable. No reader ever sees a part of it. */
   void write(String name, byte[] content) throws IOException;
 
+  /**
+   * As {@link #write}, but never replaces a file, however many write at once.
+   *
+   * @return false if another has that name, in which case nothing has changed
+   */
+  boolean create(String name, byte[] content) throws IOException;
+
   /** Empty if there is no such file. */
   Optional<byte[]> read(String name) throws IOException;
 

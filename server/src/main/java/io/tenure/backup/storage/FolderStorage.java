@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,15 +17,48 @@ import java.util.Optional;
 
 /** A backup in a folder. Only their owner may read its files, since they hold every object. */
 public record FolderStorage(Path folder) implements BackupStorage {
+  /** Gives a finished file its name. */
+  private interface Naming {
+    void name(Path partial, Path file) throws IOException;
+  }
+
   @Override
   public void write(String name, byte[] content) throws IOException {
+    write(name, content, FolderStorage::replace);
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    try {
+      write(name, content, FolderStorage::addName);
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      return false;
+    }
+  }
+
+  private static void replace(Path partial, Path file) throws IOException {
+    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** A rename would replace the file, and a link does not. */
+  private static void addName(Path partial, Path file) throws IOException {
+    try {
+      Files.createLink(file, partial);
+    } catch (UnsupportedOperationException | FileSystemException _) {
+      // The name is taken, or the file system has no links. An empty file claims the name too.
+      replace(partial, Files.createFile(file));
+    }
+  }
+
+  private void write(String name, byte[] content, Naming naming) throws IOException {
     Path file = folder.toAbsolutePath().resolve(name);
-    create(file.getParent());
+    createFolder(file.getParent());
     Path partial = Files.createTempFile(file.getParent(), null, ".partial");
     try (FileChannel channel = FileChannel.open(partial, WRITE)) {
       Channels.newOutputStream(channel).write(content);
       channel.force(true);
-      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+      naming.name(partial, file);
     } finally {
       Files.deleteIfExists(partial);
     }
@@ -45,9 +80,9 @@ public record FolderStorage(Path folder) implements BackupStorage {
   }
 
   /** A new folder is durable only once its parent has been synced. */
-  private static void create(Path path) throws IOException {
+  private static void createFolder(Path path) throws IOException {
     if (!Files.isDirectory(path)) {
-      create(path.getParent());
+      createFolder(path.getParent());
       Files.createDirectories(path);
       sync(path.getParent());
     }

@@ -3,6 +3,7 @@ package io.tenure.backup.storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.Optional;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -13,9 +14,13 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** A backup under a prefix in a bucket. The SDK finds the credentials, and retries failures. */
 public final class S3Storage implements BackupStorage {
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int NOT_IMPLEMENTED = 501;
+
   private final S3Client client;
   private final String bucket;
   private final String prefix;
@@ -45,6 +50,31 @@ public final class S3Storage implements BackupStorage {
     } catch (SdkException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  /** The first look is for stores that ignore the condition or lack it, and is all they offer. */
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    if (read(name).isPresent()) {
+      return false;
+    }
+    try {
+      client.putObject(
+          it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+          RequestBody.fromBytes(content));
+    } catch (S3Exception e) {
+      if (e.statusCode() == NOT_IMPLEMENTED) {
+        write(name, content);
+      } else if (e.statusCode() != PRECONDITION_FAILED) {
+        throw new IOException(e.getMessage(), e);
+      }
+    } catch (SdkException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    // The SDK repeats a put whose answer was lost, and that fails on this very file.
+    Optional<byte[]> stored = read(name);
+    return Arrays.equals(
+        stored.orElseThrow(() -> new IOException(name + " cannot be read back")), content);
   }
 
   @Override

@@ -91,7 +91,10 @@ public final class OperatorRequests {
     return amended.build();
   }
 
-  /** A restore begins once, with one backup, and is then completed once. */
+  /**
+   * A restore begins once, with one backup, and is then completed once. No epoch has been granted
+   * before then, so the generation may still rise.
+   */
   private ClusterMap withWantedRestore(ClusterMap map) {
     Restore present = map.getRestore();
     boolean isNextStep =
@@ -100,7 +103,10 @@ public final class OperatorRequests {
             : wantedRestore.getIsComplete()
                 && wantedRestore.getBackup().equals(present.getBackup());
     return isNextStep && Generations.awaitsRestore(map)
-        ? map.toBuilder().setRestore(wantedRestore).build()
+        ? map.toBuilder()
+            .setRestore(wantedRestore)
+            .setGeneration(Math.max(map.getGeneration(), wantedRestore.getGeneration()))
+            .build()
         : map;
   }
 

@@ -104,6 +104,7 @@ public final class Partition implements Machine {
   }
 
   private void proposeForBackup(Address asker, Question question) {
+    snapshots.keepIfAsked(question);
     if (!leadership.leads()) {
       leadership.decline(asker, question);
       return;

@@ -73,6 +73,16 @@ public final class HeldSnapshots {
     }
   }
 
+  /**
+   * To be called with each question, whether or not this replica leads. An order to keep a snapshot
+   * counts as it arrives, because a group that has lost its quorum can log none.
+   */
+  public void keepIfAsked(Question question) {
+    if (question.getSnapshot().getAction() == SnapshotOrder.Action.KEEP) {
+      keep(question.getSnapshot().getSnapshot());
+    }
+  }
+
   public void read(Address asker, Question question) {
     ReadSnapshot read = question.getReadSnapshot();
     Held found = held.get(read.getSnapshot());

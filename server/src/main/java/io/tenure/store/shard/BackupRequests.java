@@ -66,6 +66,7 @@ final class BackupRequests {
   }
 
   void consider(Address asker, Question question) {
+    snapshots.keepIfAsked(question);
     if (question.hasReadSnapshot()) {
       snapshots.read(asker, question);
     } else if (!leadership.leads()) {

@@ -92,6 +92,12 @@ sealed interface RowKey {
         : null;
   }
 
+  /** The idempotency key in the key of a {@link KeyResultRow}, or null if it is shortened. */
+  static String spelledOutKeyIn(byte[] key) {
+    int keyAt = 1 + Long.BYTES;
+    return key[keyAt] == '"' ? textAt(key, keyAt + 1) : null;
+  }
+
   /** Text that follows its length. Returns null if the key is too short for it. */
   private static String textAt(byte[] key, int at) {
     int start = at + Short.BYTES;

@@ -16,6 +16,7 @@ import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.Question;
+import io.tenure.wire.SnapshotOrder;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
@@ -152,6 +153,20 @@ class ExportImportTest {
     assertThat(piecesOf(source.pagesOf(kept))).isEmpty();
     assertThat(source.read(abandoned, ByteString.EMPTY).hasSnapshotIsGone()).isTrue();
     assertThat(source.read(1 << 20, ByteString.EMPTY).hasDeclined()).isTrue();
+  }
+
+  @Test
+  void groupHasLostItsQuorum_aReplicaStillKeepsItsSnapshotWhileItIsAskedTo() {
+    long snapshot = source.order(TAKE, 0);
+    source.isCutOff = true;
+
+    for (int i = 0; i < 3; i++) {
+      source.pass(HeldSnapshots.LIFETIME.minusSeconds(10));
+      SnapshotOrder.Builder keep = SnapshotOrder.newBuilder().setAction(KEEP).setSnapshot(snapshot);
+      source.put(Question.newBuilder().setSnapshot(keep));
+    }
+
+    assertThat(source.read(snapshot, ByteString.EMPTY).hasExported()).isTrue();
   }
 
   @Test

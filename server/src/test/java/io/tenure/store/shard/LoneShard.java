@@ -40,6 +40,11 @@ public final class LoneShard {
   private long batches;
 
   public LoneShard(Duration keyWindow) {
+    this(keyWindow, new ManualLoop().wallMillis());
+  }
+
+  LoneShard(Duration keyWindow, long wallMillis) {
+    loop.jumpWallClock(wallMillis - loop.wallMillis());
     var parts = new Machine.Parts(1, "store", table, proposed::add, loop, (_, it) -> sent.add(it));
     shard = new Shard(parts, keyWindow, () -> 1 << 20);
     shard.leaderChanged("store", 1);
@@ -123,6 +128,18 @@ public final class LoneShard {
     Lease lease = claim(object);
     commit.setEpoch(lease.getEpoch()).setSequence(lease.getSequence() + 1);
     send(Operation.newBuilder().setObject(object).setCommit(commit));
+  }
+
+  /** The same for several commits in one batch. */
+  void writeAll(String object, List<Commit.Builder> commits) {
+    Lease lease = claim(object);
+    long sequence = lease.getSequence();
+    Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(++batches);
+    for (Commit.Builder commit : commits) {
+      commit.setEpoch(lease.getEpoch()).setSequence(++sequence);
+      batch.addOperationsBuilder().setObject(object).setCommit(commit);
+    }
+    exchange(batch.build(), BatchResult.class);
   }
 
   boolean tellsHostsToHoldMessages() {

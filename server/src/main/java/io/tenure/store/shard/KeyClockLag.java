@@ -1,0 +1,76 @@
+package io.tenure.store.shard;
+
+import com.google.protobuf.ByteString;
+import io.tenure.raft.api.Records;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.KeyClock;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectPiece;
+import java.nio.ByteBuffer;
+
+/**
+ * How far a shard's key clock was behind the wall clock when the shard was backed up.
+ *
+ * <p>A key clock never makes up for the time that its cluster was stopped, while a new cluster's
+ * starts from the wall clock. So a restore moves whatever was dated by the old clock forward by
+ * this lag, and it keeps its age. The lag follows from the backup alone, so that a key's mark and
+ * its result agree in whatever order and however often they are sent.
+ */
+public record KeyClockLag(long millis) {
+  /** The page must have passed {@link ObjectImporter#objectionTo}. */
+  public static KeyClockLag of(ExportPage page, long backupWallMillis) {
+    long clockMillis = Records.parse(KeyClock.parser(), page.getKeyClock()).getNowMillis();
+    return new KeyClockLag(clockMillis == 0 ? 0 : Math.max(0, backupWallMillis - clockMillis));
+  }
+
+  /** The piece as it would be had its shard's clock not lagged. */
+  public ObjectPiece removeFrom(ObjectPiece piece) {
+    ObjectPiece.Builder redated = piece.toBuilder();
+    Lease lease = Records.parse(Lease.parser(), piece.getLease());
+    if (lease.getStrikes().getCount() > 0) {
+      Lease.Builder later = lease.toBuilder();
+      later.getStrikesBuilder().setLastMillis(lease.getStrikes().getLastMillis() + millis);
+      redated.setLease(later.build().toByteString());
+    }
+    redated.getRowsBuilderList().forEach(this::redate);
+    return redated.build();
+  }
+
+  private void redate(ObjectPiece.Row.Builder row) {
+    byte[] rowKey = row.getKey().toByteArray();
+    switch (RowKey.of(rowKey)) {
+      case RowKey.KeyMarkRow _ -> {
+        long filedMillis = later(row.getValue().asReadOnlyByteBuffer().getLong(), Keys.NO_TIME);
+        row.setValue(
+            ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(filedMillis).array()));
+      }
+      case RowKey.KeyResultRow(String object, long rowMillis, _) -> {
+        String key = RowKey.spelledOutKeyIn(rowKey);
+        if (key != null && Keys.timeOf(key) != rowMillis) {
+          long filedMillis = later(rowMillis, Keys.timeOf(key));
+          row.setKey(ByteString.copyFrom(Rows.markedKeyResult(filedMillis, object, key)));
+        } else {
+          redateIfMark(row, rowMillis);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** A row under a UUIDv7's own time is either its result, which stays, or its mark. */
+  private void redateIfMark(ObjectPiece.Row.Builder row, long keyMillis) {
+    KeyRecord record = Records.parse(KeyRecord.parser(), row.getValue());
+    if (record.getFiledMillis() != 0) {
+      long filedMillis = later(record.getFiledMillis(), keyMillis);
+      row.setValue(record.toBuilder().setFiledMillis(filedMillis).build().toByteString());
+    }
+  }
+
+  /** Never the key's own time, where the result could take the row of its mark. */
+  private long later(long filedMillis, long keyMillis) {
+    long laterMillis = filedMillis + millis;
+    return laterMillis == keyMillis ? laterMillis + 1 : laterMillis;
+  }
+}
