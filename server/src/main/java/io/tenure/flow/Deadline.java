@@ -10,7 +10,9 @@ import io.tenure.wire.Call;
  * <p>Clocks differ between nodes, so a call carries the time that is left, and the receiver counts
  * that down. But that misses the time that the call spent on its way, which after a partition or a
  * pause can be all of it. So the deadline has also passed once a later call shows that the sender's
- * own clock is beyond it.
+ * own clock is beyond it. And a receiver that has just been paused knows that a call may have
+ * waited for it, so it deducts however much later than the sender's earlier calls this one has
+ * come.
  */
 public final class Deadline {
   public static final Deadline NEVER = new Deadline(null, 0, 0);
@@ -19,14 +21,30 @@ public final class Deadline {
   public static final class SenderClock {
     private volatile long latestNanos;
 
-    /** Takes note of a call that has just arrived, and returns its deadline. */
-    public Deadline deadlineOf(Call call, long nowNanos) {
+    /** Our clock less the sender's, as of its first call or its last one before a pause. */
+    private long usualOffsetNanos;
+
+    private boolean hasCalled;
+
+    /**
+     * Takes note of a call that has just arrived, and returns its deadline.
+     *
+     * @param pausedNanos the longest that it can have waited for a paused receiver, mostly 0
+     */
+    public Deadline deadlineOf(Call call, long nowNanos, long pausedNanos) {
       if (call.getTimeLeftMillis() == 0) {
         return NEVER;
       }
       latestNanos = call.getSentNanos();
       long leftNanos = MILLISECONDS.toNanos(call.getTimeLeftMillis());
-      return new Deadline(this, call.getSentNanos() + leftNanos, nowNanos + leftNanos);
+      long offsetNanos = nowNanos - call.getSentNanos();
+      if (pausedNanos == 0 || !hasCalled) {
+        usualOffsetNanos = offsetNanos;
+        hasCalled = true;
+      }
+      long waitedNanos = Math.clamp(offsetNanos - usualOffsetNanos, 0, pausedNanos);
+      return new Deadline(
+          this, call.getSentNanos() + leftNanos, nowNanos + leftNanos - waitedNanos);
     }
   }
 

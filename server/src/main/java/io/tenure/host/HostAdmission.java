@@ -7,6 +7,7 @@ import io.tenure.flow.Deadline;
 import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
+import io.tenure.flow.PauseDetector;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -43,6 +44,7 @@ final class HostAdmission {
   private final Counter refusals;
   private final Counter expiries;
   private final Limiter limiter;
+  private final PauseDetector pauses;
 
   private long delayNanos;
   private boolean isStopping;
@@ -52,6 +54,7 @@ final class HostAdmission {
     this.context = shared.context();
     this.overload = shared.overload();
     this.limiter = shared.buffers().calls().newLimiter(MAX_CALLS);
+    this.pauses = new PauseDetector(context.nanoTime());
     this.lag = new Lag(context);
     this.refusals = context.meters().counter("tenure.host.refusals");
     this.expiries = context.meters().counter("tenure.host.calls.expired");
@@ -61,7 +64,7 @@ final class HostAdmission {
 
   /** The delay is how much longer than usual the slowest shard takes to commit. */
   void tick(long commitDelayNanos) {
-
+    pauses.observe(context.nanoTime());
     delayNanos = Math.max(lag.sampleNanos(), commitDelayNanos / COMMIT_TOLERANCE);
     overload.observe(mailboxLength.getAsInt() + limiter.calls(), delayNanos, context.nanoTime());
   }
@@ -71,10 +74,11 @@ final class HostAdmission {
   }
 
   Deadline deadlineOf(Address edge, Call call) {
+    long nowNanos = context.nanoTime();
     return edgeClocks
         .computeIfAbsent(
             new ClockId(edge.node(), call.getClockId()), _ -> new Deadline.SenderClock())
-        .deadlineOf(call, context.nanoTime());
+        .deadlineOf(call, nowNanos, pauses.observe(nowNanos));
   }
 
   void linkLost(String node) {

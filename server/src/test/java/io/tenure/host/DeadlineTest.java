@@ -69,6 +69,30 @@ class DeadlineTest {
     assertThat(replies).map(Reply::getStatus).containsExactly(Status.OK, Status.OK);
   }
 
+  @Test
+  void aCallWaitedForAPausedHostBeyondItsDeadline_itNeverRunsThoughNoOtherFollows() {
+    add(9500);
+    loop.runFor(2000);
+    loop.standStill(15_000);
+    edgeNanos += Duration.ofSeconds(2).toNanos();
+    add(9500);
+    loop.runFor(2000);
+
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.OK, Status.EXPIRED);
+  }
+
+  @Test
+  void aCallWasSentAsThePauseEnded_itRuns() {
+    add(9500);
+    loop.runFor(2000);
+    loop.standStill(15_000);
+    edgeNanos += Duration.ofSeconds(17).toNanos();
+    add(9500);
+    loop.runFor(3000);
+
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.OK, Status.OK);
+  }
+
   private void assertNothingWasAdded() {
     host.isHeapNearlyFull = false;
     add(10_000);

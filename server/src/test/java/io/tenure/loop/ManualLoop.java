@@ -18,10 +18,15 @@ public final class ManualLoop implements Loop {
     long endNanos = nowNanos + millis * 1_000_000;
     while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
       Task task = tasks.remove();
-      nowNanos = task.dueNanos();
+      nowNanos = Math.max(nowNanos, task.dueNanos());
       task.work().run();
     }
     nowNanos = endNanos;
+  }
+
+  /** Time passes and nothing runs, as in a process that is stopped. */
+  public void standStill(long millis) {
+    nowNanos += millis * 1_000_000;
   }
 
   public void jumpWallClock(long millis) {

@@ -149,7 +149,7 @@ class CallQueueTest {
 
   private static Request requestFor(Call.Builder call) {
     Call built = call.setMethod("add").build();
-    Deadline deadline = new Deadline.SenderClock().deadlineOf(built, 0);
+    Deadline deadline = new Deadline.SenderClock().deadlineOf(built, 0, 0);
     return new Request(
         Address.edgeLane("edge", 0), built, "counter", COUNTER, (_, _, _) -> {}, deadline);
   }
