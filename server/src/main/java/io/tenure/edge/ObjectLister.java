@@ -12,8 +12,10 @@ import io.tenure.wire.Names;
 import io.tenure.wire.Question;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -72,6 +74,7 @@ public final class ObjectLister {
     private final ListNames request;
     private final CompletableFuture<Page> done;
     private final long startedNanos = context.nanoTime();
+    private final Set<Integer> shards = new HashSet<>();
     private final Queue<Runnable> unasked = new ArrayDeque<>();
     private final TreeSet<ByteString> lowest =
         new TreeSet<>(ByteString.unsignedLexicographicalComparator());
@@ -88,8 +91,10 @@ public final class ObjectLister {
     }
 
     private void askForNames(int shard) {
-      Question.Builder question = Question.newBuilder().setListNames(request);
-      enqueue(shard, question, answer -> listed(shard, answer.getNames()));
+      if (shards.add(shard)) {
+        Question.Builder question = Question.newBuilder().setListNames(request);
+        enqueue(shard, question, answer -> listed(shard, answer.getNames()));
+      }
     }
 
     private void listed(int shard, Names names) {
@@ -103,6 +108,8 @@ public final class ObjectLister {
       }
       names.getObjectsList().asByteStringList().forEach(this::add);
       names.getDepartedList().forEach(object -> follow(object, shard));
+      // This edge may not have heard of a new shard yet. It is then asked as soon as the edge has.
+      names.getShardsList().forEach(this::askForNames);
     }
 
     private void follow(String object, int shard) {

@@ -2,12 +2,14 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Event;
 import io.tenure.edge.Lane;
 import io.tenure.edge.ObjectLister.Page;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Methods;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +63,22 @@ class StaleAnswersTest {
           answers.add(result.code());
           keepMoving(lane, object, home.equals("a") ? "c" : "a", answers);
         });
+  }
+
+  @Test
+  void edgeHasNotHeardOfANewShard_itsListingWaitsUntilItHas() {
+    bench.home = "c";
+    bench.call(X, "put", Map.of("id", "a"));
+    ClusterMap.Builder older = bench.cluster.layout.map().toBuilder();
+    older.removeGroups(older.getGroupsCount() - 1);
+    bench.cluster.laterLayouts.put(bench.cluster.edges.getFirst().id(), new Layout(older.build()));
+
+    CompletableFuture<Page> page = lane.lister().list("shelf", "", "", 10);
+    bench.world.runFor(3000);
+    bench.cluster.laterLayouts.clear();
+    bench.world.runFor(3000);
+
+    assertThat(page).isCompletedWithValue(new Page(List.of("x"), null));
   }
 
   @Test

@@ -46,7 +46,7 @@ final class Departures {
   }
 
   /** To be called after the page has been read, so that no move falls between the two. */
-  Names addTo(Names page, ListNames request) {
+  Names.Builder addTo(Names page, ListNames request) {
     forgetOld();
     boolean isFull = page.getObjectsCount() > 0 && page.getObjectsCount() >= request.getLimit();
     ByteString last = isFull ? page.getObjectsBytes(page.getObjectsCount() - 1) : null;
@@ -59,7 +59,7 @@ final class Departures {
         .filter(object -> ORDER.compare(object, request.getAfterBytes()) > 0)
         .filter(object -> last == null || ORDER.compare(object, last) < 0)
         .forEach(names::addDepartedBytes);
-    return names.build();
+    return names;
   }
 
   private void forgetOld() {

@@ -22,4 +22,9 @@ public interface GroupLocator {
   List<String> membersOf(int group);
 
   int partitionOf(String object);
+
+  /** The shards that may have objects. */
+  default List<Integer> openShards() {
+    return List.of();
+  }
 }

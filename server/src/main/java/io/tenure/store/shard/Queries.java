@@ -4,7 +4,9 @@ import io.tenure.store.kv.Table;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Events;
 import io.tenure.wire.Lease;
+import io.tenure.wire.ListNames;
 import io.tenure.wire.Load;
+import io.tenure.wire.Names;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
@@ -40,12 +42,7 @@ record Queries(Table table, Ledger ledger, Moves moves, Predicate<TenancyRecord>
         return events(object, question.getReadEvents(), it -> reply.accept(answer.setEvents(it)));
       }
       case ROSTER -> reply.accept(answer.setRoster(roster()));
-      case LIST_NAMES ->
-          moves.readAside(
-              () -> ledger.names.list(question.getListNames()),
-              names ->
-                  reply.accept(
-                      answer.setNames(moves.departures.addTo(names, question.getListNames()))));
+      case LIST_NAMES -> list(question.getListNames(), it -> reply.accept(answer.setNames(it)));
       case DESCRIBE ->
           reply.accept(
               answer.setDescription(
@@ -85,6 +82,14 @@ record Queries(Table table, Ledger ledger, Moves moves, Predicate<TenancyRecord>
             }
           });
     }
+  }
+
+  private void list(ListNames request, Consumer<Names.Builder> reply) {
+    moves.readAside(
+        () -> ledger.names.list(request),
+        page ->
+            reply.accept(
+                moves.departures.addTo(page, request).addAllShards(moves.groups.openShards())));
   }
 
   private boolean events(String object, ReadEvents read, Consumer<Events> reply) {
