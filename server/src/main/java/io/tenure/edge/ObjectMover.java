@@ -94,6 +94,9 @@ final class ObjectMover {
     } else if (hasNewRequest && isThere(shard) && !status.getIsLeaving()) {
       String json = "{\"home\":\"%s\",\"shard\":%d}".formatted(home, shard);
       answer(new Result(Code.OK, ByteString.copyFromUtf8(json), "", 0, true));
+    } else if (status.getWasTooBusy() && !status.getIsLeaving() && hasNewRequest) {
+      String why = "the object writes faster than it can be copied; move it when it is quieter";
+      answer(new Result(Code.OVERLOADED, ByteString.copyFromUtf8(why), "", 0, true));
     } else if (request.hasMoves() || (status.getIsLeaving() && isWantedThere)) {
       pauseAndLookAt(shard);
     } else {

@@ -52,6 +52,9 @@ public final class Request {
 
   public long queuedNanos;
 
+  /** It is to be dropped as if its deadline had passed. */
+  public boolean isGivenUp;
+
   /** Null unless this is a turn for an alarm. */
   public AlarmAttempt alarm;
 
@@ -128,7 +131,7 @@ public final class Request {
 
   /** Whether it is too late to start its turn. Any thread may ask. */
   public boolean isExpired(long nowNanos) {
-    return waitingTurn == null && deadline.hasPassed(nowNanos);
+    return waitingTurn == null && (isGivenUp || deadline.hasPassed(nowNanos));
   }
 
   public long leftNanos(long nowNanos) {

@@ -23,6 +23,7 @@ final class SimNetwork {
   private static final class Wire {
     final ArrayDeque<Letter> letters = new ArrayDeque<>();
     int cuts;
+    long freeNanos;
   }
 
   final Map<String, SimNode> nodes = new TreeMap<>();
@@ -32,6 +33,9 @@ final class SimNetwork {
 
   /** The messages that vanish, with no link being lost. */
   Predicate<Message> loses = _ -> false;
+
+  /** What each wire between two regions carries, unless this is 0. */
+  long bytesPerSecond;
 
   private final World world;
   private final Map<List<String>, Wire> wires = new LinkedHashMap<>();
@@ -62,6 +66,11 @@ final class SimNetwork {
       }
       Wire wire = wire(from.node(), to.node());
       long delayNanos = oneWayNanos(nodes.get(from.node()), nodes.get(to.node()));
+      if (bytesPerSecond > 0 && from.node().charAt(0) != to.node().charAt(0)) {
+        long sendingNanos = message.getSerializedSize() * 1_000_000_000L / bytesPerSecond;
+        wire.freeNanos = Math.max(wire.freeNanos, world.nowNanos()) + sendingNanos;
+        delayNanos += wire.freeNanos - world.nowNanos();
+      }
       wire.letters.add(new Letter(from, to, message, world.nowNanos() + delayNanos));
       world.after(delayNanos, () -> drain(wire));
     };

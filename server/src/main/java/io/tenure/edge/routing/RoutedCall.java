@@ -37,6 +37,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private int shard;
   private int retries;
   private boolean contests;
+  private boolean hasAskedDirectory;
 
   /** With {@code subscribe} not null, the call starts a subscription where it arrives. */
   public RoutedCall(Router router, Invocation invocation, Subscribe subscribe, Arrival arrival) {
@@ -265,8 +266,27 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       router.hints.forward(object(), route.shard(), shard);
     } else if (reply.getStatus() == Status.SHARD_UNREACHABLE) {
       router.candidates.shun(shard, route.host());
+      askWhetherItHasMoved(shard);
     }
     retry();
+  }
+
+  /**
+   * A shard that is down cannot forward to an object that has left it. Any home that the directory
+   * names is safe to try, even an older one, because every former home leads to the object.
+   */
+  private void askWhetherItHasMoved(int unreachable) {
+    if (!hasAskedDirectory && router.context.layout().generatedHome(object()) == 0) {
+      hasAskedDirectory = true;
+      router.homes.find(
+          object(),
+          () -> !isFinished(),
+          home -> {
+            if (home != 0 && home != unreachable) {
+              router.hints.forward(object(), unreachable, home);
+            }
+          });
+    }
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Status;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -18,6 +19,8 @@ import java.util.List;
  * certainly new.
  */
 public final class KeyCheck {
+  private static final long EARLIER_HOME_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** The first result is not shown, since it may be another caller's. */
   private static final FoundKey RIVAL_WAS_USED =
       FoundKey.newBuilder()
@@ -103,7 +106,22 @@ public final class KeyCheck {
         ? List.of()
         : earlierHomes.stream()
             .filter(it -> it.getShard() != presentShard && keyMillis <= it.getNewestKeyMillis())
+            .filter(it -> keyMillis < it.getGapFromMillis() || keyMillis >= it.getGapToMillis())
             .toList();
+  }
+
+  public boolean hasEarlierHomes() {
+    return !earlierHomes.isEmpty();
+  }
+
+  /**
+   * Whether the call has held up the calls behind it for too long, over a shard they do not need.
+   */
+  public boolean isStuckAtEarlierHome(Request request, int presentShard, long nowNanos) {
+    return request.lookedUpAtBatch >= 0
+        && KeyLookup.isUnanswered(request)
+        && nowNanos - request.queuedNanos > EARLIER_HOME_PATIENCE_NANOS
+        && !earlierHomesOf(request.keyMillis, presentShard).isEmpty();
   }
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */

@@ -29,6 +29,10 @@ final class CallQueue {
     return waiting.isEmpty();
   }
 
+  boolean hasSeveral() {
+    return waiting.size() > 1;
+  }
+
   /** A join runs no code, and a room that could not make it would miss its events. */
   boolean hasRoomFor(Request request) {
     return waiting.size() < MAX_WAITING

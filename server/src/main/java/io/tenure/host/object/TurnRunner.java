@@ -142,6 +142,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** Returns whether there were any. */
   boolean dropExpired() {
     long nowNanos = tenancy.nanoTime();
+    if (live != null && live.keys.hasEarlierHomes() && waiting.hasSeveral()) {
+      waiting.forEach(
+          it -> it.isGivenUp |= live.keys.isStuckAtEarlierHome(it, tenancy.shard(), nowNanos));
+    }
     List<Request> dropped = waiting.takeExpired(busy ? waiting.first() : null, nowNanos);
     for (Request request : dropped) {
       if (!request.isExpired(nowNanos)) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -43,6 +44,10 @@ final class Moves {
   private final ProposalBatcher batcher;
   private final BooleanSupplier isHeldForBackup;
   private final Map<MoveRules.Id, OutgoingMove> outgoing = new LinkedHashMap<>();
+
+  /** The latest moves that were given up because their objects wrote too fast. */
+  private final SequencedSet<MoveRules.Id> tooBusy = new LinkedHashSet<>();
+
   private long commitBytes;
 
   /** While a backup's snapshots are taken, shards tell each other nothing, so that those agree. */
@@ -117,6 +122,8 @@ final class Moves {
             .setMovedTo(lease.getMovedTo())
             .setIncomingPieces(lease.getIncomingPieces())
             .setRequestedShard(lease.getRequestedShard())
+            .setWasTooBusy(
+                tooBusy.contains(new MoveRules.Id(question.getObject(), lease.getMoves())))
             .setIsLeaving(lease.getLeavingTo() != 0);
     leadership.answer(asker, question.getId(), Answer.newBuilder().setMoveStatus(status));
   }
@@ -218,8 +225,18 @@ final class Moves {
     commitBytes += change;
   }
 
-  boolean keepsTooManyCommits() {
-    return commitBytes > MOST_COMMIT_BYTES;
+  /**
+   * Whether a move with so many bytes of commits to send must be given up, because the shard keeps
+   * too many and it has at least its share. The edge is then told not to start it again.
+   */
+  boolean isTooBusy(MoveRules.Id id, long ownBytes) {
+    if (commitBytes > MOST_COMMIT_BYTES && ownBytes * outgoing.size() >= commitBytes) {
+      tooBusy.add(id);
+      if (tooBusy.size() > MOST_OUTGOING) {
+        tooBusy.removeFirst();
+      }
+    }
+    return tooBusy.contains(id);
   }
 
   Table table() {
@@ -228,6 +245,10 @@ final class Moves {
 
   int shard() {
     return parts.group();
+  }
+
+  long wallMillis() {
+    return parts.loop().wallMillis();
   }
 
   long nanoTime() {

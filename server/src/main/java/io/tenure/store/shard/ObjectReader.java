@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.store.export.Exporter;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.store.kv.Table;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
 import io.tenure.wire.MovePiece;
 import io.tenure.wire.ObjectPiece;
@@ -19,6 +20,8 @@ import java.util.function.BiConsumer;
  * results of UUIDv7 keys, which are sorted by time and so cannot be found by object.
  */
 record ObjectReader(Table table, Snapshot snapshot, String object) {
+  private static final long MOST_SEARCHED_BYTES = 4 << 20;
+
   /** {@code next} is where the following page begins, or null after the last. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
   record RowPage(MovePiece contents, byte[] next) {}
@@ -50,6 +53,28 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
       page.scan(Rows.allSeries(object), from, page::add);
     }
     return new RowPage(page.piece.build(), page.next);
+  }
+
+  /**
+   * A time before which the object has no UUIDv7 that is dated {@code fromMillis} or later. It is
+   * the time of its first such key, unless other objects have too many rows to look through.
+   */
+  long firstKeyMillisFrom(long fromMillis) {
+    long[] reachedMillis = {fromMillis};
+    long[] leftBytes = {MOST_SEARCHED_BYTES};
+    snapshot.scan(
+        Rows.firstKeyResultAt(fromMillis),
+        (key, value) -> {
+          if (!(RowKey.of(key) instanceof RowKey.KeyResultRow row)) {
+            return false;
+          }
+          reachedMillis[0] = row.millis();
+          leftBytes[0] -= key.length + value.length;
+          String spelledOut = RowKey.spelledOutKeyIn(key);
+          boolean isUnderOwnTime = spelledOut == null || Keys.timeOf(spelledOut) == row.millis();
+          return leftBytes[0] > 0 && !(isUnderOwnTime && row.object().equals(object));
+        });
+    return reachedMillis[0];
   }
 
   /** A key's mark says under which time its result is filed. */

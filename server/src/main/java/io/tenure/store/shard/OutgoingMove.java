@@ -18,12 +18,14 @@ import io.tenure.wire.Question;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * A source's leader at work on one move. It sends the object's rows from a snapshot, and then the
  * commits that the object has made since. Only for the last few of those is the object frozen, so
- * its callers wait for about as long whatever its size.
+ * its callers wait for about as long whatever its size. One whose commits pile up faster than they
+ * can be sent is not moved.
  *
  * <p>None of this is in the log. A leader that finds a copy half done aborts that move.
  */
@@ -32,6 +34,9 @@ final class OutgoingMove {
   static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long PROPOSE_AGAIN_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** With more commits than this still to send, freezing would stop the object for too long. */
+  private static final long MOST_BYTES_TO_FREEZE = 8L * Exporter.PAGE_BYTES;
 
   private enum Phase {
     /** Another leader began it. */
@@ -53,6 +58,12 @@ final class OutgoingMove {
 
   private int pieces;
   private long commitBytes;
+
+  /** What {@link #commitBytes} was before the last piece of commits was taken from it. */
+  private long earlierCommitBytes = Long.MAX_VALUE;
+
+  /** How much longer the question that is out may take, for its size. */
+  private long transferNanos;
 
   /** It waits for a read or for an answer. The question is 0 unless it is the latter. */
   private boolean isWaiting;
@@ -101,13 +112,19 @@ final class OutgoingMove {
     }
     if (seenStep == Step.MOVED || seenStep == Step.ABORTED) {
       announce(record);
-    } else if (phase == Phase.INHERITED || moves.nanoTime() - progressNanos > PATIENCE_NANOS) {
+    } else if (phase == Phase.INHERITED || moves.nanoTime() - progressNanos > patienceNanos()) {
+      propose(Step.ABORTED);
+    } else if (seenStep == Step.COPYING && moves.isTooBusy(id, commitBytes)) {
       propose(Step.ABORTED);
     } else if (phase == Phase.COPIED) {
       propose(Step.MOVED);
     } else {
       copy(record.getToShard());
     }
+  }
+
+  private long patienceNanos() {
+    return PATIENCE_NANOS + (seenStep == Step.FROZEN ? 0 : transferNanos);
   }
 
   /** Its leader has lost its place, or the copy has no further use. */
@@ -124,10 +141,12 @@ final class OutgoingMove {
     boolean isFrozen = seenStep == Step.FROZEN;
     boolean mayGoOn = phase == Phase.SENDING_COMMITS && !isWaiting;
     boolean isReleased = isFrozen && !moves.isHeld(id.object());
-    if (mayGoOn && (isReleased || commitBytes >= Exporter.PAGE_BYTES)) {
+    boolean hasPage = commitBytes >= Exporter.PAGE_BYTES;
+    // If the object writes as fast as it is copied, its stop only gets longer by waiting.
+    boolean isNotGaining = commitBytes >= earlierCommitBytes && commitBytes <= MOST_BYTES_TO_FREEZE;
+    if (mayGoOn && (isReleased || (hasPage && (isFrozen || !isNotGaining)))) {
       sendCommits(target, isReleased);
-    } else if (!isFrozen && (mayGoOn || (commitBytes > 0 && moves.keepsTooManyCommits()))) {
-      // In the second case the object writes faster than it can be copied.
+    } else if (mayGoOn && !isFrozen) {
       propose(Step.FROZEN);
       moves.askHeirToLetGo(id.object());
     }
@@ -159,6 +178,7 @@ final class OutgoingMove {
   }
 
   private void sendCommits(int target, boolean isReleased) {
+    earlierCommitBytes = commitBytes;
     MovePiece.Builder piece = MovePiece.newBuilder();
     for (long bytes = 0; bytes < Exporter.PAGE_BYTES && !commits.isEmpty(); ) {
       bytes += commits.element().size();
@@ -166,14 +186,40 @@ final class OutgoingMove {
       piece.addCommits(commits.remove());
     }
     if (isReleased && commits.isEmpty()) {
-      send(target, piece.setLease(lastLease().toByteString()), () -> phase = Phase.COPIED);
+      findGapInKeys(
+          home ->
+              send(
+                  target,
+                  piece.setLease(lastLease(home).toByteString()),
+                  () -> phase = Phase.COPIED));
     } else {
       send(target, piece, () -> {});
     }
   }
 
+  /** Finds how far beyond the present the object has no key here, if it has any that are later. */
+  private void findGapInKeys(Consumer<EarlierHome.Builder> then) {
+    long fromMillis = Math.max(moves.wallMillis(), moves.ledger.keys.clock().getHorizonMillis());
+    if (moves.ledger.lease(id.object()).getNewestKeyMillis() <= fromMillis) {
+      then.accept(EarlierHome.newBuilder());
+      return;
+    }
+    isWaiting = true;
+    var used = new ObjectReader(moves.table(), moves.table().snapshot(), id.object());
+    reader = used;
+    moves.readAside(
+        () -> used.firstKeyMillisFrom(fromMillis),
+        toMillis -> {
+          if (reader != null) {
+            closeReader();
+            then.accept(
+                EarlierHome.newBuilder().setGapFromMillis(fromMillis).setGapToMillis(toMillis));
+          }
+        });
+  }
+
   /** It names this shard among those that know the object's keys, and those that still may. */
-  private Lease lastLease() {
+  private Lease lastLease(EarlierHome.Builder here) {
     Lease lease = moves.ledger.lease(id.object());
     KeyClock clock = moves.ledger.keys.clock();
     // This shard refuses every key before its horizon, and so speaks for the others there.
@@ -185,10 +231,10 @@ final class OutgoingMove {
             .toList();
     Lease.Builder last = lease.toBuilder().clearEarlierHomes().addAllEarlierHomes(others);
     if (lease.getNewestKeyMillis() > 0) {
-      last.addEarlierHomesBuilder()
-          .setShard(moves.shard())
-          .setIndex(moves.table().appliedIndex())
-          .setNewestKeyMillis(lease.getNewestKeyMillis());
+      last.addEarlierHomes(
+          here.setShard(moves.shard())
+              .setIndex(moves.table().appliedIndex())
+              .setNewestKeyMillis(lease.getNewestKeyMillis()));
     }
     return last.build();
   }
@@ -234,6 +280,7 @@ final class OutgoingMove {
 
   private void ask(int group, Question.Builder asked, Predicate<Answer> isDone, Runnable then) {
     isWaiting = true;
+    transferNanos = PeerClient.transferNanos(asked.build());
     question =
         moves.peers.ask(
             group,

@@ -22,6 +22,9 @@ final class PeerClient {
   /** After an answer that was not accepted, or from a group that has no leader. */
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** A large question is given as long as it takes at this speed, before it counts as lost. */
+  private static final long SLOW_BYTES_PER_SECOND = 256 << 10;
+
   private static final class Open {
     int group;
     Question question;
@@ -42,6 +45,11 @@ final class PeerClient {
     this.parts = parts;
     this.groups = groups;
     this.maySend = maySend;
+  }
+
+  /** What a question may need to cross a slow link, and then the links of the group's log. */
+  static long transferNanos(Question question) {
+    return Duration.ofSeconds(question.getSerializedSize()).toNanos() / SLOW_BYTES_PER_SECOND;
   }
 
   /** Cancels every question. No replica leads twice in one term, so no id is ever used again. */
@@ -120,7 +128,7 @@ final class PeerClient {
     Address replica = Address.replica(node, asked.group);
     if (parts.outbox().hasRoomFor(replica, asked.question.getSerializedSize())) {
       asked.sentTo = node;
-      asked.resendNanos = parts.loop().nanoTime() + RESEND_NANOS;
+      asked.resendNanos = parts.loop().nanoTime() + RESEND_NANOS + transferNanos(asked.question);
       parts.outbox().send(replica, asked.question);
     }
   }

@@ -1,0 +1,26 @@
+# A moved object still needed its old shard, in three ways
+
+## How it showed
+
+`checks/defects/moved-object-needs-its-old-shard.js` moves three counters, and takes their old shard's quorum away. An edge with an old hint never reached the first. The second, which once had a key dated tomorrow,
+took no write. A new write to the third waited 9 s behind another client's old retry.
+
+## Cause
+
+An edge with a hint relied on the old shard to forward it, and never asked the directory again. Every key up to the time of the object's newest was looked up in the old shard. And a call that waited for that lookup stayed first in its object's queue until it expired.
+
+## Fix
+
+- A call whose shard is out of reach asks the directory once, and follows a different home. That is safe even if the answer is old, since every former home leads to the object.
+- If the object has a key from the future, the old shard looks for the first such key before it sends the last piece, and says that it has none between now and then. Keys in that gap are not looked up there.
+- A call that has waited two seconds for an earlier home is dropped, as if it had expired, if other calls are waiting too.
+
+A generated name is always looked up in its first shard, so an edge that has not heard of its move still needs that shard.
+
+## Cost
+
+A call that meets an unreachable shard makes one more lookup in the directory. A move of an object with a future key reads up to 4 MiB more while it is frozen. `EarlierHome` has two new fields, and a host that ignores them only asks more often.
+
+## Tests
+
+Three cases of `HardMovesTest`, one for each way. All fail without the fix. The script and its control exit with 0.
