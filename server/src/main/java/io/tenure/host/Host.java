@@ -12,7 +12,6 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.Prefetcher;
-import io.tenure.host.object.Trials;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
@@ -120,7 +119,7 @@ public final class Host implements Receiver {
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
-    this.guesses = new GuessCheck(shared, new Trials(turns, context.outbox()), this::residenceOf);
+    this.guesses = new GuessCheck(shared, this::residenceOf);
     this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
@@ -192,7 +191,8 @@ public final class Host implements Receiver {
     switch (message) {
       case Call call -> take(from, call);
       case BatchResult result -> residenceOf(result.getShard()).receive(result);
-      case ClaimAhead claim -> residenceOf(claim.getShard()).claimAhead(claim.getObject());
+      case ClaimAhead claim when CallCheck.isSound(claim, context.layout()) ->
+          residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
@@ -227,6 +227,11 @@ public final class Host implements Receiver {
   }
 
   private void take(Address edge, Call call) {
+    Reply.Builder refusal = CallCheck.refusalOf(call, context.layout());
+    if (refusal != null) {
+      admission.send(edge, call, refusal);
+      return;
+    }
     if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;

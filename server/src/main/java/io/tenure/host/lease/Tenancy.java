@@ -61,7 +61,7 @@ public final class Tenancy {
     this.shard = shard;
     this.id = id;
     this.activations = new Activations(shared.context().random().nextLong());
-    this.clock = new TenancyClock(terms, shared.context().loop());
+    this.clock = new TenancyClock(terms.getLengthMillis(), shared.context().loop());
     this.stream = new CommitStream(shared, shard, id);
     this.inheritance = new Inheritance(stream, followsLostOne);
     this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());

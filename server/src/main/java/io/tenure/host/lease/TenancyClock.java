@@ -2,11 +2,10 @@ package io.tenure.host.lease;
 
 import io.tenure.host.commit.SendTime;
 import io.tenure.loop.Loop;
-import io.tenure.wire.OpenTenancy;
 import java.time.Duration;
 
 /**
- * How long a host may rely on its tenancy.
+ * How long a host may rely on its tenancy, or on a trial lease.
  *
  * <p>The host counts from when it first sent the last batch that was applied, and replicas count
  * from when they had it, which is later. So as long as no clock runs a ninth faster than another,
@@ -16,7 +15,7 @@ import java.time.Duration;
  * the time must be within the limit by both. A wall clock that jumps can only end the host's
  * reliance early, and the next renewal mends that.
  */
-final class TenancyClock {
+public final class TenancyClock {
   private final Loop clocks;
   private final long reliedOnNanos;
   private final long reliedOnMillis;
@@ -24,14 +23,14 @@ final class TenancyClock {
   private volatile SendTime renewal;
 
   /** Starts out run down: a tenancy is of no use until a batch has renewed it. */
-  TenancyClock(OpenTenancy terms, Loop clocks) {
+  public TenancyClock(int lengthMillis, Loop clocks) {
     this.clocks = clocks;
-    reliedOnNanos = Duration.ofMillis(terms.getLengthMillis()).toNanos() * 9 / 10;
+    reliedOnNanos = Duration.ofMillis(lengthMillis).toNanos() * 9 / 10;
     reliedOnMillis = Duration.ofNanos(reliedOnNanos).toMillis();
     runDown();
   }
 
-  void renewed(SendTime firstSent) {
+  public void renewed(SendTime firstSent) {
     renewal = firstSent;
   }
 
@@ -40,7 +39,7 @@ final class TenancyClock {
   }
 
   /** Any thread may ask. */
-  boolean isValid() {
+  public boolean isValid() {
     SendTime since = renewal;
     long wallPassedMillis = clocks.wallMillis() - since.wallMillis();
     // A wall clock that has been set back to before the renewal could hide a suspension.

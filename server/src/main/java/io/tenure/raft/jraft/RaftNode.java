@@ -44,8 +44,8 @@ public final class RaftNode {
 
   /** JRaft does not say whether its files are wrong, or could not be read just now. */
   public static final class WillNotStart extends RuntimeException {
-    WillNotStart() {
-      super("the log and the checkpoint are unreadable or do not meet");
+    WillNotStart(RuntimeException cause) {
+      super("the log and the checkpoint are unreadable or do not meet", cause);
     }
   }
 
@@ -55,6 +55,7 @@ public final class RaftNode {
   private final LongSupplier savedTerm;
   private LogManager log;
   private FSMCaller applying;
+  private EntriesInMemory entriesInMemory;
 
   public RaftNode(ReplicaId self, int group, LongSupplier savedTerm) {
     this.savedTerm = savedTerm;
@@ -68,15 +69,26 @@ public final class RaftNode {
   public void start(Tuning tuning, List<ReplicaId> members) throws InterruptedException {
     tuning.setInitialConf(configuration(members));
     NodeManager.getInstance().addAddress(self.getEndpoint());
-    if (!node.init(tuning)) {
-      throw new WillNotStart();
-    }
+    init(tuning);
     log = Internals.field(node, "logManager");
     applying = Internals.field(node, "fsmCaller");
+    entriesInMemory = new EntriesInMemory(log);
     // Two threads and a timer for each group, for a kind of read that we never make.
     ReadOnlyService reads = Internals.field(node, "readOnlyService");
     reads.shutdown();
     reads.join();
+  }
+
+  private void init(Tuning tuning) {
+    RuntimeException cause = null;
+    try {
+      if (node.init(tuning)) {
+        return;
+      }
+    } catch (RuntimeException e) {
+      cause = e;
+    }
+    throw new WillNotStart(cause);
   }
 
   public void shutDown() {
@@ -142,6 +154,18 @@ public final class RaftNode {
 
   long lastIndex() {
     return log.getLastLogIndex();
+  }
+
+  /** Call before a follower is given entries. See {@link EntriesInMemory}. */
+  public void makeRoomForEntries(long leadersCommittedIndex) {
+    if (entriesInMemory.areMany() && lastApplied() >= leadersCommittedIndex) {
+      lock.lock();
+      try {
+        entriesInMemory.dropIfAllAreWritten();
+      } finally {
+        lock.unlock();
+      }
+    }
   }
 
   /** 0 if the log does not hold that entry. */
@@ -266,6 +290,11 @@ public final class RaftNode {
         return false;
       }
       ReplicatorOptions options = Internals.field(replicator.getData(), "options");
+      if (options.getReplicatorType().isFollower() && !isVoter(peerId)) {
+        // JRaft waits for this very replicator to say that a newcomer has caught up.
+        stepDown(savedTerm.getAsLong(), "replication to a newcomer has stalled");
+        return true;
+      }
       replicators().stopReplicator(peer);
       return replicators().addReplicator(peer, options.getReplicatorType());
     } finally {

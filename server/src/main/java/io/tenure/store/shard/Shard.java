@@ -16,6 +16,7 @@ import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Leader;
+import io.tenure.wire.Lengths;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
@@ -48,6 +49,8 @@ public final class Shard implements Machine {
   private final AlarmScheduler alarms;
   private final BackupRequests backups;
   private final Moves moves;
+  private final UnusedNames unused;
+  private final TenancyAdmission admission;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms, and moves none. */
@@ -83,6 +86,8 @@ public final class Shard implements Machine {
     this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
+    this.unused = new UnusedNames(parts, leadership, ledger, batcher);
+    this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.queries =
         new Queries(parts.table(), ledger, moves, it -> expiry.isSteady(it, loop.nanoTime()));
     this.lastTickNanos = loop.nanoTime();
@@ -94,8 +99,13 @@ public final class Shard implements Machine {
   public void receive(Address from, Message message) {
     switch (message) {
       case Batch batch -> submit(from, batch);
+      case Question question when !Lengths.fits(question.getObject()) -> {}
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
+      case Question question when question.hasTrialLease() ->
+          unused.trials.consider(from, question);
+      case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
+          leadership.decline(from, question);
       case Question question when Moves.includes(question) -> moves.consider(from, question);
       case Answer answer -> moves.peers.answered(from.node(), answer);
       case Question question -> consider(from, question);
@@ -115,17 +125,21 @@ public final class Shard implements Machine {
       leadership.tell(host);
       return;
     }
-    if (isAnothers(batch.getTenancy(), host)) {
+    // One that does not exist yet may be another host's by the time that the batch is applied.
+    if (isAnothers(batch.getTenancy(), host) || batch.getTenancy() > ledger.tenancies.last()) {
       return;
     }
     if (batch.getHostIsFull()) {
       expiry.unsettle(batch.getTenancy(), loop.nanoTime());
     }
     Optional<Verdict> verdict = ledger.settled(batch);
-    if (verdict.isPresent()) {
+    if (!BatchCheck.mayBeLogged(batch)) {
+      // The host gives up its tenancy, and tells its callers that their outcomes are unknown.
+      report(host.node(), batch, Verdict.FENCED);
+    } else if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());
     } else if (!batcher.offer(
-        host.node(), batch, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
+        unused.commandFor(host.node(), batch), ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
       report(host.node(), batch, Verdict.GAP);
     } else {
       ledger.prepare(batch, earlyAnswerTo(host, batch));
@@ -171,6 +185,9 @@ public final class Shard implements Machine {
       leadership.decline(asker, question);
     } else if (question.hasConfirmHome()) {
       batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
+    } else if (question.hasOpenTenancy()
+        && !admission.admits(asker.node(), question.getOpenTenancy())) {
+      leadership.decline(asker, question);
     } else if (question.hasOpenTenancy()) {
       batcher.add(
           Command.newBuilder()
@@ -192,13 +209,8 @@ public final class Shard implements Machine {
     }
   }
 
-  /** For a generated name, a shard answers what the directory would for another. */
   private void sayWhetherInUse(Address asker, Question question) {
-    ledger.findAside(
-        question.getObject(),
-        isInUse ->
-            leadership.answer(
-                asker, question.getId(), Answer.newBuilder().setHome(isInUse ? parts.group() : 0)));
+    unused.sayWhetherInUse(question.getObject(), asker, question.getId());
   }
 
   /** Any thread may call this. An asker that is declined for want of room asks again soon. */
@@ -236,7 +248,7 @@ public final class Shard implements Machine {
           if (verdict == Verdict.GAP) {
             batcher.forget(command.getBatch().getTenancy());
           }
-          answers.add(() -> report(host, command.getBatch(), verdict));
+          answers.add(() -> report(host, UnusedNames.withDeferredClaims(command), verdict));
         }
         case OPEN -> {
           var answer =
@@ -258,6 +270,7 @@ public final class Shard implements Machine {
     backups.entryApplied();
     batcher.applied(entry);
     moves.entryApplied();
+    unused.trials.applied(entry.getTerm(), entry.getTrialLeasesList());
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
       answers.forEach(Runnable::run);

@@ -115,7 +115,14 @@ public final class LoneShard {
 
   void openTenancy(long epochFloor) {
     var terms = OpenTenancy.newBuilder().setLengthMillis(3_600_000).setEpochFloor(epochFloor);
-    tenancy = ask(Question.newBuilder().setOpenTenancy(terms)).getTenancy();
+    // No host may ask for so long a tenancy, so it is put straight into the log.
+    Command.Builder open = Command.newBuilder().setHost("host").setOpen(terms);
+    proposed.add(ShardEntry.newBuilder().addCommands(open).build().toByteString());
+    pass(Duration.ofMillis(5));
+    tenancy =
+        ask(Question.newBuilder().setRoster(Question.Plain.getDefaultInstance()))
+            .getRoster()
+            .getLastTenancy();
   }
 
   Lease claim(String object) {
