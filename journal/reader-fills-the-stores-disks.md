@@ -16,7 +16,8 @@ call commits makes no commit for a reader that would hold only a key's record. A
 writer who retries with a narrower token gets the first result.
 
 Opening a socket still creates its object, and runs the application's `onConnect` and `onPresence`, which may write. So a token whose scope has a `*` can leave a
-directory entry and a lease for each name that it opens. A read that calls another object does the same.
+directory entry and a lease for each name that it opens. A read that calls another object does the same. That is still open, and a case of `RetriedKeysTest` that is expected to fail shows it.
+A socket needs an owner for its presence, its admission and its later events, and refusing it would keep a viewer out of every room that nobody has written yet.
 
 ## Cost
 

@@ -3,6 +3,7 @@ package io.tenure.host;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -21,6 +22,9 @@ final class CallCheck {
         || !Lengths.fits(call.getOrigin().getObject())) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
+    if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call)) {
+      return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
+    }
     if (call.getShard() != 0 && !layout.isShard(call.getShard())) {
       // The sender's map may be newer than ours, and it will try again.
       return Reply.newBuilder().setStatus(Status.NOT_HERE);
@@ -30,6 +34,12 @@ final class CallCheck {
       return Reply.newBuilder().setStatus(Status.NOT_HERE);
     }
     return null;
+  }
+
+  /** The host goes by the time of the call's own key when it looks up or records another form. */
+  private static boolean fitsKey(String form, Call call) {
+    return form.isEmpty()
+        || (Lengths.fits(form) && Keys.timeOf(form) == Keys.timeOf(call.getKey()));
   }
 
   static boolean isSound(ClaimAhead claim, Layout layout) {

@@ -11,10 +11,11 @@ import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The lookup of a key and the loads of a turn take their room from the same budget. */
+/** What the keys of one call can do to the calls of other objects. */
 class KeyLookupRoomTest {
   private final ManualLoop loop = new ManualLoop();
   private final List<Status> replies = new ArrayList<>();
@@ -25,6 +26,18 @@ class KeyLookupRoomTest {
           IdleRelease.after(Duration.ofHours(1)),
           1 << 30,
           reply -> replies.add(reply.getStatus()));
+
+  @Test
+  void markerKeyIsTooLongForTheShard_theCallIsRefusedBeforeItCanSpoilABatch() {
+    loop.runFor(1000);
+    Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true);
+    call.setKey("key").setMarkerKey("m".repeat(100_000));
+
+    host.take(call.setObject("board/x").setMethod("snapshot").build());
+    loop.runFor(1000);
+
+    assertThat(replies).containsExactly(Status.BAD_REQUEST);
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "rival"})

@@ -9,6 +9,7 @@ import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.loop.Loop;
+import io.tenure.wire.CallerInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,14 @@ final class Guest implements Subscriber {
 
   private final SimNode edge;
   private final Loop process;
+  private final CallerInfo caller;
 
   Guest(SimCluster cluster, SimNode edge, String object, String password) {
+    this(cluster, edge, object, password, CallerInfo.getDefaultInstance());
+  }
+
+  Guest(SimCluster cluster, SimNode edge, String object, String password, CallerInfo caller) {
+    this.caller = caller;
     this.edge = edge;
     this.process = edge.loop();
     this.password = password;
@@ -44,6 +51,11 @@ final class Guest implements Subscriber {
   void call(String method, Map<String, ?> arguments, String key, Consumer<Result> then) {
     seat.call(
         method, ByteString.copyFrom(JsonMapping.VALUES.writeValueAsBytes(arguments)), key, then);
+  }
+
+  @Override
+  public CallerInfo caller() {
+    return caller;
   }
 
   @Override

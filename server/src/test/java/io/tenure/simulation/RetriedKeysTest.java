@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -185,6 +186,16 @@ class RetriedKeysTest {
     assertThat(stored).isEmpty();
     assertThat(results).hasSize(48);
     assertThat(results.getFirst().value().toStringUtf8()).isEqualTo("1");
+  }
+
+  /** A known issue. Once it is fixed this fails, and the inner assertion should stand alone. */
+  @Test
+  void tokenMayOnlyRead_itsSocketGivesAnUnusedNameNoHome_expectedToFail() {
+    new Guest(bench.cluster, bench.cluster.edges.getFirst(), "till/unused", "", ANN_READING);
+    bench.world.runFor(2000);
+
+    assertThatThrownBy(() -> assertThat(bench.cluster.regionOf("till/unused")).isEmpty())
+        .isInstanceOf(AssertionError.class);
   }
 
   private void pass(Pause pause) {
