@@ -131,14 +131,19 @@ spec:
           secret:
             secretName: tenure-tls
             defaultMode: 288 # 0440
+            # The secret has a ca.crl only once a certificate has been revoked.
+            optional: true
             items:
               - {key: ca.crt, path: tenure-0/ca.crt}
+              - {key: ca.crl, path: tenure-0/ca.crl}
               - {key: tenure-0.crt, path: tenure-0/tls.crt}
               - {key: tenure-0.key, path: tenure-0/tls.key}
               - {key: ca.crt, path: tenure-1/ca.crt}
+              - {key: ca.crl, path: tenure-1/ca.crl}
               - {key: tenure-1.crt, path: tenure-1/tls.crt}
               - {key: tenure-1.key, path: tenure-1/tls.key}
               - {key: ca.crt, path: tenure-2/ca.crt}
+              - {key: ca.crl, path: tenure-2/ca.crl}
               - {key: tenure-2.crt, path: tenure-2/tls.crt}
               - {key: tenure-2.key, path: tenure-2/tls.key}
   volumeClaimTemplates:
