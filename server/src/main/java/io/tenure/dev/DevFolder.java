@@ -3,14 +3,19 @@ package io.tenure.dev;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
+import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /** The folder that {@code --data} names: each node's data and log, and {@code cluster.json}. */
 final class DevFolder {
@@ -97,8 +102,13 @@ final class DevFolder {
     }
   }
 
+  /** The description of a secure cluster has its tokens, so only the owner may read that. */
   void publish(String clusterJson) throws IOException {
-    writeAtomically(clusterFile(), clusterJson);
+    if (Files.exists(path.resolve("security"))) {
+      writeAtomically(clusterFile(), clusterJson, asFileAttribute(Set.of(OWNER_READ, OWNER_WRITE)));
+    } else {
+      writeAtomically(clusterFile(), clusterJson);
+    }
   }
 
   /** Removes a cluster that never served, so that the next try is free to differ. Logs stay. */
@@ -113,8 +123,11 @@ final class DevFolder {
     Files.createDirectory(scratch());
   }
 
-  private static void writeAtomically(Path file, String text) throws IOException {
+  private static void writeAtomically(Path file, String text, FileAttribute<?>... mode)
+      throws IOException {
     Path next = file.resolveSibling(file.getFileName() + ".next");
+    Files.deleteIfExists(next);
+    Files.createFile(next, mode);
     Files.writeString(next, text + "\n");
     Files.move(next, file, ATOMIC_MOVE);
   }
