@@ -98,6 +98,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private int requestBytes;
 
   private int unanswered;
+  private boolean hasLeft;
 
   /** Whether calls were waiting for admission when the last read ended. */
   private boolean wasWaiting;
@@ -159,8 +160,11 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   /** Later, because a write that fails can close the channel while the room is going round. */
   private void leave() {
-    forgetRequest();
-    channel.eventLoop().execute(seat::leave);
+    if (!hasLeft) {
+      hasLeft = true;
+      forgetRequest();
+      channel.eventLoop().execute(seat::leave);
+    }
   }
 
   @Override
@@ -477,6 +481,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
         write(Frames.refused(expulsion));
       }
       writer.close(dismissal, dismissal.reasonText());
+      // A client may ignore the close frame for a minute, and must not stay in the room meanwhile.
+      leave();
     }
   }
 

@@ -84,11 +84,12 @@ final class Membership {
     }
   }
 
-  private static void deliver(DirectMessage message, RoomMember member) {
-    if (message.getCloses()) {
-      member.subscriber.expelled(new Result(Code.REJECTED, message.getPayload(), "", 0, false));
-    } else {
+  /** The owner repeats a close with each new subscription, and the member hears it only once. */
+  private void deliver(DirectMessage message, RoomMember member) {
+    if (!message.getCloses()) {
       member.subscriber.message(message.getPayload());
+    } else if (members.remove(member.id()) != null) {
+      member.subscriber.expelled(new Result(Code.REJECTED, message.getPayload(), "", 0, false));
     }
   }
 }

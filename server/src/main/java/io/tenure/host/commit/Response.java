@@ -4,6 +4,7 @@ import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.object.Activation;
 import io.tenure.host.rooms.DirectMessages;
+import io.tenure.host.rooms.RecentCloses;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.wire.Events;
@@ -45,7 +46,9 @@ public record Response(
             subscriber.edge(), events.toBuilder().setSubscription(subscriber.number()).build());
       }
     }
+    RecentCloses closes = activation.tenancy.shared.subscriptions().recentCloses;
     if (!direct.isEmpty()) {
+      closes.remember(activation.object, direct);
       DirectMessages.send(direct, subscribers, outbox);
     }
     if (request.call.hasOrigin() && activation.tenancy.holdsMessages()) {
@@ -54,6 +57,10 @@ public record Response(
     } else {
       // Storage paces what is committed. Nothing paces reads and repeats, so they may be refused.
       request.reply(commitBytes > 0 ? reply : Replies.ifRoom(reply, outbox, request.edge));
+    }
+    if (reply.getSubscribed()) {
+      var lane = new Subscriptions.Id(request.edge, request.call.getId());
+      DirectMessages.send(closes.of(activation.object), List.of(lane), outbox);
     }
     activation.outputSent();
   }

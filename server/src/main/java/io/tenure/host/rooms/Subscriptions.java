@@ -30,11 +30,14 @@ public final class Subscriptions {
     }
   }
 
+  public final RecentCloses recentCloses;
+
   private final Outbox outbox;
   private final Map<Id, State> all = new LinkedHashMap<>();
 
   public Subscriptions(Context context) {
     this.outbox = context.outbox();
+    this.recentCloses = new RecentCloses(context::nanoTime);
     Gauge.builder("tenure.host.subscriptions", all::size).register(context.meters());
   }
 

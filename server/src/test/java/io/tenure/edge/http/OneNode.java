@@ -24,6 +24,7 @@ import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Turns;
+import io.tenure.simulation.Club;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.kv.MemoryTable;
 import io.tenure.store.shard.Shard;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 
 /**
  * The real edge, host, directory and shard on one manual loop, so that what a client sends goes as
@@ -58,8 +60,8 @@ final class OneNode implements NodeControls {
               .addGroups(group(PARTITION, Group.Kind.PARTITION))
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
-  private static final Application QUILLROOM =
-      Application.of(Counter.class, Register.class, Chat.class, Board.class);
+  private static final Application APPLICATION =
+      Application.of(Counter.class, Register.class, Chat.class, Board.class, Club.class);
 
   final ManualLoop loop = new ManualLoop();
   final Lane lane;
@@ -70,6 +72,9 @@ final class OneNode implements NodeControls {
 
   /** While this is not null, the host's replies are put here instead of being delivered. */
   List<Runnable> heldReplies;
+
+  /** Gets each message with the task that delivers it, and may keep that for later. */
+  BiConsumer<Message, Runnable> network = (_, delivery) -> loop.execute(delivery);
 
   private final Map<Address, Receiver> receivers = new HashMap<>();
 
@@ -83,7 +88,7 @@ final class OneNode implements NodeControls {
         host,
         new Host(
             context(host),
-            QUILLROOM::type,
+            APPLICATION::type,
             turns,
             IdleRelease.after(Duration.ofMinutes(1)),
             MemoryBudget.of(() -> 64 << 20)));
@@ -114,7 +119,7 @@ final class OneNode implements NodeControls {
       if (heldReplies != null && message instanceof Reply) {
         heldReplies.add(delivery);
       } else {
-        loop.execute(delivery);
+        network.accept(sent, delivery);
       }
     };
   }
