@@ -56,6 +56,10 @@ public final class AccessControl {
     this.sockets = most == ClientLimits.UNLIMITED ? null : new Quota(most);
   }
 
+  boolean asksForTokens() {
+    return tokens != null;
+  }
+
   /** Returns the caller, who is the default instance on a node that asks for no tokens. */
   CallerInfo admitCall(HttpRequest request, String object, Channel channel) throws Refusal {
     CallerInfo caller = callerOf(tokens == null ? null : verify(bearerIn(request)), object);

@@ -13,9 +13,8 @@ import java.util.stream.Stream;
  * dot, and names under {@code .localhost}.
  *
  * @param listed may hold {@link OriginPolicy#ANY}
- * @param isComplete whether the node is known to have no other name. If not, only requests that
- *     visibly come from a page are held to the list. That keeps a rebound page from writing and
- *     from opening sockets, but not from reading, since its GET can look like any program's
+ * @param isComplete whether the node is known to have no other name. If not, only requests that may
+ *     come from a page are held to the list
  */
 public record HostNames(Set<String> listed, boolean isComplete) {
   /** For a node that listens on loopback, and has been told of no name. */

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT_LANGUAGE;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
@@ -39,6 +40,7 @@ public final class OriginPolicy {
   public static final String ANY = "*";
 
   private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
+  private static final AsciiString FETCH_MODE = AsciiString.cached("sec-fetch-mode");
   private static final AsciiString FETCH_DESTINATION = AsciiString.cached("sec-fetch-dest");
   private static final String ADMIN = "/v1/admin/";
   private static final List<String> API = List.of("/v1/", "/yjs/");
@@ -65,12 +67,15 @@ public final class OriginPolicy {
     this.names = names.and(hosts);
   }
 
-  /** Returns normally if the request may be served. */
-  void check(HttpRequest request) throws Refusal {
+  /**
+   * Returns normally if the request may be served. A rebound page has no token, so it can read only
+   * at a node that asks for none.
+   */
+  void check(HttpRequest request, boolean needsToken) throws Refusal {
     HttpHeaders headers = request.headers();
     String host = headers.get(HOST, "");
     boolean isFromPage = isFromPage(headers);
-    if (!names.accepts(host, isFromPage)) {
+    if (!names.accepts(host, isFromPage || (!needsToken && mayBeFromBrowser(headers)))) {
       throw new Refusal(Code.FORBIDDEN, "this node does not answer to that Host; see --allow-host");
     }
     if (!isFromPage || isFromOwnPage(headers, host) || opensPage(request)) {
@@ -107,6 +112,15 @@ public final class OriginPolicy {
     String site = headers.get(FETCH_SITE);
     return headers.contains(ORIGIN)
         || (site == null ? headers.contains(REFERER) : !site.equals("none"));
+  }
+
+  /**
+   * A page can change Accept-Language, but not remove it. Node's fetch sends it too, but with
+   * Sec-Fetch-Mode and no Sec-Fetch-Site, which no browser does and no page can bring about.
+   */
+  private static boolean mayBeFromBrowser(HttpHeaders headers) {
+    return headers.contains(ACCEPT_LANGUAGE)
+        && (headers.contains(FETCH_SITE) || !headers.contains(FETCH_MODE));
   }
 
   /**

@@ -70,7 +70,7 @@ final class Routes {
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
-    origins.check(request);
+    origins.check(request, access.asksForTokens());
     if (OriginPolicy.isPreflight(request)) {
       client.respond(Responses.PREFLIGHT);
       return;
@@ -203,6 +203,10 @@ final class Routes {
     }
     HttpHeaders headers = request.headers();
     String object = Inputs.object(segments[0], segments[1]);
+    if (object.startsWith(".application/")) {
+      // It describes the application to operators, and a client's scope for any type must not do.
+      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
+    }
     String home = Inputs.home(headers.get(HOME, ""));
     Lane edge = edge();
     if (segments.length == 2) {

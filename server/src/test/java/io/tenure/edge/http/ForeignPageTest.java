@@ -160,6 +160,19 @@ class ForeignPageTest {
         .startsWith(OK);
   }
 
+  @Test
+  void aReboundPageHidesItsReferer_itStillCannotRead() {
+    node.origins = new OriginPolicy(List.of(), new HostNames(Set.of("a-1.example"), false));
+    String rebound = "Host: rebound.example";
+
+    assertThat(request(GET, "", rebound, "Accept-Language: en")).startsWith(FORBIDDEN);
+    assertThat(request(GET, "", rebound, "Accept-Language:")).startsWith(FORBIDDEN);
+    assertThat(request(GET, "", "Host: a-1.example", "Accept-Language: en")).startsWith(OK);
+    assertThat(request(GET, "", rebound, "Accept-Language: *", "Sec-Fetch-Mode: cors"))
+        .as("from Node's fetch")
+        .startsWith(OK);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"app.example", "null", "https://app.example/chat", "https://*.example"})
   void anAllowedOriginIsMalformed_itIsRefusedAtTheStart(String origin) {
