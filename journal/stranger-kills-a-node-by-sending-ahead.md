@@ -10,7 +10,7 @@ One read of 64 KiB holds 4,000 requests. All were decoded and kept, uncounted, o
 
 ## Fix
 
-Memory is bounded as for [a half-close](stranger-kills-a-node-with-a-few-connections.md). Time is shared too: a connection decodes at most 64 requests or frames in a turn, or for 2 ms.
+Memory is bounded as for [a half-close](stranger-kills-a-node-with-a-few-connections.md). Time is shared too: a connection decodes at most 64 requests or frames in a turn, or for half a millisecond.
 Those with more to decode wait in the loop's `BacklogQueue`, which serves them round robin, and polls between slices of that work. So a client with one request does not wait behind their backlogs.
 
 ## Cost

@@ -10,7 +10,7 @@ A stream has a channel and handlers of about 3 KB, and only its unsent answer wa
 
 ## Fix
 
-Each stream is charged 4 KiB. With no room, further streams get `REFUSED_STREAM`, but a connection may always have one. A stream that only waits for the node's answer is not shed.
+Each stream is charged 6 KiB. With no room, further streams get `REFUSED_STREAM`, but a connection may always have one. A stream that only waits for the node's answer is not shed.
 The connection keeps its own `Holding`, for its decoder's buffer, unfinished headers, writes that wait, and streams whose reset cannot leave. Responses use no table of compressed headers, since the client chooses that table's size.
 
 Counting was not enough: the node lived, but was too busy refusing 768,000 streams to answer anybody. So `Http2FrameSplitter` gives Netty one frame at a time, under the [same throttle](stranger-kills-a-node-by-sending-ahead.md) as HTTP/1.1.
@@ -18,7 +18,7 @@ Netty's log of HTTP/2 is turned down, since it wrote a line for each refused str
 
 ## Cost
 
-A response's headers are some dozens of bytes longer. A connection opens at most 16 streams in a turn. While the budget is full, an honest connection gets one request at a time, and is closed if it holds more than 8 KiB itself.
+A response's headers are some dozens of bytes longer. While the budget is full, an honest connection gets one request at a time, and is closed if it holds more than 8 KiB itself.
 
 ## Tests
 

@@ -18,7 +18,7 @@ final class FrameDecoder extends WebSocket13FrameDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    if (throttle.mayDecode(1)) {
+    if (throttle.mayDecode(/* beginsRequest= */ true)) {
       super.decode(context, in, out);
     }
   }

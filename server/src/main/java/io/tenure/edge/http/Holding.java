@@ -17,7 +17,7 @@ import io.netty.util.ReferenceCountUtil;
  * <ul>
  *   <li>the buffers in which decoders keep what they have not decoded yet;
  *   <li>what has been <em>gathered</em>: the decoded parts of the next request or message;
- *   <li>what is <em>kept</em> for longer, such as the records of a stream;
+ *   <li>what is <em>kept</em> for longer, such as the request of a socket that waits for its seat;
  *   <li>what has been written, and is not yet sent.
  * </ul>
  */
@@ -38,6 +38,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   final ReadThrottle throttle;
 
   private final DecoderMeter decoderMeter = new DecoderMeter();
+  private final int baseBytes;
   private Holdings holdings;
   private Channel channel;
   private long undecodedBytes;
@@ -52,6 +53,11 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   private boolean isEncrypted;
 
   Holding(Holdings holdings) {
+    this(holdings, 0);
+  }
+
+  Holding(Holdings holdings, int baseBytes) {
+    this.baseBytes = baseBytes;
     this.holdings = holdings;
     this.throttle = new ReadThrottle(holdings.backlogs);
   }
@@ -213,6 +219,11 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   }
 
   @Override
+  public int baseBytes() {
+    return baseBytes;
+  }
+
+  @Override
   public boolean awaitsAnswer() {
     HttpConnection connection = channel.pipeline().get(HttpConnection.class);
     return connection != null && connection.awaitsAnswer();
@@ -269,7 +280,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   }
 
   private long heldBytes() {
-    return undecodedBytes + gatheredBytes + keptBytes + unsentBytes;
+    return baseBytes + undecodedBytes + gatheredBytes + keptBytes + unsentBytes;
   }
 
   private void release() {

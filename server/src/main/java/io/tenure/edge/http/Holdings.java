@@ -27,6 +27,11 @@ final class Holdings {
     /** Lets go of all that it holds. */
     void shed();
 
+    /** What it holds merely by being open, which does not count toward {@link #SMALL_BYTES}. */
+    default int baseBytes() {
+      return 0;
+    }
+
     /** Whether it is waiting for the node, rather than the node for it. */
     default boolean awaitsAnswer() {
       return false;
@@ -74,7 +79,7 @@ final class Holdings {
   /** Counts all that the holder has now, and sheds it or others if that is too much. */
   void hold(Holder holder, long heldBytes) {
     count(holder, heldBytes);
-    if (!makeRoomFor(0) && heldBytes > SMALL_BYTES && holders.containsKey(holder) && !isShedding) {
+    if (!makeRoomFor(0) && !isSmall(holder) && !isShedding) {
       shed(holder);
     }
   }
@@ -100,11 +105,11 @@ final class Holdings {
         && !isShedding
         && !holders.isEmpty()
         && isDawdling(holders.firstEntry())) {
-      Map.Entry<Holder, Held> oldest = holders.firstEntry();
-      if (oldest.getValue().bytes() <= SMALL_BYTES && oldest.getKey().awaitsAnswer()) {
-        renew(oldest.getKey());
+      Holder oldest = holders.firstEntry().getKey();
+      if (isSmall(oldest) && oldest.awaitsAnswer()) {
+        renew(oldest);
       } else {
-        shed(oldest.getKey());
+        shed(oldest);
       }
     }
     return limiter.hasRoomFor(itemBytes);
@@ -142,6 +147,11 @@ final class Holdings {
   void release(Holder holder) {
     Held held = holders.remove(holder);
     limiter.addBytes(held == null ? 0 : -held.bytes());
+  }
+
+  private boolean isSmall(Holder holder) {
+    Held held = holders.get(holder);
+    return held == null || held.bytes() - holder.baseBytes() <= SMALL_BYTES;
   }
 
   private boolean isDawdling(Map.Entry<Holder, Held> holder) {

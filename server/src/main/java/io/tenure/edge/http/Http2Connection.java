@@ -32,13 +32,13 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
   private static final int MOST_STREAMS = 256;
 
   /** A stream's channel, its handlers and Netty's records of it. */
-  static final int STREAM_BYTES = 4 << 10;
+  private static final int STREAM_BYTES = 6 << 10;
 
   /**
    * A call goes on when its stream is cancelled. Beyond so many of those, new streams are refused.
    * That bounds the work of a "rapid reset" attack, and spares the other calls on the connection.
    */
-  static final int MOST_ABANDONED_CALLS = 4 * MOST_STREAMS;
+  private static final int MOST_ABANDONED_CALLS = 4 * MOST_STREAMS;
 
   /** Netty closes a connection beyond this. Callers that merely time out do not come near it. */
   private static final int MOST_RESETS_PER_SECOND = 10_000;
@@ -124,9 +124,8 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     }
     stream.config().setAllocator(stream.parent().alloc());
     Client share = freeShares.isEmpty() ? new Client() : freeShares.pop();
-    var own = new Holding(routes.holdings);
+    var own = new Holding(routes.holdings, STREAM_BYTES);
     var requests = new HttpConnection(routes, () -> routes, own, share);
-    own.keep(STREAM_BYTES);
     openStreams++;
     stream.pipeline().addLast(own, new Http2StreamCodec(), new BodyAggregator(), requests);
     stream.closeFuture().addListener(_ -> ended(requests, stream.parent()));

@@ -23,9 +23,6 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
   private static final int TYPE_OFFSET = 3;
   private static final int FLAGS_OFFSET = 4;
 
-  /** Opening a stream costs several times as much as a request of HTTP/1.1. */
-  private static final int STEPS_PER_STREAM = 4;
-
   private final Holding holding;
   private boolean hasPassedPreface;
 
@@ -57,7 +54,7 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
     byte type = in.getByte(start + TYPE_OFFSET);
     boolean opensStream = type == Http2FrameTypes.HEADERS;
     if (in.readableBytes() < FRAME_HEADER_LENGTH + payloadBytes
-        || !holding.throttle.mayDecode(opensStream ? STEPS_PER_STREAM : 1)) {
+        || !holding.throttle.mayDecode(opensStream)) {
       return;
     }
     if (opensStream

@@ -65,6 +65,10 @@ final class Http2StreamCodec extends ChannelDuplexHandler {
 
   /** A malformed request resets its stream. */
   private boolean readRequest(ChannelHandlerContext context, Http2HeadersFrame head) {
+    if (head.headers().size() > HttpServer.MAX_HEADERS) {
+      context.close();
+      return false;
+    }
     HttpRequest request;
     try {
       request = HttpConversionUtil.toHttpRequest(head.stream().id(), head.headers(), true);

@@ -25,6 +25,9 @@ public final class HttpServer {
   static final int MAX_LINE_BYTES = 64 << 10;
   static final int MAX_HEADER_BYTES = 32 << 10;
 
+  /** Thousands of empty headers fit in those bytes, and would take milliseconds to parse. */
+  static final int MAX_HEADERS = 256;
+
   private HttpServer() {}
 
   /** An edge has a lane for each of the loops, and any other node has none. */

@@ -21,20 +21,35 @@ final class PortGuard {
   /** Left for links and storage, which must not fail because clients have taken every one. */
   private static final int SPARE_DESCRIPTORS = 1000;
 
-  /** Connections bound rooms and seats too, so this bounds all three. */
-  private static final int HEAP_BYTES_PER_CONNECTION = 12 << 10;
+  /** The part of the heap for what connections take merely by being open. Budgets have the rest. */
+  private static final int HEAP_PERCENT = 50;
+
+  /** Measured: a socket with a room of its own. Connections bound rooms and seats too. */
+  private static final int CONNECTION_KIB = 10;
+
+  /**
+   * Beyond that: the codec, the client's table of headers, and the stream that it may always have.
+   */
+  private static final int HTTP2_KIB = 30;
 
   final ConnectionTimeouts timeouts;
 
   private final HttpSecurity security;
   private final Semaphore room;
+  private final Semaphore heapKib;
   private final Quota perAddress;
   private final AtomicLong refused = new AtomicLong();
 
   PortGuard(HttpSecurity security) {
+    this(security, Runtime.getRuntime().maxMemory());
+  }
+
+  PortGuard(HttpSecurity security, long heapBytes) {
+    this.heapKib =
+        new Semaphore(Math.clamp(heapBytes / 1024 * HEAP_PERCENT / 100, 0, Integer.MAX_VALUE));
     this.security = security;
     this.timeouts = new ConnectionTimeouts(security.limits());
-    this.room = new Semaphore(Math.min(security.limits().connections(), mostThatFit()));
+    this.room = new Semaphore(Math.min(security.limits().connections(), mostByDescriptors()));
     this.perAddress = new Quota(security.limits().connectionsPerAddress());
   }
 
@@ -49,24 +64,37 @@ final class PortGuard {
   /** If so, the connection counts against the limits until it closes. */
   boolean admits(Channel channel) {
     Object address = AccessControl.addressOf(channel);
-    if (room.tryAcquire()) {
-      channel.closeFuture().addListener(_ -> room.release());
-      if (perAddress.tryAcquire(address)) {
-        channel.closeFuture().addListener(_ -> perAddress.release(address));
-        return true;
-      }
+    if (take(room, 1, channel)
+        && take(heapKib, CONNECTION_KIB, channel)
+        && perAddress.tryAcquire(address)) {
+      channel.closeFuture().addListener(_ -> perAddress.release(address));
+      return true;
     }
     refused.incrementAndGet();
     return false;
+  }
+
+  private static boolean take(Semaphore limit, int permits, Channel untilClosed) {
+    boolean isTaken = limit.tryAcquire(permits);
+    if (isTaken) {
+      untilClosed.closeFuture().addListener(_ -> limit.release(permits));
+    }
+    return isTaken;
+  }
+
+  private void beginHttp2(Channel channel, Routes routes) {
+    Http2Connection.install(channel, routes, timeouts);
+    if (!take(heapKib, HTTP2_KIB, channel)) {
+      refused.incrementAndGet();
+      channel.close();
+    }
   }
 
   /** The channel has its handlers for HTTP/1.1 already, and these go in front of them. */
   void protect(Channel channel, Routes routes) {
     Sockets.probeWhenSilent(channel);
     timeouts.watch(channel);
-    channel
-        .pipeline()
-        .addFirst(new Http2Detector(() -> Http2Connection.install(channel, routes, timeouts)));
+    channel.pipeline().addFirst(new Http2Detector(() -> beginHttp2(channel, routes)));
     security
         .certificate()
         .ifPresent(current -> TlsMeter.install(channel, current.get().newHandler(channel.alloc())));
@@ -78,13 +106,12 @@ final class PortGuard {
         .register(meters);
   }
 
-  private static int mostThatFit() {
+  private static int mostByDescriptors() {
     long limit =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             ? unix.getMaxFileDescriptorCount()
             : Integer.MAX_VALUE;
     long byDescriptors = limit - Math.min(SPARE_DESCRIPTORS, limit / 2);
-    long byHeap = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
-    return Math.clamp(Math.min(byDescriptors, byHeap), 1, Integer.MAX_VALUE);
+    return Math.clamp(byDescriptors, 1, Integer.MAX_VALUE);
   }
 }

@@ -4,7 +4,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import java.time.Duration;
 
 /**
  * Backpressure for one connection's input. It decides when the socket is read, and when the decoder
@@ -20,13 +19,14 @@ final class ReadThrottle extends ChannelDuplexHandler {
   private static final int STEPS_PER_TURN = 64;
 
   /** Some steps are dear, such as a request whose token is forged. */
-  private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long TURN_NANOS = 500_000;
 
   private BacklogQueue queue;
   private ChannelHandlerContext context;
   private boolean isWanted = true;
   private boolean hasBacklog;
   private int steps;
+  private boolean hasBegunRequest;
   private long turnBeganNanos;
   private boolean isInTurn;
   private boolean hasInputEnded;
@@ -51,13 +51,24 @@ final class ReadThrottle extends ChannelDuplexHandler {
     }
   }
 
-  /** A decoder asks this before each step. After a no, it is called again when it may go on. */
-  boolean mayDecode(int furtherSteps) {
-    long nowNanos = context.channel().eventLoop().ticker().nanoTime();
-    turnBeganNanos = steps == 0 ? nowNanos : turnBeganNanos;
-    steps += furtherSteps;
-    hasBacklog |= !isWanted || steps > STEPS_PER_TURN || nowNanos - turnBeganNanos > TURN_NANOS;
+  /**
+   * A decoder asks this before each step. After a no, it is called again when it may go on. Time is
+   * judged only between requests, so that a client with just one never has to queue for lack of it.
+   */
+  boolean mayDecode(boolean beginsRequest) {
+    hasBacklog |= !isWanted || ++steps > STEPS_PER_TURN;
+    if (beginsRequest) {
+      long nowNanos = context.channel().eventLoop().ticker().nanoTime();
+      turnBeganNanos = hasBegunRequest ? turnBeganNanos : nowNanos;
+      hasBegunRequest = true;
+      hasBacklog |= nowNanos - turnBeganNanos > TURN_NANOS;
+    }
     return !hasBacklog;
+  }
+
+  private void endTurn() {
+    steps = 0;
+    hasBegunRequest = false;
   }
 
   boolean hasBacklog() {
@@ -78,7 +89,7 @@ final class ReadThrottle extends ChannelDuplexHandler {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    steps = 0;
+    endTurn();
     context.fireChannelReadComplete();
   }
 
@@ -117,11 +128,11 @@ final class ReadThrottle extends ChannelDuplexHandler {
   void takeTurn() {
     if (isWanted && context.channel().isActive()) {
       hasBacklog = false;
-      steps = 0;
+      endTurn();
       isInTurn = true;
       context.fireChannelRead(Unpooled.EMPTY_BUFFER);
       isInTurn = false;
-      steps = 0;
+      endTurn();
       adjust();
       passOnEnd();
     }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
 
@@ -26,6 +27,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
   private final Holding holding;
   private Parser parser = new Parser();
   private long requestBytes;
+  private int headers;
 
   RequestDecoder(Holding holding) {
     this.holding = holding;
@@ -34,7 +36,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    if (!holding.throttle.mayDecode(1)) {
+    if (!holding.throttle.mayDecode(/* beginsRequest= */ requestBytes == 0)) {
       return;
     }
     int start = in.readerIndex();
@@ -45,6 +47,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
     if (!out.isEmpty() && endsSoundRequest((HttpObject) out.getLast())) {
       parser = requestBytes > MOST_BYTES_FOR_REUSE ? new Parser() : parser;
       requestBytes = 0;
+      headers = 0;
     }
   }
 
@@ -90,6 +93,9 @@ final class RequestDecoder extends ByteToMessageDecoder {
 
     @Override
     protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+      if (++headers > HttpServer.MAX_HEADERS) {
+        throw new TooLongHttpHeaderException("over " + HttpServer.MAX_HEADERS + " headers");
+      }
       holding.gather(Holding.HEADER_OVERHEAD_BYTES);
       return super.splitHeaderName(line, start, length);
     }

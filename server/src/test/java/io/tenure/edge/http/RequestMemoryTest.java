@@ -79,8 +79,10 @@ class RequestMemoryTest {
 
   @Test
   void aRequestHasThousandsOfTinyHeaders_theirRecordsAreCountedAndItIsRefused() {
-    assertThat(client.send("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(16_000)))
-        .startsWith("HTTP/1.1 429");
+    client.send("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(200));
+    assertThat(client.countedBytes()).isGreaterThan(200 * 100);
+
+    assertThat(client.send("a:\r\n".repeat(15_000))).startsWith("HTTP/1.1 400");
   }
 
   @Test
