@@ -20,7 +20,7 @@ import java.util.function.IntFunction;
  *
  * <p>It also takes the calls for which a replica of the directory knew no home. That replica may be
  * behind, and an instance on empty state would then be a second copy of a living object. So a read
- * runs only once the directory's leader has confirmed the miss.
+ * runs only under a trial lease from the directory's leader.
  */
 final class GuessCheck {
   /** Time to try a second replica. After that the edge may have better luck with the directory. */
@@ -38,10 +38,10 @@ final class GuessCheck {
   private final Counter known;
   private final Counter givenUp;
 
-  GuessCheck(HostContext shared, Trials trials, IntFunction<ShardClient> residences) {
+  GuessCheck(HostContext shared, IntFunction<ShardClient> residences) {
     this.context = shared.context();
     this.homes = new Homes(context, shared.asker(), "host");
-    this.trials = trials;
+    this.trials = new Trials(context, homes, shared.turns(), this::found);
     this.residences = residences;
     this.known = context.meters().counter("tenure.host.guesses.known");
     this.givenUp = context.meters().counter("tenure.host.guesses.given.up");
@@ -59,8 +59,9 @@ final class GuessCheck {
   }
 
   void takeAsNew(Request request) {
-    if (Trials.makesInstance(request)) {
-      ask(homes::confirm, request, () -> trials.run(request));
+    if (request.mistake != null && request.plan == null) {
+      // Only a name that was never used can have no result under the call's key.
+      ask(homes::confirm, request, () -> request.reply(request.mistake));
     } else {
       trials.run(request);
     }
@@ -97,6 +98,7 @@ final class GuessCheck {
   }
 
   void tick() {
+    trials.tick();
     long nowNanos = context.nanoTime();
     while (!askedNanos.isEmpty()
         && nowNanos - askedNanos.firstEntry().getValue() > PATIENCE_NANOS) {
