@@ -1,23 +1,45 @@
 package io.tenure.cluster;
 
 import io.tenure.wire.Address;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Generations;
+import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** How a node with no map comes by one: from a seed, or by founding the cluster. */
+/**
+ * How a node with no map comes by one. It takes a seed's, since the operator has named the seeds.
+ *
+ * <p>If no seed has a map, the cluster is new, or else its seeds have lost their disks. In that
+ * case its other nodes keep calling them. So the seeds listen for a while. They found a cluster if
+ * nobody has called any of them, and otherwise take the map of their {@link Callers}.
+ *
+ * <p>A coordinator that awaits a restore has been told that the old cluster is lost. It ignores
+ * callers. It joins a cluster that serves only on the word of two seeds, since one may be an old
+ * node that has come back at its address.
+ */
 final class Joining {
   private static final int REGIONS_NEEDED = 3;
   private static final long ANSWER_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Twice as long as a running node waits before it tries the next coordinator. */
+  private static final long LISTEN_NANOS = 2 * Uplink.ANSWER_NANOS;
+
+  /** A seed's word that it has no map. */
+  private record NoMap(MapOffered answer, long heardNanos) {}
+
   private final Context context;
   private final Member.Owner owner;
-  private final Map<String, NodeInfo> seedsWithoutMap = new TreeMap<>();
+  private final Callers callers;
+  private final Map<String, NoMap> seedsWithoutMap = new TreeMap<>();
+  private final Map<String, String> clustersOfSeeds = new HashMap<>();
   private final long startedNanos;
   private long askNanos;
   private int turn;
@@ -26,6 +48,7 @@ final class Joining {
   Joining(Context context, Member.Owner owner) {
     this.context = context;
     this.owner = owner;
+    this.callers = new Callers(context, owner);
     this.startedNanos = context.nanoTime();
     this.askNanos = startedNanos;
     this.turn = context.random().nextInt(1 << 16);
@@ -47,30 +70,93 @@ final class Joining {
     }
   }
 
-  void hasNoMap(NodeInfo seed) {
+  /** What this node says to whoever asks it for a map. */
+  MapOffered noMap() {
+    return MapOffered.newBuilder()
+        .setNode(context.self())
+        .setWasCalled(wasCalled())
+        .setIsListening(isCoordinator() && context.nanoTime() - startedNanos < LISTEN_NANOS)
+        .build();
+  }
+
+  /** Once this node is founding, the others may be too, and it must not hold them back. */
+  private boolean wasCalled() {
+    return isCoordinator() && !founding && !owner.awaitsRestore() && !owner.callers().isEmpty();
+  }
+
+  void hasNoMap(MapOffered answer) {
     // The longer the wait has been, the more nodes are likely to be waiting with us.
     long nowNanos = context.nanoTime();
     askNanos = nowNanos + Math.min((nowNanos - startedNanos) / 20, ANSWER_NANOS);
-    if (isCoordinator() && !founding) {
-      seedsWithoutMap.put(seed.getId(), seed);
+    NodeInfo seed = answer.getNode();
+    if (isCoordinator() && !founding && isSeed(seed.getId())) {
+      clustersOfSeeds.remove(seed.getId());
+      seedsWithoutMap.put(seed.getId(), new NoMap(answer, nowNanos));
+      seedsWithoutMap.values().removeIf(word -> nowNanos - word.heardNanos() > ANSWER_NANOS);
       if (seedsWithoutMap.size() == owner.seedCount()) {
-        found();
+        goOnWithoutSeeds(seedsWithoutMap.values().stream().map(NoMap::answer).toList());
       }
     }
   }
 
-  private void found() {
+  /** Whether a node that has no map may take this one. */
+  boolean mayTake(String sender, ClusterMap map) {
+    if (map.getVersion() == 0) {
+      return false;
+    } else if (sender.equals(context.self().getId())) {
+      return true;
+    } else if (!isSeed(sender)) {
+      return callers.mayTake(map);
+    }
+    seedsWithoutMap.remove(sender);
+    clustersOfSeeds.put(sender, map.getCluster());
+    boolean doubtsSeeds = isCoordinator() && owner.awaitsRestore();
+    if (!doubtsSeeds || Generations.awaitsRestore(map) || isConfirmed(map)) {
+      return true;
+    }
+    owner.waitsBecause(
+        ("only the seed %s has a map, and it may be of the lost cluster. Stop that node if it is"
+                + " an old one, or else start this one without --await-restore")
+            .formatted(sender));
+    return false;
+  }
+
+  private boolean isConfirmed(ClusterMap map) {
+    long unable =
+        owner.seedsMet().stream()
+            .filter(it -> it.getId().equals(context.self().getId()) || !Member.mayPassOnMap(it))
+            .count();
+    long agreeing = clustersOfSeeds.values().stream().filter(map.getCluster()::equals).count();
+    return agreeing >= Math.min(2, owner.seedCount() - unable);
+  }
+
+  private void goOnWithoutSeeds(List<MapOffered> answers) {
+    boolean haveListened = answers.stream().noneMatch(MapOffered::getIsListening);
+    if (wasCalled()) {
+      if (haveListened) {
+        callers.askForMap();
+      }
+    } else if (answers.stream().anyMatch(MapOffered::getWasCalled)) {
+      owner.waitsBecause("nodes of a cluster have called another seed, so none is founded");
+    } else {
+      found(answers, haveListened);
+    }
+  }
+
+  private void found(List<MapOffered> answers, boolean haveListened) {
     List<NodeInfo> founders =
-        seedsWithoutMap.values().stream()
+        answers.stream()
+            .map(MapOffered::getNode)
             .filter(seed -> seed.getRolesList().contains(Role.COORDINATOR))
             .toList();
     var regions = new TreeSet<>(founders.stream().map(NodeInfo::getRegion).toList());
-    founding = true;
     if (founders.size() != REGIONS_NEEDED || regions.size() != REGIONS_NEEDED) {
+      founding = true;
       owner.refuse(
           "a cluster needs three regions, with one coordinator in each among the seeds;"
               + " these seeds have %d in the regions %s".formatted(founders.size(), regions));
-    } else if (seedsWithoutMap.containsKey(context.self().getId())) {
+    } else if (haveListened && seedsWithoutMap.containsKey(context.self().getId())) {
+      founding = true;
       owner.found(founders);
     }
   }
@@ -78,6 +164,10 @@ final class Joining {
   private void ask(NodeInfo seed, long version) {
     MapWanted wanted = MapWanted.newBuilder().setVersion(version).build();
     context.outbox().send(Address.member(seed.getId()), wanted);
+  }
+
+  private boolean isSeed(String node) {
+    return owner.seedsMet().stream().anyMatch(seed -> seed.getId().equals(node));
   }
 
   private boolean isCoordinator() {

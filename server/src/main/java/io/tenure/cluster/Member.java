@@ -5,6 +5,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Hello;
 import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
@@ -32,6 +33,22 @@ public final class Member implements Receiver {
     Collection<NodeInfo> seedsMet();
 
     int seedCount();
+
+    /** The nodes, other than seeds, that have named a cluster while this node had none. */
+    default Collection<Hello> callers() {
+      return List.of();
+    }
+
+    /** Lets the callers of this cluster be heard, and no others. */
+    default void invite(String cluster) {}
+
+    /** Whether the node was started to take a backup. */
+    default boolean awaitsRestore() {
+      return false;
+    }
+
+    /** Why the node takes no map and founds no cluster, in words for an operator. */
+    default void waitsBecause(String why) {}
 
     /** No seed has a map, so this coordinator and its two fellows start a new cluster. */
     void found(List<NodeInfo> founders);
@@ -168,23 +185,23 @@ public final class Member implements Receiver {
   }
 
   /** With certificates, a map from an edge or a host would be dropped. */
-  private static boolean mayPassOnMap(NodeInfo node) {
+  public static boolean mayPassOnMap(NodeInfo node) {
     return node.getRolesList().contains(Role.STORE)
         || node.getRolesList().contains(Role.COORDINATOR);
   }
 
   private void offerMap(Address to, long theirs) {
-    MapOffered.Builder offer = copy.since(theirs);
-    context
-        .outbox()
-        .send(to, (copy.version() == 0 ? offer.setNode(context.self()) : offer).build());
+    context.outbox().send(to, copy.version() == 0 ? joining.noMap() : copy.since(theirs).build());
   }
 
   private void consider(Address from, MapOffered offer) {
     if (offer.hasNode()) {
       if (copy.version() == 0) {
-        joining.hasNoMap(offer.getNode());
+        joining.hasNoMap(offer);
       }
+      return;
+    }
+    if (copy.version() == 0 && !joining.mayTake(from.node(), offer.getMap())) {
       return;
     }
     if (from.equals(Address.member(from.node()))) {

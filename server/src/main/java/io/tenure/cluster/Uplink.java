@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** The way toward the coordinator's leader: the best node above this one that answers. */
 final class Uplink {
-  private static final long ANSWER_NANOS = Duration.ofMillis(1500).toNanos();
+  static final long ANSWER_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long SETTLE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 

@@ -43,6 +43,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private String peer;
   private String peerCluster;
   private long peerProcess;
+  private boolean hasNamedCluster;
   private boolean isConfirmed;
   private long roundTripNanos;
   private boolean saidFarewell;
@@ -122,6 +123,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   }
 
   void write(ByteBuf frames) {
+    if (!hasNamedCluster && !transport.isJoining()) {
+      // The peer let us in as a node without a cluster, and must judge us again.
+      sendHello(transport.hello());
+    }
     silence.sent();
     channel.writeAndFlush(frames, channel.voidPromise());
   }
@@ -135,7 +140,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       trafficClass =
           Objects.requireNonNullElse(
               channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
-      send(Frame.of(transport.hello().toBuilder().setTrafficClass(trafficClass.number).build()));
+      sendHello(transport.hello().toBuilder().setTrafficClass(trafficClass.number).build());
     }
     scheduleTick();
   }
@@ -148,8 +153,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
     if (link == null) {
       greet(frame);
-    } else if (transport.isForeign(peerCluster)) {
-      // We had no cluster of our own when it said hello.
+    } else if (transport.clusters.isForeign(peerCluster, peerProcess)) {
+      // One of us had no cluster when the connection was opened.
       channel.close();
     } else {
       heed(frame);
@@ -171,6 +176,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       transport.incumbencyOf(peer).confirmed(this, System.nanoTime());
     }
     switch (frame.message()) {
+      case Hello again -> noteCluster(again);
       case KeepAlive keepAlive -> keptAlive(keepAlive);
       case Dismissal notice -> transport.dismissedBy(peer, notice);
       case Farewell farewell -> heardFarewell(farewell);
@@ -229,10 +235,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
     if (met == null) {
       trafficClass = TrafficClass.requestedIn(hello);
-      send(Frame.of(transport.hello()));
+      sendHello(transport.hello());
     }
     peer = hello.getNode().getId();
-    peerCluster = hello.getCluster();
+    noteCluster(hello);
     peerProcess = hello.getProcess();
     if (transport.isPeer(hello)) {
       switch (transport.incumbencyOf(peer).judge(this)) {
@@ -257,6 +263,17 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (link == null) {
       channel.close();
     }
+  }
+
+  private void noteCluster(Hello hello) {
+    peerCluster = hello.getCluster();
+    String dialled = channel.attr(Transport.DIALLED_ADDRESS).get();
+    transport.clusters.note(hello, Objects.requireNonNullElse(dialled, ""));
+  }
+
+  private void sendHello(Hello hello) {
+    hasNamedCluster = !hello.getCluster().isEmpty();
+    send(Frame.of(hello));
   }
 
   private void send(Frame frame) {

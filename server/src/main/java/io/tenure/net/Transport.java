@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.AttributeKey;
 import io.tenure.flow.Limiter;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
@@ -50,7 +51,11 @@ public final class Transport {
 
   private record Route(String peer, TrafficClass trafficClass) {}
 
+  /** The address that a connection was dialled to, unless the peer or a relay opened it. */
+  static final AttributeKey<String> DIALLED_ADDRESS = AttributeKey.valueOf("dialledAddress");
+
   public final Tally tally = new Tally();
+  public final ClusterFilter clusters = new ClusterFilter();
 
   final int ticksWhenUnused;
 
@@ -66,7 +71,6 @@ public final class Transport {
   private final Map<String, IncarnationGuard> incumbencies = new HashMap<>();
   private final long process = new SecureRandom().nextLong();
   private final CompletableFuture<String> dismissal = new CompletableFuture<>();
-  private volatile String cluster = "";
   private String lastStranger = "";
   private Set<String> warm = Set.of();
   private long nearestNanos;
@@ -196,11 +200,11 @@ public final class Transport {
 
   /** From now on, nodes of any other cluster are turned away. */
   public void belongTo(String cluster) {
-    this.cluster = cluster;
+    clusters.belongTo(cluster);
   }
 
   boolean isJoining() {
-    return cluster.isEmpty();
+    return clusters.own().isEmpty();
   }
 
   /** Notes where a node is. Its hello, if it dials us, does the same. */
@@ -213,8 +217,9 @@ public final class Transport {
     return nodes;
   }
 
-  /** Makes one attempt to connect, and says which node is at the address. */
+  /** Makes one attempt to connect to a seed, and says which node is at the address. */
   public CompletableFuture<NodeInfo> meet(String address) {
+    clusters.addSeed(address);
     return connect(address, TrafficClass.GENERAL);
   }
 
@@ -225,6 +230,7 @@ public final class Transport {
         .channelFactory(Sockets::newChannel)
         .resolver(BackgroundResolver.INSTANCE)
         .attr(TrafficClass.DIALLED_FOR, trafficClass)
+        .attr(DIALLED_ADDRESS, address)
         .option(ChannelOption.ALLOCATOR, ScratchAllocator.INSTANCE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
@@ -249,7 +255,7 @@ public final class Transport {
   Hello hello() {
     return Hello.newBuilder()
         .setNode(self)
-        .setCluster(cluster)
+        .setCluster(clusters.own())
         .setProcess(process)
         .setPreface(handshakes.preface().line())
         .build();
@@ -259,8 +265,8 @@ public final class Transport {
   boolean isPeer(Hello hello) {
     NodeInfo peer = hello.getNode();
     String theirs = hello.getCluster();
-    if (isForeign(theirs)) {
-      if (!lastStranger.equals(theirs)) {
+    if (clusters.isForeign(theirs, hello.getProcess())) {
+      if (!isJoining() && !lastStranger.equals(theirs)) {
         lastStranger = theirs;
         log.warn(
             "Turning away {} at {}: it is of another cluster", peer.getId(), peer.getAddress());
@@ -291,10 +297,6 @@ public final class Transport {
           "another process has the id %s, says %s; every node needs an --id of its own"
               .formatted(self.getId(), peer));
     }
-  }
-
-  boolean isForeign(String theirs) {
-    return !theirs.isEmpty() && !cluster.isEmpty() && !theirs.equals(cluster);
   }
 
   void deliver(Address from, Frame frame) {

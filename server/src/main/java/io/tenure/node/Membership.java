@@ -10,6 +10,7 @@ import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Vitals;
@@ -35,6 +36,7 @@ final class Membership implements Member.Owner {
   private final VitalsMeter vitals;
   private Optional<ReplicaRoles> replicas = Optional.empty();
   private Optional<HostRole> host = Optional.empty();
+  private volatile String whyNoMap = "";
 
   /** Comes before listening, so that no node of another cluster is ever let in. */
   Membership(Wiring wiring, DataFolder folder, Seeds seeds, VitalsMeter vitals) {
@@ -65,6 +67,9 @@ final class Membership implements Member.Owner {
   }
 
   Optional<String> obstacle() {
+    if (wiring.layout().map().getVersion() == 0 && !whyNoMap.isEmpty()) {
+      return Optional.of("there is no cluster map yet: " + whyNoMap);
+    }
     return Readiness.obstacle(wiring.layout(), wiring.self, seeds.silent());
   }
 
@@ -91,7 +96,31 @@ final class Membership implements Member.Owner {
   }
 
   @Override
+  public Collection<Hello> callers() {
+    return wiring.transport.clusters.callers();
+  }
+
+  @Override
+  public void invite(String cluster) {
+    wiring.transport.clusters.invite(cluster);
+  }
+
+  @Override
+  public boolean awaitsRestore() {
+    return replicas.filter(ReplicaRoles::awaitsRestore).isPresent();
+  }
+
+  @Override
+  public void waitsBecause(String why) {
+    if (whyNoMap.isEmpty()) {
+      log.warn("There is no cluster map yet: {}", why);
+    }
+    whyNoMap = why;
+  }
+
+  @Override
   public void found(List<NodeInfo> founders) {
+    whyNoMap = "";
     log.info("Founding a new cluster");
     replicas.orElseThrow().found(Planner.firstMap(UUID.randomUUID().toString(), founders));
   }

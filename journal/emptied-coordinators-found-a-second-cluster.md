@@ -1,0 +1,29 @@
+# Seeds that had lost their disks founded a second cluster
+
+## How it showed
+
+The three seeds restarted with empty disks, while other nodes ran with all the data. The seeds founded a new cluster at once, turned the others away, and served an empty copy of each object.
+
+## Cause
+
+A cluster was founded as soon as no seed had a map. Nobody took notice of the nodes that were calling.
+
+## Fix
+
+This is one design with [the fix for old nodes](old-node-takes-over-the-new-cluster.md). A node without a map believes its seeds first. Only if none of them has a map do callers count.
+
+- Each coordinator among the seeds listens for 3 s. A cluster is founded only when all have listened and none was called by a node that names a cluster.
+- A seed that was called takes the callers' map, if they all name one cluster and its map lists that seed. The other seeds get it from that one.
+- Otherwise the seeds wait, and `/readyz` says who called and what to do.
+
+`models/founding.pml` covers this. A first version let a seed agree to a founding while it was still listening. The model has that as `AGREE_WHILE_LISTENING`, and it founds a second cluster.
+
+One case cannot be fixed while a new cluster needs no flag of its own. If no other node runs or gets through in those 3 s, the seeds see exactly what the seeds of a new cluster see. A store among their seeds rules that out, since every seed must answer.
+
+## Cost
+
+A new cluster starts 3 s later. It does not start while nodes of another cluster call its seeds, unless it awaits a restore. `MapOffered` has two new fields, which older nodes ignore.
+
+## Tests
+
+`JoiningTest` and the model. `JoiningTest` uses new parts of `Member.Owner`, so it was run against the new code with the listening and the callers taken out, where it failed. `checks/defects/emptied-coordinators-found-a-second-cluster.js` passes.
