@@ -38,6 +38,7 @@ public final class Coordinator implements Machine {
   private final Leadership leadership;
   private final Inquiry inquiry;
   private final OperatorRequests operatorRequests;
+  private final MapRecovery recovery;
   private ByteString bytes;
   private Layout layout;
   private Census census;
@@ -45,7 +46,7 @@ public final class Coordinator implements Machine {
   private long plannedNanos;
   private long changedNanos;
 
-  /** The first map is proposed only if the group turns out to have none. */
+  /** The first map is proposed only if neither the group nor this node turns out to have one. */
   public Coordinator(Parts parts, Policy policy, ClusterMap firstMap) {
     this.parts = parts;
     this.planner = new Planner(policy);
@@ -54,6 +55,7 @@ public final class Coordinator implements Machine {
     this.census = new Census(parts.loop().nanoTime());
     this.inquiry = new Inquiry(parts.outbox());
     this.operatorRequests = new OperatorRequests(parts.table());
+    this.recovery = new MapRecovery(parts, policy.repairAfter());
     this.plannedNanos = parts.loop().nanoTime();
     byte[] stored = parts.table().get(MAP_ROW);
     this.bytes = stored == null ? ByteString.EMPTY : ByteString.copyFrom(stored);
@@ -68,6 +70,9 @@ public final class Coordinator implements Machine {
           leadership.answer(
               from, question.getId(), Answer.newBuilder().setReported(hear(question.getReports())));
       case Reports reports when leadership.leads() -> parts.outbox().send(from, hear(reports));
+      case MapOffered offer -> recovery.offered(from.node(), offer, layout.map());
+      case Question question when version() == 0 || recovery.isInDoubt(layout.map()) ->
+          leadership.decline(from, question);
       case Question question when isOperators(question) && leadership.leads() ->
           operatorRequests
               .answer(question, layout, census)
@@ -123,10 +128,15 @@ public final class Coordinator implements Machine {
       return;
     }
     inquiry.tick(census, layout);
+    recovery.tick(layout.map(), census);
     if (nowNanos - plannedNanos < pauseNanos(nowNanos)) {
       return;
     }
     plannedNanos = nowNanos;
+    if (recovery.isInDoubt(layout.map())) {
+      recovery.recovered(census).ifPresent(this::proposeWhole);
+      return;
+    }
     ClusterMap next =
         version() == 0 ? firstMap : planner.plan(operatorRequests.amend(layout, census), census);
     if (next.equals(layout.map())) {
@@ -136,6 +146,12 @@ public final class Coordinator implements Machine {
       ClusterMap numbered = next.toBuilder().setVersion(proposedVersion).build();
       parts.log().propose(MapChanges.between(bytes, numbered).toByteString());
     }
+  }
+
+  private void proposeWhole(ClusterMap map) {
+    proposedVersion = map.getVersion();
+    MapChange change = MapChanges.between(ByteString.EMPTY, map);
+    parts.log().propose(change.toBuilder().setIsWhole(true).build().toByteString());
   }
 
   /** The longer the map has needed no change, the less often it is looked over. */
@@ -151,7 +167,8 @@ public final class Coordinator implements Machine {
   public void apply(long index, ByteString entry) {
     MapChange change = Records.parse(MapChange.parser(), entry);
     // Of two maps planned from the same one, the first counts.
-    if (change.getVersion() == version() + 1) {
+    if (change.getVersion() == version() + 1
+        || (change.getIsWhole() && change.getVersion() > version())) {
       bytes =
           MapChanges.apply(bytes, change)
               .orElseThrow(() -> new IllegalStateException("this replica's map is not its peers'"));

@@ -1,0 +1,133 @@
+package io.tenure.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.tenure.cluster.Layout;
+import io.tenure.loop.ManualLoop;
+import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.MapOffered;
+import io.tenure.wire.MapWanted;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Report;
+import io.tenure.wire.Reports;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The coordinator a leads, and all that it proposes commits. */
+class CoordinatorTest {
+  private static final ClusterMap FIRST =
+      Planner.firstMap("ours", Stream.of("a", "b", "c").map(CoordinatorTest::info).toList());
+
+  private final ManualLoop loop = new ManualLoop();
+  private final MemoryTable table = new MemoryTable();
+
+  /** The maps of the nodes that run. */
+  private final Map<String, ClusterMap> maps = new TreeMap<>();
+
+  private final List<ClusterMap> published = new ArrayList<>();
+  private Coordinator coordinator;
+
+  @Test
+  void groupIsEmptyButNodesHaveMaps_itGoesOnFromTheNewest_aboveItsVersion() {
+    maps.putAll(Map.of("a", version(20), "b", version(20)));
+    lead(version(20));
+    run(5);
+    assertThat(published).as("c has not been heard").isEmpty();
+
+    maps.put("c", withNewcomer(version(21)));
+    run(2);
+
+    assertThat(published.getFirst().getVersion()).isGreaterThan(21);
+    assertThat(new Layout(published.getLast()).node("d")).isPresent();
+  }
+
+  @Test
+  void nodeStaysSilent_itGoesOnWithoutIt_aboveAnyVersionThatItMayHave() {
+    maps.putAll(Map.of("a", version(20), "b", version(20)));
+    lead(version(20));
+
+    run(12);
+
+    assertThat(published.getFirst().getVersion()).isGreaterThan(100_000);
+  }
+
+  @Test
+  void groupHasAnOlderMapThanANode_itGoesOnFromTheNodes() {
+    lead(FIRST);
+    run(2);
+    assertThat(published.getFirst().getVersion()).isEqualTo(1);
+
+    maps.putAll(Map.of("a", version(1), "b", version(1), "c", withNewcomer(version(50))));
+    run(3);
+
+    assertThat(published.getLast().getVersion()).isGreaterThan(50);
+    assertThat(new Layout(published.getLast()).node("d")).isPresent();
+  }
+
+  @Test
+  void nodeHasJoinedAClusterSinceItBeganToFoundOne_itProposesThatClustersMap() {
+    List.of("a", "b", "c").forEach(node -> maps.put(node, version(20)));
+
+    lead(FIRST.toBuilder().setCluster("second").build());
+    run(2);
+
+    assertThat(published).extracting(ClusterMap::getCluster).containsOnly("ours");
+  }
+
+  private void lead(ClusterMap firstMap) {
+    var parts =
+        new Machine.Parts(
+            Layout.MAP_GROUP,
+            "a",
+            table,
+            entry -> loop.execute(() -> coordinator.apply(table.appliedIndex() + 1, entry)),
+            loop,
+            this::deliver);
+    coordinator = new Coordinator(parts, new Policy(9, 1, 1, Duration.ofMinutes(5)), firstMap);
+    coordinator.leaderChanged("a", 1);
+  }
+
+  private void deliver(Address to, Message message) {
+    if (message instanceof MapOffered offer && offer.hasMap()) {
+      published.add(offer.getMap());
+    } else if (message instanceof MapWanted) {
+      ClusterMap map = maps.getOrDefault(to.node(), ClusterMap.getDefaultInstance());
+      loop.execute(() -> coordinator.receive(to, MapOffered.newBuilder().setMap(map).build()));
+    }
+  }
+
+  private void run(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      loop.runFor(500);
+      maps.forEach(
+          (node, map) -> {
+            var report = Report.newBuilder().setNode(info(node)).setMapVersion(map.getVersion());
+            coordinator.receive(
+                Address.member(node), Reports.newBuilder().addReports(report).build());
+          });
+      loop.runFor(500);
+    }
+  }
+
+  private static ClusterMap version(long version) {
+    return FIRST.toBuilder().setVersion(version).build();
+  }
+
+  private static ClusterMap withNewcomer(ClusterMap map) {
+    return map.toBuilder().addNodes(info("d").toBuilder().setRoles(0, Role.EDGE)).build();
+  }
+
+  private static NodeInfo info(String id) {
+    return NodeInfo.newBuilder().setId(id).setRegion(id).addRoles(Role.COORDINATOR).build();
+  }
+}
