@@ -12,7 +12,6 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.Prefetcher;
-import io.tenure.host.object.Trials;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
@@ -120,7 +119,7 @@ public final class Host implements Receiver {
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
-    this.guesses = new GuessCheck(shared, new Trials(turns, context.outbox()), this::residenceOf);
+    this.guesses = new GuessCheck(shared, this::residenceOf);
     this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
@@ -192,7 +191,8 @@ public final class Host implements Receiver {
     switch (message) {
       case Call call -> take(from, call);
       case BatchResult result -> residenceOf(result.getShard()).receive(result);
-      case ClaimAhead claim -> residenceOf(claim.getShard()).claimAhead(claim.getObject());
+      case ClaimAhead claim when CallCheck.isSound(claim, context.layout()) ->
+          residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
@@ -227,6 +227,11 @@ public final class Host implements Receiver {
   }
 
   private void take(Address edge, Call call) {
+    Reply.Builder refusal = CallCheck.refusalOf(call, context.layout());
+    if (refusal != null) {
+      admission.send(edge, call, refusal);
+      return;
+    }
     if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;
@@ -235,10 +240,7 @@ public final class Host implements Receiver {
     ObjectType type = types.apply(typeName).orElse(null);
     Reply.Builder mistake = mistakeIn(call, typeName, type);
     TurnPlan plan = call.hasOrigin() ? planFor(call, mistake) : null;
-    // Another jar may have the method, so the refusal of a socket's call has to be recorded.
-    boolean needsRecord =
-        mistake != null && call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD;
-    if (mistake != null && !needsRecord && plan == null) {
+    if (mistake != null && !needsKeyCheck(call, mistake) && plan == null) {
       admission.send(edge, call, mistake);
     } else if (!admission.admit(call)) {
       admission.send(
@@ -261,6 +263,16 @@ public final class Host implements Receiver {
         residenceOf(call.getShard()).offer(request);
       }
     }
+  }
+
+  /**
+   * Another jar or another token may have let the call through, and a repeat is owed that result.
+   * Another jar may also do so yet, so a socket's call to an unknown method has to be recorded.
+   */
+  private static boolean needsKeyCheck(Call call, Reply.Builder mistake) {
+    boolean mayBeRepeat =
+        !call.getKey().isEmpty() && !call.getEdgeKey() && !call.getOrigin().getReadOnly();
+    return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
   }
 
   /** Null for a call from an object that is served like any client's. */
