@@ -128,6 +128,11 @@ class CoordinatorTest {
   }
 
   private static NodeInfo info(String id) {
-    return NodeInfo.newBuilder().setId(id).setRegion(id).addRoles(Role.COORDINATOR).build();
+    return NodeInfo.newBuilder()
+        .setId(id)
+        .setRegion(id)
+        .setAddress(id + ":7500")
+        .addRoles(Role.COORDINATOR)
+        .build();
   }
 }
