@@ -23,4 +23,4 @@ A call that meets an unreachable shard makes one more lookup in the directory. A
 
 ## Tests
 
-Three cases of `HardMovesTest`, one for each way. All fail without the fix. The script and its control exit with 0.
+Three cases of `HardMovesTest`, one for each way. All fail without the fix. The script and its control exit with 0. On a loaded machine each had once failed to set up, because the directory was placed on both of the nodes that the script kills. That happens with d105f5d5 too.
