@@ -15,6 +15,7 @@ which is a hash of the key alone, and that is the rival of a bare call. Callers 
 The refusal never shows the first result. The marker is an ordinary key record with no result, in a commit just before the call's own, so moves and backups carry it as they do any key.
 
 The calls that a turn makes derive their rivals and markers as they derive their keys. So a turn that was lost after it had called another object does not apply that call again either.
+The first form of this fix derived them at each attempt, and threw if the call had timed out before it passed the output gate. `MessagesTest` found that, and they are now derived once.
 
 ## Cost
 

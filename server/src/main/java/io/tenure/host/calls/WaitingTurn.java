@@ -108,6 +108,8 @@ public final class WaitingTurn {
     final ObjectCall call;
     private final Runnable resume;
     private final String key;
+    private final String rival;
+    private final String marker;
     private final long untilNanos;
     private boolean hasPassedGate;
     private boolean needsAttempt;
@@ -118,6 +120,8 @@ public final class WaitingTurn {
       this.call = call;
       this.resume = resume;
       this.key = derivedFrom(turnKey);
+      this.rival = derivedFrom(rivalKey);
+      this.marker = derivedFrom(markerKey);
       long nowNanos = context.nanoTime();
       Duration left = Duration.ofNanos(deadlineNanos - nowNanos);
       this.untilNanos =
@@ -171,8 +175,8 @@ public final class WaitingTurn {
               .setMethod(call.method())
               .setArguments(call.arguments())
               .setKey(key)
-              .setRivalKey(derivedFrom(rivalKey))
-              .setMarkerKey(derivedFrom(markerKey))
+              .setRivalKey(rival)
+              .setMarkerKey(marker)
               .setQuorum(readsByQuorum)
               .setTimeLeftMillis((int) NANOSECONDS.toMillis(leftNanos()))
               .setOrigin(origin);
