@@ -7,6 +7,9 @@ import java.io.ByteArrayOutputStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -14,6 +17,15 @@ import tools.jackson.databind.ValueSerializer;
 
 /** Carries {@link Json} through Jackson as text, so that no number is ever converted. */
 final class JsonText {
+  /** It is for the parser to limit the depth of what is copied. */
+  private static final JsonFactory COPIES =
+      JsonMapping.VALUES
+          .tokenStreamFactory()
+          .rebuild()
+          .streamWriteConstraints(
+              StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
+          .build();
+
   private JsonText() {}
 
   static final class Writer extends ValueSerializer<Json> {
@@ -28,7 +40,7 @@ final class JsonText {
     public Json deserialize(JsonParser in, DeserializationContext context) {
       // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
       var text = new ByteArrayOutputStream();
-      try (JsonGenerator out = JsonMapping.VALUES.createGenerator(text)) {
+      try (JsonGenerator out = COPIES.createGenerator(ObjectWriteContext.empty(), text)) {
         int depth = copyToken(in, out);
         while (depth > 0) {
           in.nextToken();

@@ -14,8 +14,8 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Effects;
-import io.tenure.runtime.outgoing.Invocations;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.outgoing.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,14 +111,14 @@ final class SimulatedOwner {
       case Outgoing.Message message -> {
         CallAnswer answer = neighbours.deliver(object, message);
         if (answer.failure() != null) {
-          Arguments arguments = Invocations.undelivered(message, answer);
+          Arguments arguments = new Arguments(new Report(message, answer));
           report(type.hasUndeliveredHook(), ObjectType.UNDELIVERED_HOOK, arguments, answer);
         }
       }
       case Outgoing.Effect effect -> {
         CallAnswer answer = neighbours.replacementOf(effect).orElseGet(() -> runEffect(effect));
-        report(
-            type.hasEffectHook(), ObjectType.EFFECT_HOOK, Effects.report(effect, answer), answer);
+        Arguments arguments = new Arguments(new Report(effect, answer));
+        report(type.hasEffectHook(), ObjectType.EFFECT_HOOK, arguments, answer);
       }
     }
     return true;

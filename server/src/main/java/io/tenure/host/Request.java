@@ -146,6 +146,10 @@ public final class Request {
   }
 
   public Arguments arguments() {
+    Arguments planned = plan == null ? null : plan.arguments();
+    if (planned != null) {
+      return planned;
+    }
     return alarm != null
         ? alarm.arguments()
         : new Arguments(

@@ -2,6 +2,7 @@ package io.tenure.host;
 
 import io.tenure.host.object.Turn;
 import io.tenure.host.outbox.OutboxAllowance;
+import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Reply;
 
@@ -22,6 +23,11 @@ public interface TurnPlan {
    * read.
    */
   default void record(Turn turn, Outcome outcome, Reply.Builder reply) {}
+
+  /** The arguments for the object's code, or null if they are in the call. */
+  default Arguments arguments() {
+    return null;
+  }
 
   /** How much the object's code may send and start in this turn. */
   default OutboxAllowance outboxAllowance() {

@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.outgoing.Report;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonParser;
@@ -15,13 +16,29 @@ import tools.jackson.core.JsonParser;
  * @param caller is asked only if the object's code wants to know, since that parses the claims
  * @param socket the id of the socket that made the call, or 0
  * @param callingObject the "type/name" of the object that made the call, or empty
+ * @param report takes the place of the JSON for a hook that hears of a message or an effect, and is
+ *     otherwise null
  */
 public record Arguments(
     ByteString json,
     boolean fromQuery,
     Supplier<Optional<Caller>> caller,
     long socket,
-    String callingObject) {
+    String callingObject,
+    Report report) {
+  public Arguments(
+      ByteString json,
+      boolean fromQuery,
+      Supplier<Optional<Caller>> caller,
+      long socket,
+      String callingObject) {
+    this(json, fromQuery, caller, socket, callingObject, null);
+  }
+
+  public Arguments(Report report) {
+    this(ByteString.EMPTY, false, Optional::empty, 0, "", report);
+  }
+
   public Arguments(
       ByteString json, boolean fromQuery, Supplier<Optional<Caller>> caller, long socket) {
     this(json, fromQuery, caller, socket, "");

@@ -15,10 +15,10 @@ public interface ObjectType {
   /** The same, with a {@code Connection} named "connection". */
   String CONNECT_HOOK = "onConnect(Connection)";
 
-  /** The same, with the arguments that {@code Invocations.undelivered} makes. */
+  /** The same, with the {@code Report} of a message as its arguments. */
   String UNDELIVERED_HOOK = "onUndelivered(Undelivered)";
 
-  /** The same, with the arguments that {@code Effects.report} makes. */
+  /** The same, with the {@code Report} of an effect as its arguments. */
   String EFFECT_HOOK = "onEffect(EffectResult)";
 
   Set<String> methods();

@@ -16,6 +16,7 @@ import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.outgoing.Invocations;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.outgoing.Report;
 import java.io.Serializable;
 import java.lang.reflect.Type;
 import java.time.Duration;
@@ -61,9 +62,9 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     try {
       thread.setContextClassLoader(type.loader());
       Object[] values =
-          methodName.equals(ObjectType.EFFECT_HOOK)
-              ? new Object[] {type.effects().resultIn(arguments)}
-              : method.bind(arguments);
+          arguments.report() == null
+              ? method.bind(arguments)
+              : new Object[] {argumentFor(arguments.report())};
       state = guarded;
       running = arguments;
       if (target == null) {
@@ -90,6 +91,13 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     // Its plain fields may remember writes that are now rolled back.
     target = null;
     return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name());
+  }
+
+  private Object argumentFor(Report report) {
+    return switch (report.item()) {
+      case Outgoing.Message message -> Invocations.undelivered(message, report.answer());
+      case Outgoing.Effect effect -> type.effects().resultOf(effect, report.answer());
+    };
   }
 
   private void construct() throws Throwable {

@@ -1,10 +1,9 @@
 package io.tenure.host.outbox;
 
 import io.tenure.host.Replies;
-import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.CallAnswer;
-import io.tenure.runtime.outgoing.Invocations;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.outgoing.Report;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Envelope;
@@ -189,10 +188,9 @@ final class Channel {
   private void handBack(OutboxItem message, CallAnswer failure) {
     var sent = new Outgoing.Message(receiver, message.getMethod(), message.getJson());
     ChannelPosition next = after(position, message);
-    new Completion(outbox, message, failure, rows -> rows.putSentTo(receiver, next))
+    new Completion(
+            outbox, message, new Report(sent, failure), rows -> rows.putSentTo(receiver, next))
         .run(
-            ObjectType.UNDELIVERED_HOOK,
-            Invocations.undelivered(sent, failure),
             () -> {
               outbox.messaging.undelivered.increment();
               position = next;

@@ -6,6 +6,7 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.Report;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -25,33 +26,29 @@ final class Completion implements TurnPlan {
 
   private final OutboxDispatcher outbox;
   private final OutboxItem item;
-  private final CallAnswer answer;
+  private final Report report;
   private final Consumer<OutboxRows> otherWrites;
   private final Backoff backoff;
 
   Completion(
-      OutboxDispatcher outbox,
-      OutboxItem item,
-      CallAnswer answer,
-      Consumer<OutboxRows> otherWrites) {
+      OutboxDispatcher outbox, OutboxItem item, Report report, Consumer<OutboxRows> otherWrites) {
     this.outbox = outbox;
     this.item = item;
-    this.answer = answer;
+    this.report = report;
     this.otherWrites = otherWrites;
     this.backoff = new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
   }
 
   /** Calls {@code then} once the turn is durable, unless the activation has ended. */
-  void run(String hook, Arguments arguments, Runnable then) {
+  void run(Runnable then) {
     outbox.enqueue(
-        hook,
-        arguments.json(),
+        isEffect() ? ObjectType.EFFECT_HOOK : ObjectType.UNDELIVERED_HOOK,
         this,
         reply -> {
           if (reply.getStatus() == Status.OK) {
             then.run();
           } else {
-            backoff.pauseBefore(() -> run(hook, arguments, then));
+            backoff.pauseBefore(() -> run(then));
           }
         });
   }
@@ -84,6 +81,11 @@ final class Completion implements TurnPlan {
   }
 
   @Override
+  public Arguments arguments() {
+    return new Arguments(report);
+  }
+
+  @Override
   public OutboxAllowance outboxAllowance() {
     return OutboxAllowance.HOOK;
   }
@@ -104,7 +106,13 @@ final class Completion implements TurnPlan {
   }
 
   private void logIfFailure() {
-    if (answer.failure() != null) {
+    String detail =
+        switch (report.answer()) {
+          case CallAnswer.Returned _ -> null;
+          case CallAnswer.Rejected(var rejection) -> rejection.detail();
+          case CallAnswer.Failed failed -> failed.detail();
+        };
+    if (detail != null) {
       String what =
           isEffect()
               ? "its effect " + item.getEffectClass()
@@ -113,7 +121,7 @@ final class Completion implements TurnPlan {
           "{}",
           OutboxDispatcher.printable(
               "%s has no hook to hear that %s failed: %s"
-                  .formatted(outbox.object(), what, answer.failure().detail())));
+                  .formatted(outbox.object(), what, detail)));
     }
   }
 }

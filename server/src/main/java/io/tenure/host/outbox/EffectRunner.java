@@ -7,6 +7,7 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Effects;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.outgoing.Report;
 import io.tenure.wire.OutboxItem;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -127,11 +128,8 @@ final class EffectRunner {
     void report(CallAnswer answer) {
       outbox.afterBookkeeping(
           () ->
-              new Completion(outbox, item, answer, _ -> {})
-                  .run(
-                      ObjectType.EFFECT_HOOK,
-                      Effects.report(effect, answer),
-                      () -> outbox.forget(item)));
+              new Completion(outbox, item, new Report(effect, answer), _ -> {})
+                  .run(() -> outbox.forget(item)));
     }
   }
 

@@ -204,7 +204,7 @@ public final class OutboxDispatcher {
   }
 
   /** Queues a turn behind the object's calls. Nobody hears of it once the activation has ended. */
-  void enqueue(String method, ByteString arguments, TurnPlan plan, Consumer<Reply.Builder> then) {
+  void enqueue(String method, TurnPlan plan, Consumer<Reply.Builder> then) {
     if (isClosed()) {
       return;
     }
@@ -212,7 +212,6 @@ public final class OutboxDispatcher {
         Call.newBuilder()
             .setObject(object())
             .setMethod(method)
-            .setArguments(arguments)
             .setPriority(Priority.RECOVERY)
             .build();
     Request.Replier replier =
@@ -277,7 +276,7 @@ public final class OutboxDispatcher {
     private List<Runnable> onceSaved;
 
     void enqueue() {
-      OutboxDispatcher.this.enqueue("outbox()", ByteString.EMPTY, this, _ -> ended());
+      OutboxDispatcher.this.enqueue("outbox()", this, _ -> ended());
     }
 
     @Override

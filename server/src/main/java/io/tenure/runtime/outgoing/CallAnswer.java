@@ -2,7 +2,6 @@ package io.tenure.runtime.outgoing;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Failure;
-import io.tenure.api.Json;
 import io.tenure.runtime.Outcome;
 import java.util.List;
 
@@ -28,12 +27,12 @@ public sealed interface CallAnswer {
             .formatted(String.join(" -> ", objects), objects.getFirst()));
   }
 
-  /** Null if it returned. */
+  /** Null if it returned. It parses the user's JSON, so it is not for a host's loop. */
   default Failure failure() {
     return switch (this) {
       case Returned _ -> null;
       case Rejected(Outcome.Rejected(var detail, var code, var data)) ->
-          new Failure(code.isEmpty() ? "rejected" : code, detail, Json.parse(data));
+          new Failure(code.isEmpty() ? "rejected" : code, detail, AcceptedJson.value(data));
       case Failed(var code, var detail) -> new Failure(code, detail, null);
     };
   }

@@ -3,9 +3,6 @@ package io.tenure.runtime.outgoing;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Effect;
 import io.tenure.api.EffectResult;
-import io.tenure.api.Failure;
-import io.tenure.api.Json;
-import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.Limits;
@@ -21,9 +18,6 @@ import tools.jackson.core.JacksonException;
  * in JSON, so that any later owner can run it. Any thread may use this.
  */
 public final class Effects {
-  /** What the hook's arguments hold. The effect's class is known only once they have been read. */
-  private record Report(String key, String className, Json effect, Json value, Failure failure) {}
-
   private final ClassLoader loader;
   private final Environment environment;
   private final Failures failures;
@@ -53,7 +47,8 @@ public final class Effects {
       thread.setContextClassLoader(loader);
       effect = restore(run.effect().className(), run.effect().json());
       Object value = effect.run(new RunContext(run, environment));
-      return new Outcome.Returned(JsonEncoder.EFFECT_RESULTS.encode(value));
+      ByteString json = JsonEncoder.EFFECT_RESULTS.encode(value);
+      return new Outcome.Returned(AcceptedJson.accept(json, "an effect's result"));
     } catch (InterruptedException _) {
       return new Outcome.Failed("the effect was interrupted");
     } catch (Throwable e) {
@@ -77,24 +72,15 @@ public final class Effects {
     };
   }
 
-  /** The arguments of the hook that hears how an effect ended. */
-  public static Arguments report(Outgoing.Effect effect, CallAnswer answer) {
-    String json =
-        "{\"key\":%s,\"className\":%s,\"effect\":%s,\"value\":%s,\"failure\":%s}"
-            .formatted(
-                Json.of(effect.key()),
-                Json.of(effect.className()),
-                effect.json().toStringUtf8(),
-                answer instanceof CallAnswer.Returned(var value) ? value.toStringUtf8() : null,
-                Json.of(answer.failure()));
-    return new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false);
-  }
-
-  /** Reads what {@link #report} wrote. */
-  public EffectResult resultIn(Arguments arguments) {
-    var report = (Report) Invocations.read(arguments.json(), Report.class);
-    Effect effect = restore(report.className, ByteString.copyFromUtf8(report.effect.toString()));
-    return new EffectResult(report.key, effect, report.value, Optional.ofNullable(report.failure));
+  /** What the hook hears of an effect that has ended. */
+  public EffectResult resultOf(Outgoing.Effect effect, CallAnswer answer) {
+    return new EffectResult(
+        effect.key(),
+        restore(effect.className(), effect.json()),
+        answer instanceof CallAnswer.Returned(var json)
+            ? AcceptedJson.value(json.toStringUtf8())
+            : null,
+        Optional.ofNullable(answer.failure()));
   }
 
   private Effect restore(String className, ByteString json) {

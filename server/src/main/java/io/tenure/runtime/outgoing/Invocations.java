@@ -7,12 +7,12 @@ import io.tenure.api.CallFailed;
 import io.tenure.api.Json;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
+import io.tenure.api.Undelivered;
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
 import io.tenure.api.spi.ObjectContext.Invocation;
 import io.tenure.runtime.Application;
-import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
@@ -78,7 +78,10 @@ public final class Invocations {
   }
 
   public static Outgoing.Message message(ObjectRef<?> receiver, Invocation message) {
-    return new Outgoing.Message(nameOf(receiver), checked(message.method()), argumentsOf(message));
+    return new Outgoing.Message(
+        nameOf(receiver),
+        checked(message.method()),
+        AcceptedJson.accept(argumentsOf(message), "the input of a message"));
   }
 
   /** Returns the result, or throws what the object's code is to see. */
@@ -109,18 +112,11 @@ public final class Invocations {
     };
   }
 
-  /** The arguments of the hook that hears of a message which was not applied. */
-  public static Arguments undelivered(Outgoing.Message message, CallAnswer answer) {
+  /** What the hook hears of a message that was not applied. */
+  public static Undelivered undelivered(Outgoing.Message message, CallAnswer answer) {
     String[] receiver = message.receiver().split("/", 2);
-    String json =
-        "{\"message\":{\"type\":%s,\"name\":%s,\"method\":%s,\"arguments\":%s,\"failure\":%s}}"
-            .formatted(
-                Json.of(receiver[0]),
-                Json.of(receiver[1]),
-                Json.of(message.method()),
-                message.json().toStringUtf8(),
-                Json.of(answer.failure()));
-    return new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false);
+    Map<String, Json> arguments = AcceptedJson.members(message.json());
+    return new Undelivered(receiver[0], receiver[1], message.method(), arguments, answer.failure());
   }
 
   /** Sorted, because a repeat of a call must have the same bytes whatever the map's order. */
