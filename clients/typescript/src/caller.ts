@@ -89,10 +89,10 @@ export class Caller {
         return { value: json.parse(result.body) };
       }
       const { problem, retryAfterMs } = result;
-      // An edge's "no" covers its own attempt only. A rejection says more: it is the result that
-      // is stored under the key, so no other attempt has applied or can.
+      // An edge's "no" covers its own attempt only. A rejection is the result that is stored
+      // under the key, so it speaks for every attempt, and for the calls that they made.
       mayHaveApplied =
-        problem.code !== "rejected" && (mayHaveApplied || problem.applied === "unknown");
+        problem.applied === "unknown" || (mayHaveApplied && problem.code !== "rejected");
       if (signal?.aborted) {
         break;
       }

@@ -66,6 +66,11 @@ for (const [story, answers, expected] of [
     [hangUp, problem(409, "rejected", "no")],
     RefusedError,
   ],
+  [
+    "a rejection after a call to another object",
+    [problem(409, "rejected", "unknown")],
+    OutcomeUnknownError,
+  ],
   ["a proxy's error", [(response) => response.writeHead(502).end("<html>")], OutcomeUnknownError],
 ]) {
   test(`${story} ends in ${expected.name}`, async (t) => {

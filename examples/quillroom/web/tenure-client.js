@@ -230,7 +230,7 @@ var Caller = class {
         return { value: json.parse(result.body) };
       }
       const { problem, retryAfterMs } = result;
-      mayHaveApplied = problem.code !== "rejected" && (mayHaveApplied || problem.applied === "unknown");
+      mayHaveApplied = problem.applied === "unknown" || mayHaveApplied && problem.code !== "rejected";
       if (signal?.aborted) {
         break;
       }

@@ -314,7 +314,7 @@ final class SimulatedOwner {
     Outcome outcome;
     for (int wholeRuns = 0; ; ) {
       state.use(journal);
-      outcome = instance.run(method, arguments, state);
+      outcome = journal.checked(instance.run(method, arguments, state));
       if (journal.wanted() == null && ++wholeRuns >= runsPerTurn.getAsInt()) {
         break;
       }

@@ -6,6 +6,7 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.host.alarms.WakeUps;
 import io.tenure.host.calls.DeadlockProbe;
+import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
@@ -268,7 +269,11 @@ public final class Host implements Receiver {
     if (call.getOrigin().hasEnvelope()) {
       return new IncomingMessage(shared.messaging(), call, mistake);
     }
-    return call.getMethod().equals(Methods.WAITS_FOR) ? DeadlockProbe.NOT_WAITING : null;
+    return switch (call.getMethod()) {
+      case Methods.WAITS_FOR -> DeadlockProbe.NOT_WAITING;
+      case Methods.RELEASE_ANSWERS -> KeptAnswers.release(call);
+      default -> null;
+    };
   }
 
   private void observe(Request request) {

@@ -30,6 +30,9 @@ public final class Messaging {
   /** The messages and effects that this loop's objects have yet to finish. */
   public int pendingItems;
 
+  /** An activation stays on one loop, so this orders the calls that it makes. */
+  public long lastCallNumber;
+
   private final Function<String, Optional<ObjectType>> types;
 
   Messaging(

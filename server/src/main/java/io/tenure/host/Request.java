@@ -58,6 +58,12 @@ public final class Request {
   /** Null until the turn has called another object. */
   public WaitingTurn waitingTurn;
 
+  /** An earlier attempt under its key may have changed another object by calling it. */
+  public boolean followsCallingAttempt;
+
+  /** Its key's record says that its turn may be calling other objects. */
+  public boolean isRecordedAsUnfinished;
+
   /** If not null, this refusal is recorded under the key, and no code runs. */
   public Reply.Builder mistake;
 
@@ -123,6 +129,11 @@ public final class Request {
     return waitingTurn == null && deadline.hasPassed(nowNanos);
   }
 
+  /** Whether this attempt or an earlier one may have changed another object by calling it. */
+  public boolean mayHaveChangedOthers() {
+    return followsCallingAttempt || (waitingTurn != null && waitingTurn.mayHaveChangedOthers());
+  }
+
   public long leftNanos(long nowNanos) {
     return deadline.leftNanos(nowNanos);
   }
@@ -173,13 +184,16 @@ public final class Request {
       // It is being turned away half done, so nobody may be told that it had no effect.
       reply.clear().setStatus(Status.INTERRUPTED);
     }
+    if (mayHaveChangedOthers()) {
+      reply.setMayHaveChangedOthers(true);
+    }
     if (meters != null) {
       meters.replied(reply.getStatus(), nanoTime.getAsLong() - arrivedNanos);
     }
     if (trace != null) {
       trace.replied(reply);
     }
-    replier.finish(edge, call, reply.setHome(home));
+    replier.finish(edge, call, reply.setHome(home).setIsReadOnly(readOnly && call.hasOrigin()));
     releaseLookupPermit();
   }
 

@@ -90,7 +90,16 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     }
     // Its plain fields may remember writes that are now rolled back.
     target = null;
+    noteEnding(turnState, thrown);
     return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name());
+  }
+
+  private static void noteEnding(TurnState turnState, Throwable thrown) {
+    try {
+      turnState.callJournal().runEndedWith(thrown);
+    } catch (Throwable _) {
+      // The exception's own getCause has thrown, so it names no call as its cause.
+    }
   }
 
   private Object argumentFor(Report report) {

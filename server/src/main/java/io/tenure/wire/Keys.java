@@ -46,7 +46,7 @@ public final class Keys {
   /** Whether a call that was recorded with this outcome may be made again under its key. */
   public static boolean leavesKeyFree(Status outcome) {
     return switch (outcome) {
-      case BAD_REQUEST, UNKNOWN_METHOD, OVERLOADED, CALLEE_TIMED_OUT -> true;
+      case BAD_REQUEST, UNKNOWN_METHOD, OVERLOADED, CALLEE_TIMED_OUT, CYCLE -> true;
       default -> false;
     };
   }

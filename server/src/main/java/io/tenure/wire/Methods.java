@@ -16,6 +16,9 @@ public final class Methods {
   /** From a host: asks which object this one is waiting for, if any. It runs no code. */
   public static final String WAITS_FOR = "waitsFor()";
 
+  /** From a host: the answers to some of its object's calls can be dropped. It runs no code. */
+  public static final String RELEASE_ANSWERS = "releaseAnswers()";
+
   private Methods() {}
 
   /** Whether it is one that an operator makes, and that every type therefore has. */

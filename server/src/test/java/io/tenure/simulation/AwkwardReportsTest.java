@@ -53,7 +53,9 @@ class AwkwardReportsTest {
     }
 
     public void refuse(String text) {
-      throw new Rejected("unfit", "no", Json.parse(text));
+      if (!text.isEmpty()) {
+        throw new Rejected("unfit", "no", Json.parse(text));
+      }
     }
 
     public void fetch(String text, boolean refuses) {

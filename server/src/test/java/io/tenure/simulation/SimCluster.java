@@ -240,7 +240,9 @@ final class SimCluster {
     Address address = Address.hostLane(node.id(), number);
     Outbox watched =
         (to, message) -> {
-          if (message instanceof Call call && !call.getMethod().equals(Methods.WAITS_FOR)) {
+          if (message instanceof Call call
+              && !call.getMethod().equals(Methods.WAITS_FOR)
+              && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
             turnStarts(node, call.getOrigin().getObject());
           }
           network.outbox(address).send(to, message);

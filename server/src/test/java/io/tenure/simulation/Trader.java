@@ -11,6 +11,7 @@ import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.api.Undelivered;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ public final class Trader extends DurableObject {
 
   public void take(String token) {
     if (token.startsWith("consult")) {
-      trader("oracle").call(Trader::relay, token, List.<String>of(), "");
+      trader("oracle").call(Trader::advise, token, now());
     }
     note("received", token, callingObject().orElseThrow().name());
     if (token.startsWith("refuse")) {
@@ -74,11 +75,7 @@ public final class Trader extends DurableObject {
 
   @Override
   protected void onUndelivered(Undelivered message) {
-    boolean isExpired = message.failure().detail().contains("older than the key window");
-    note(
-        "returned",
-        message.argument("token", String.class),
-        isExpired ? "key_expired" : message.failure().code());
+    note("returned", message.argument("token", String.class), message.failure().code());
   }
 
   /**
@@ -98,6 +95,11 @@ public final class Trader extends DurableObject {
     return hops;
   }
 
+  /** The time differs in each attempt at the calling turn. */
+  public void advise(String token, Instant time) {
+    note("relayed", token, time.toString());
+  }
+
   /** Leaves a token that differs each time it runs, so a resend cannot make up for a lost write. */
   public void stamp() {
     note("stamped", "stamp at " + now(), "");
@@ -110,7 +112,7 @@ public final class Trader extends DurableObject {
 
   @Override
   protected void onAlarm(Alarm alarm) {
-    trader("oracle").call(Trader::relay, alarm.name(), List.<String>of(), "");
+    trader("oracle").call(Trader::advise, alarm.name(), now());
     if (alarm.attempt() == 1) {
       throw new Rejected("once more");
     }

@@ -34,14 +34,13 @@ public final class TradingStorm {
   private final Set<String> promised = new HashSet<>();
 
   private final List<Note> notes = new ArrayList<>();
-  private final boolean keysExpire;
   private final boolean hasMoves;
   private int tokens;
 
   private TradingStorm(long seed) {
     // Faults outlast the short window, and messages must not mind.
     hasMoves = seed >= FIRST_SEED_WITH_MOVES;
-    keysExpire = seed % 3 == 0;
+    boolean keysExpire = seed % 3 == 0;
     bench = new Workbench(seed, Duration.ofSeconds(keysExpire ? 6 : 3600), Trader.class);
     world = bench.world;
   }
@@ -187,13 +186,8 @@ public final class TradingStorm {
         for (String token : tokens(from, "sent", to)) {
           String code = returned.remove(token);
           String wanted = failureOf(token);
-          // The call that this message makes may have been applied before its key expired.
-          boolean isExcused = keysExpire && "key_expired".equals(code);
           demand(
-              isExcused || wanted.equals(code == null ? "" : code),
-              "messages: %s came back as %s",
-              token,
-              code);
+              wanted.equals(code == null ? "" : code), "messages: %s came back as %s", token, code);
           if (code == null) {
             expected.add(token);
           }
@@ -237,9 +231,7 @@ public final class TradingStorm {
     for (Note note : clock) {
       boolean hasRung = clock.contains(new Note("clock", "rang", note.token(), ""));
       demand(
-          hasRung ? applied.contains("oracle " + note.token()) : keysExpire,
-          "calls: %s came to nothing",
-          note);
+          hasRung && applied.contains("oracle " + note.token()), "calls: %s came to nothing", note);
     }
   }
 

@@ -91,10 +91,10 @@ final class Caller {
           return new Ending(body, null, true);
         }
         case Transport.Failed(Problem problem, Duration retryAfter) -> {
-          // An edge's "no" covers its own attempt only. A rejection says more: it is the result
-          // that is stored under the key, so no other attempt has applied or can.
+          // An edge's "no" covers its own attempt only. A rejection is the result that is stored
+          // under the key, so it speaks for every attempt, and for the calls that they made.
           mayHaveApplied =
-              !problem.code().equals("rejected") && (mayHaveApplied || problem.mayHaveApplied());
+              problem.mayHaveApplied() || (mayHaveApplied && !problem.code().equals("rejected"));
           if (transport.isAborted()) {
             continue;
           }

@@ -125,6 +125,10 @@ class CallsTest {
             "a lost answer, then the key's rejection",
             false,
             List.of(HANG_UP, problem(409, "rejected", "no", 0))),
+        argumentSet(
+            "a rejection after a call to another object",
+            true,
+            List.of(problem(409, "rejected", "unknown", 0))),
         argumentSet("a proxy's error", true, List.of(answer(502, "<html>", MUCH_LATER))));
   }
 

@@ -98,7 +98,9 @@ public abstract class PendingCall {
     boolean isRecorded = code == Code.REJECTED || code == Code.OBJECT_FAILED;
     String owner = reply.getEpoch() == 0 ? "" : host;
     hasUnknownAttempt |= reply.getStatus() == Status.CALLEE_TIMED_OUT;
-    boolean mayHaveApplied = code == Code.OK ? mayWrite() : hasUnknownAttempt && !isRecorded;
+    boolean mayHaveApplied =
+        reply.getMayHaveChangedOthers()
+            || (code == Code.OK ? mayWrite() : hasUnknownAttempt && !isRecorded);
     finish(new Result(code, reply.getValue(), owner, reply.getEpoch(), mayHaveApplied), reply);
   }
 

@@ -6,13 +6,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tenure.cluster.Context;
 import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
+import io.tenure.host.Request;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.object.Activation;
 import io.tenure.host.usage.CallTrace;
+import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
+import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import java.time.Duration;
@@ -25,7 +28,7 @@ import java.util.List;
  * time limit, but it stays first in its object's queue, so the state that it saw cannot change.
  *
  * <p>A call is output like any other. It leaves only when all earlier turns are durable, and only
- * while the tenancy is valid.
+ * while the tenancy is valid and no backup holds messages back.
  */
 public final class WaitingTurn {
   /** For all of a turn's calls together, unless its own caller has less time. */
@@ -40,7 +43,10 @@ public final class WaitingTurn {
   private final Messaging messaging;
   private final String turnKey;
   private final boolean readsByQuorum;
+  private final boolean isSavedWork;
   private final long deadlineNanos;
+  private final CallHistory history;
+  private final AnswerRelease release;
 
   /** Null unless the turn's own call is traced. */
   private final CallTrace trace;
@@ -52,19 +58,19 @@ public final class WaitingTurn {
   private Wait wait;
 
   public WaitingTurn(
-      Activation activation,
-      Call call,
-      CallTrace trace,
-      CallJournal journal,
-      String turnKey,
-      long leftNanos) {
+      Activation activation, Request request, CallJournal journal, String turnKey, long leftNanos) {
+    Call call = request.call;
     this.activation = activation;
     this.context = activation.tenancy.shared.context();
     this.messaging = activation.tenancy.shared.messaging();
-    this.trace = trace;
+    this.trace = request.trace;
     this.journal = journal;
     this.turnKey = turnKey;
     this.readsByQuorum = call.getQuorum();
+    this.isSavedWork =
+        request.alarm != null || request.plan != null || call.getOrigin().getIsSavedWork();
+    this.history = new CallHistory(journal);
+    this.release = new AnswerRelease(activation.tenancy, activation.object);
     this.deadlineNanos = context.nanoTime() + leftNanos;
     if (call.hasOrigin() && !call.getOrigin().hasEnvelope()) {
       callers.addAll(call.getOrigin().getWaitingList());
@@ -75,6 +81,27 @@ public final class WaitingTurn {
   /** The object whose answer it is waiting for, or null. */
   public String callee() {
     return wait != null && wait.hasPassedGate ? wait.call.callee() : null;
+  }
+
+  /** Whether a call of this attempt may have changed its callee, or any object beyond. */
+  public boolean mayHaveChangedOthers() {
+    return history.mayHaveChangedOthers();
+  }
+
+  /**
+   * Whether the turn is to run again, because it has failed on an answer that an earlier attempt
+   * left. A client can start afresh under another key, but saved work would fail so for ever.
+   */
+  public boolean runsAgainAfter(Outcome outcome) {
+    boolean hasFailed = outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected;
+    return isSavedWork && hasFailed && history.insistOnLeftover();
+  }
+
+  /** The turn has ended in this batch, and no further attempt at it will run. */
+  public void settled(long batch) {
+    if (isSavedWork) {
+      activation.tenancy.hold(batch, release);
+    }
   }
 
   /**
@@ -104,6 +131,11 @@ public final class WaitingTurn {
     final ObjectCall call;
     private final Runnable resume;
     private final String key;
+    private final MessageId number =
+        MessageId.newBuilder()
+            .setEpoch(activation.epoch())
+            .setNumber(++messaging.lastCallNumber)
+            .build();
     private final long untilNanos;
     private boolean hasPassedGate;
     private boolean needsAttempt;
@@ -140,8 +172,13 @@ public final class WaitingTurn {
       return equals(wait) && !activation.isClosed();
     }
 
-    private boolean maySend() {
+    private boolean mayProbe() {
       return isCurrent() && activation.tenancy.isValid();
+    }
+
+    /** The callee's snapshot must not have a call from a turn that the caller's snapshot lacks. */
+    private boolean maySend() {
+      return mayProbe() && !activation.tenancy.holdsMessages();
     }
 
     private long leftNanos() {
@@ -154,7 +191,11 @@ public final class WaitingTurn {
           ObjectOrigin.newBuilder()
               .setObject(activation.object)
               .addAllWaiting(callers)
-              .setReadOnly(!call.mayWrite());
+              .setReadOnly(!call.mayWrite())
+              .setCallNumber(number)
+              .setIsSavedWork(isSavedWork)
+              .setInsists(history.insistsOn(key))
+              .addAllClockReadings(journal.clockReadings());
       Call.Builder attempt =
           Call.newBuilder()
               .setObject(call.callee())
@@ -173,7 +214,10 @@ public final class WaitingTurn {
     private void replied(Reply reply) {
       CallAnswer answer = Replies.answerIn(reply);
       if (answer != null) {
-        end(answer);
+        if (reply.getEpoch() != 0 && !reply.getIsReadOnly()) {
+          release.add(call.callee(), key);
+        }
+        end(answer, reply);
       } else {
         lastTrouble = " (" + reply.getValue().toStringUtf8() + ")";
         needsAttempt = true;
@@ -197,16 +241,20 @@ public final class WaitingTurn {
         if (needsAttempt) {
           attempt();
         } else if (hasPassedGate) {
-          new DeadlockProbe(activation, this::maySend).start(call.callee());
+          new DeadlockProbe(activation, this::mayProbe).start(call.callee());
         }
       }
       scheduleCheck();
     }
 
     void end(CallAnswer answer) {
+      end(answer, Reply.getDefaultInstance());
+    }
+
+    private void end(CallAnswer answer, Reply reply) {
       if (isCurrent()) {
         wait = null;
-        journal.answer(answer);
+        history.add(key, answer, reply);
         resume.run();
       }
     }

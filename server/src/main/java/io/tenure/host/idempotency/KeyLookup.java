@@ -3,6 +3,7 @@ package io.tenure.host.idempotency;
 import io.tenure.wire.Answer;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.Keys;
+import io.tenure.wire.MessageIds;
 import java.util.function.Consumer;
 
 /**
@@ -21,12 +22,17 @@ public final class KeyLookup implements Consumer<Answer> {
 
   @Override
   public void accept(Answer answer) {
-    if (rankOf(answer.getKey()) > rankOf(best)) {
+    int order = Integer.compare(rankOf(answer.getKey()), rankOf(best));
+    if (order > 0 || (order == 0 && isOfLaterCall(answer.getKey()))) {
       best = answer.getKey();
     }
     if (--unanswered == 0) {
       then.accept(best);
     }
+  }
+
+  private boolean isOfLaterCall(FoundKey found) {
+    return MessageIds.isAfter(found.getRecord().getCallNumber(), best.getRecord().getCallNumber());
   }
 
   /** A key is used up once at most. A shard that has forgotten it may be where that happened. */

@@ -336,7 +336,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   /** Starts the next call, unless something has to happen first; that will call this again. */
   public void advance() {
-    if (retiring && hasWonClaim && !isBusy() && !closed) {
+    if (retiring && hasWonClaim && (runner == null || !runner.isInMidTurn()) && !closed) {
       tenancy.release(this);
     }
     if (isGranted() && runner != null) {

@@ -5,10 +5,11 @@ import io.tenure.flow.Limiter;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.calls.CallKeys;
+import io.tenure.host.calls.CallRecords;
+import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.calls.WaitingTurn;
 import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.Fingerprints;
-import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.idempotency.KeyLookup;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
@@ -81,6 +82,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     return busy;
   }
 
+  /** A turn that has called another object is in progress between its runs too. */
+  boolean isInMidTurn() {
+    return busy || (!waiting.isEmpty() && waiting.first().waitingTurn != null);
+  }
+
   /** Starts the next call, unless something has to happen first. */
   void runWaiting() {
     while (!busy
@@ -101,12 +107,18 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         }
         break;
       }
+      if (seen.getExpired() && KeptAnswers.areKeptFor(request.call)) {
+        seen = findKeptAnswer(request);
+        if (seen == null) {
+          continue;
+        }
+      }
       if (seen.getExpired() && request.call.hasOrder()) {
         // If the key clock is later set back, a resend must not apply behind the socket's next
         // call.
         refuseAndRecord(request, repeat(request, seen));
-      } else if (KeyCheck.isAnswerTo(request, seen)) {
-        respond(repeat(request, seen));
+      } else if (isAnsweredBy(seen, request)) {
+        finish(renumbering(request, seen), repeat(request, seen), List.of());
       } else if (request.plan != null) {
         runPlanned(request);
       } else if (request.mistake != null) {
@@ -123,6 +135,38 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             .ifPresentOrElse(refusal -> commit(live.newTurn(), refusal), () -> run(request));
       }
     }
+  }
+
+  /** If it is not, the call takes over what an earlier attempt has noted under its key. */
+  private static boolean isAnsweredBy(FoundKey seen, Request request) {
+    boolean isAnswer = CallRecords.isAnswerTo(request, seen);
+    request.followsCallingAttempt |= !isAnswer && seen.getRecord().getMayHaveChangedOthers();
+    return isAnswer;
+  }
+
+  /** Returns null if it has to be loaded first. */
+  private FoundKey findKeptAnswer(Request request) {
+    Turn look = live.newTurn();
+    try {
+      return KeptAnswers.find(look, request.call);
+    } catch (TurnState.NotLoaded _) {
+      busy = true;
+      load(look);
+      return null;
+    }
+  }
+
+  /** The commit that goes with a repeated answer, which is nearly always empty. */
+  private Commit.Builder renumbering(Request request, FoundKey seen) {
+    Commit.Builder commit = live.nextCommit();
+    KeyRecord first = seen.getRecord();
+    return CallRecords.needsRenumbering(request, first)
+        ? commit.setKey(
+            first.toBuilder()
+                .setKey(request.call.getKey())
+                .setCallNumber(request.call.getOrigin().getCallNumber())
+                .setRecordedMillis(tenancy.shared.context().loop().wallMillis()))
+        : commit;
   }
 
   private void refuseAndRecord(Request request, Reply.Builder refusal) {
@@ -148,7 +192,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /**
    * Answers calls that are queued behind a waiting turn, without running them. One that has had its
    * turn before gets its first answer and not the refusal, and one whose key is still being looked
-   * up stays. All earlier turns must be durable.
+   * up stays. The refusal is recorded, or a delayed copy of the call might yet succeed.
    */
   void refuseQueued(Predicate<Request> which, Supplier<Reply.Builder> refusal) {
     if (tenancy.holdsMessages()) {
@@ -164,10 +208,22 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         lookUpKeyIfNeeded(request);
         continue;
       }
+      if (seen.getExpired() && KeptAnswers.areKeptFor(request.call)) {
+        // Its answer cannot be loaded in the middle of another turn.
+        continue;
+      }
       waiting.takeOut(request::equals);
-      Reply.Builder reply =
-          KeyCheck.isAnswerTo(request, seen) ? repeat(request, seen) : refusal.get();
-      request.reply(Replies.ifRoom(reply, tenancy.shared.context().outbox(), request.edge));
+      boolean isRepeat = isAnsweredBy(seen, request);
+      Reply.Builder reply = isRepeat ? repeat(request, seen) : refusal.get();
+      Commit.Builder commit = isRepeat ? renumbering(request, seen) : live.nextCommit();
+      if (!isRepeat && request.isKeyed() && request.call.getOrigin().hasCallNumber()) {
+        commit.setKey(recordOf(request, reply));
+      }
+      int commitBytes = save(request, commit);
+      reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
+      tenancy.hold(
+          live.lastBatch(),
+          new Response(request, reply, activation, null, List.of(), List.of(), commitBytes));
     }
   }
 
@@ -253,9 +309,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return Replies.error(Status.KEY_EXPIRED, "the idempotency key is older than the key window")
           .setKeyClockMillis(tenancy.keyClock().getNowMillis());
     }
-    return first.getFingerprint() == Fingerprints.of(request.call)
-        ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
-        : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
+    Reply.Builder reply =
+        first.getFingerprint() == Fingerprints.of(request.call)
+            ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
+            : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
+    return CallRecords.repeat(request, first, reply);
   }
 
   private void join(Request request) {
@@ -376,9 +434,29 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     busy = false;
     if (!turn.wasCalledOff()) {
-      commit(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
+      end(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
     }
     activation.advance();
+  }
+
+  /** Commits the run, unless its turn is to run again. */
+  private void end(Turn turn, Outcome outcome) {
+    Request request = waiting.first();
+    WaitingTurn calls = request.waitingTurn;
+    if (calls == null) {
+      commit(turn, outcome);
+    } else if (calls.runsAgainAfter(outcome)) {
+      live.discardInstance();
+    } else {
+      Outcome checked = calls.journal.checked(outcome);
+      commit(turn, checked);
+      boolean isMessage = request.call.getOrigin().hasEnvelope();
+      if (isMessage
+          ? !(checked instanceof Outcome.Unavailable)
+          : checked instanceof Outcome.Returned) {
+        calls.settled(live.lastBatch());
+      }
+    }
   }
 
   private void callOut(Request request, Turn turn) {
@@ -398,13 +476,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       long leftNanos =
           Math.min(request.leftNanos(tenancy.nanoTime()), WaitingTurn.LONGEST_WAIT.toNanos());
       request.waitingTurn =
-          new WaitingTurn(
-              activation,
-              request.call,
-              request.trace,
-              turn.callJournal(),
-              callKeyOf(request),
-              leftNanos);
+          new WaitingTurn(activation, request, turn.callJournal(), callKeyOf(request), leftNanos);
+    }
+    if (request.isKeyed() && turn.wantedCall().mayWrite() && !request.isRecordedAsUnfinished) {
+      request.isRecordedAsUnfinished = true;
+      Reply.Builder cutShort = Replies.error(Status.CALLEE_TIMED_OUT, "the turn was cut short");
+      save(request, live.nextCommit().setKey(CallRecords.unfinished(recordOf(request, cutShort))));
     }
     request.waitingTurn.callOut(
         live.lastBatch(),
@@ -493,7 +570,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private KeyRecord.Builder recordOf(Request request, Reply.Builder reply) {
-    return KeyRecord.newBuilder()
+    return CallRecords.complete(KeyRecord.newBuilder(), request)
         .setKey(request.call.getKey())
         .setFingerprint(Fingerprints.of(request.call))
         .setStatus(reply.getStatus())
@@ -505,7 +582,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void finish(Commit.Builder commit, Reply.Builder reply, List<SocketOutput> direct) {
     Request request = waiting.first();
     Events events = null;
-    int commitBytes = 0;
     if (commit.getEventsCount() > 0 && !activation.subscribers().isEmpty()) {
       events =
           Events.newBuilder()
@@ -513,6 +589,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
               .addAllData(commit.getEventsList())
               .build();
     }
+    int commitBytes = save(request, commit);
+    live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
+    respond(reply, events, direct, commitBytes);
+  }
+
+  /** Sends the commit unless it is empty, and returns its size or 0. */
+  private int save(Request request, Commit.Builder commit) {
+    int commitBytes = 0;
+    KeptAnswers.addTo(commit, request.call);
     if (commit.hasKey()
         || commit.hasStrikes()
         || commit.getDeletesObject()
@@ -531,8 +616,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             live.keys, built.getKey(), request.keyMillis, batch, tenancy.nanoTime());
       }
     }
-    live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
-    respond(reply, events, direct, commitBytes);
+    return commitBytes;
   }
 
   private void respond(Reply.Builder reply) {

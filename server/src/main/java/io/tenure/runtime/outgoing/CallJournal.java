@@ -1,6 +1,7 @@
 package io.tenure.runtime.outgoing;
 
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
 import java.time.Instant;
@@ -20,15 +21,28 @@ public final class CallJournal {
   private static final int MAX_CALLS = 100;
 
   /** Code that waits for the clock reads it without end. */
-  private static final int MAX_CLOCK_READINGS = 256;
+  public static final int MAX_CLOCK_READINGS = 256;
 
-  private record Answered(ObjectCall call, CallAnswer answer) {}
+  /** An exception's causes may form a ring. */
+  private static final int MAX_CAUSES = 16;
+
+  private record Answered(ObjectCall call, CallAnswer answer, int readingsBefore) {
+    long resultBytes() {
+      return answer instanceof CallAnswer.Returned(var json) ? json.size() : 0;
+    }
+  }
+
+  private record Thrown(Throwable failure, int call) {}
 
   private final List<Answered> answered = new ArrayList<>(0);
   private final List<Instant> clockReadings = new ArrayList<>(0);
   private int nextCall;
   private int nextReading;
-  private long resultBytes;
+
+  /** What the calls of this run have thrown at the object's code. */
+  private final List<Thrown> failures = new ArrayList<>(0);
+
+  private int fatalCall = -1;
   private ObjectCall wanted;
 
   /** To be called before each further run. */
@@ -36,6 +50,8 @@ public final class CallJournal {
     nextCall = 0;
     nextReading = 0;
     wanted = null;
+    failures.clear();
+    fatalCall = -1;
   }
 
   /** The call at which the last run was cut short, or null. */
@@ -52,9 +68,77 @@ public final class CallJournal {
   }
 
   public void answer(CallAnswer answer) {
-    answered.add(new Answered(wanted, answer));
-    resultBytes += answer instanceof CallAnswer.Returned(var json) ? json.size() : 0;
+    answered.add(new Answered(wanted, answer, clockReadings.size()));
     rewind();
+  }
+
+  /** Keeps only so many answers, and so has the next run make the other calls again. */
+  public void keepAnswers(int count) {
+    answered.subList(count, answered.size()).clear();
+    rewind();
+  }
+
+  /** In nanoseconds since 1970. */
+  public List<Long> clockReadings() {
+    return clockReadings.stream()
+        .map(it -> it.getEpochSecond() * 1_000_000_000 + it.getNano())
+        .toList();
+  }
+
+  /**
+   * Gives the next run these readings, and drops the answers to calls that were made after one that
+   * differs. Returns how many answers are left.
+   */
+  public int replaceClockReadings(List<Long> nanos) {
+    List<Instant> readings =
+        nanos.stream().limit(MAX_CLOCK_READINGS).map(it -> Instant.ofEpochSecond(0, it)).toList();
+    int same = 0;
+    while (same < Math.min(readings.size(), clockReadings.size())
+        && readings.get(same).equals(clockReadings.get(same))) {
+      same++;
+    }
+    int kept = 0;
+    while (kept < answered.size() && answered.get(kept).readingsBefore <= same) {
+      kept++;
+    }
+    clockReadings.clear();
+    clockReadings.addAll(readings);
+    keepAnswers(kept);
+    return kept;
+  }
+
+  /** Notes what the call that was just answered is about to throw at the object's code. */
+  <T extends Throwable> T failedWith(T failure) {
+    failures.add(new Thrown(failure, nextCall - 1));
+    return failure;
+  }
+
+  /** To be called on the turn's thread, since an exception's methods are the user's code. */
+  public void runEndedWith(Throwable thrown) {
+    Throwable cause = thrown;
+    for (int i = 0; i < MAX_CAUSES && cause != null && fatalCall < 0; i++) {
+      for (Thrown earlier : failures) {
+        fatalCall = earlier.failure.equals(cause) ? earlier.call : fatalCall;
+      }
+      cause = cause.getCause();
+    }
+  }
+
+  /** The index of the call whose failure ended the last run, or -1. */
+  public int fatalCall() {
+    return fatalCall;
+  }
+
+  /** The outcome of the last run, or a failure if it returned with answers left over. */
+  public Outcome checked(Outcome outcome) {
+    if (wanted != null || nextCall == answered.size() || !(outcome instanceof Outcome.Returned)) {
+      return outcome;
+    }
+    return new Outcome.Failed(
+        Limits.shorten(
+            "a turn runs again after each call, and must repeat its calls exactly, but it left out"
+                + " its call to %s. Is a condition random?"
+                    .formatted(answered.get(nextCall).call)));
   }
 
   /** Throws {@link TurnState.NotLoaded} if the call has yet to be made. */
@@ -69,6 +153,7 @@ public final class CallJournal {
       }
       return earlier.answer;
     }
+    long resultBytes = answered.stream().mapToLong(Answered::resultBytes).sum();
     if (answered.size() == MAX_CALLS || resultBytes > Limits.RESULT_BYTES) {
       throw new Violation(
           "a turn may make %d calls, with %d MiB of results"

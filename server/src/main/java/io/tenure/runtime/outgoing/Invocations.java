@@ -96,10 +96,12 @@ public final class Invocations {
             argumentsOf(invocation),
             mayWrite,
             timeout);
+    CallJournal journal = state.callJournal();
     return switch (state.answerTo(call)) {
       case CallAnswer.Returned(var json) -> decode(json, invocation.resultType(), call);
       case CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data)) ->
-          throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
+          throw journal.failedWith(
+              new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data)));
       case CallAnswer.Failed(var code, _) when code.equals(CallAnswer.NOT_READ_ONLY) ->
           throw new Violation(
               Limits.shorten(
@@ -108,7 +110,8 @@ public final class Invocations {
                           call,
                           state.isWritable() ? "a turn that has written" : "a @ReadOnly method")));
       case CallAnswer.Failed(var code, var detail) ->
-          throw new CallFailed(code, Limits.shorten("calling " + call + ": " + detail));
+          throw journal.failedWith(
+              new CallFailed(code, Limits.shorten("calling " + call + ": " + detail)));
     };
   }
 

@@ -1,0 +1,29 @@
+# An alarm that passed `now()` in a call never rang again after a failover
+
+## How it showed
+
+The callee applied the call, and the alarm's owner crashed. The next owner passed another time under the same key, and got `key_reused` at every attempt (`checks/defects/alarm-dies-in-a-failover.js`).
+Hooks stuck alike, a message came back although its call was applied, and a client's retry got a final 500.
+
+## Cause
+
+The key was durable, but the clock's readings lived in memory only.
+
+## Fix
+
+A call carries its turn's readings, and the callee stores them with the key's record. If a further attempt passes other arguments, the callee returns those readings, and the turn runs again with them (`CallHistory`).
+So the caller saves the same time that the callee was given. This serves every kind of turn, and needs no commit by the caller.
+
+An argument can also differ because state changed between attempts, or an effect's second run gave another value. The turn is then given `key_reused`, as before. If an alarm, a hook or a message fails on that,
+it runs once more and is given the first call's result, and the callee's host logs a warning.
+
+That last step is a choice. The first call cannot be undone and a second must not be applied, so no answer matches the new arguments. To keep the state from changing, the object would have to serve nobody until the callee had answered.
+A turn that assumes that its new arguments were applied is then wrong, so [the guide](../docs/messages.md#calls) says to go by the result. Before, such a turn never took effect.
+
+## Cost
+
+Calls and their key records grow by 8 bytes for each reading, up to 256 of them. Both hosts must be of this version, and so must the one that recorded the first call.
+
+## Tests
+
+`SavedWorkTest.turnPassesTheTime...`, `clientsCallPassesTheTime...` and `argumentComesFromState...`, which fail on d105f5d5. The alarms and messages of `TradingStorm` now pass the time too. The script exits with 0.

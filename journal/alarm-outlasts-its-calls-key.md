@@ -1,0 +1,25 @@
+# An alarm or a hook that was tried again after the key window never succeeded
+
+## How it showed
+
+Found by reading. A call was applied, and its turn was not: it threw for an hour, its hosts were down, or a backup caught it in mid-call and was restored later. Every further attempt got `key_expired`. `TradingStorm` excused exactly that.
+
+## Cause
+
+The callee dropped the call's result after the key window, but saved work is tried again for ever.
+
+## Fix
+
+For a call from an alarm, a hook or a message, or from a turn that one of these called, the callee keeps a copy of the key's record among its own rows (`KeptAnswers`). Moves and backups carry it like any other row.
+The caller releases it once its turn is durable (`AnswerRelease`), and a backup's hold covers that release too. `models/calls.pml` breaks without either rule.
+
+**Still open:** a result of more than 2 MiB does not fit into a row, and is not kept. Nor can anything bring back a result that an older version has dropped.
+
+## Cost
+
+Each such call of a method that writes costs the callee a row, and a second commit that deletes it. If the release is lost, as when the caller's host dies just after its commit, the row stays.
+The rows are a new stored format, under the prefix `f4`, which older versions leave alone.
+
+## Tests
+
+`SavedWorkTest.callerIsAwayInMidCallForLongerThanTheKeyWindow_...` and `oneObjectFailsForLongerThanTheKeyWindow_...`, which fail on d105f5d5. `TradingStorm` no longer excuses `key_expired`.

@@ -1,0 +1,76 @@
+package io.tenure.host.calls;
+
+import io.tenure.host.commit.OutputGate;
+import io.tenure.host.lease.Tenancy;
+import io.tenure.wire.Call;
+import io.tenure.wire.Methods;
+import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Tells the callees of a turn that they may drop its {@link KeptAnswers}, once the turn is durable.
+ * That stays true, so it needs no lease. If the news is lost, the answers merely take up room.
+ */
+final class AnswerRelease implements OutputGate.Output {
+  private static final int ATTEMPTS = 10;
+  private static final int ATTEMPT_MILLIS = 9_000;
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  private final Tenancy tenancy;
+  private final String caller;
+  private final Map<String, Set<String>> keysByCallee = new LinkedHashMap<>(0);
+
+  AnswerRelease(Tenancy tenancy, String caller) {
+    this.tenancy = tenancy;
+    this.caller = caller;
+  }
+
+  void add(String callee, String key) {
+    keysByCallee.computeIfAbsent(callee, _ -> new LinkedHashSet<>()).add(key);
+  }
+
+  @Override
+  public int bytes() {
+    return 0;
+  }
+
+  @Override
+  public void send() {
+    keysByCallee.forEach(
+        (callee, keys) ->
+            attempt(
+                Call.newBuilder()
+                    .setObject(callee)
+                    .setMethod(Methods.RELEASE_ANSWERS)
+                    .setTimeLeftMillis(ATTEMPT_MILLIS)
+                    .setOrigin(ObjectOrigin.newBuilder().setObject(caller).addAllReleasedKeys(keys))
+                    .build(),
+                ATTEMPTS));
+  }
+
+  @Override
+  public void abandon() {}
+
+  /** A backup whose snapshot of the caller lacks the turn must still hold the answers. */
+  private void attempt(Call release, int attemptsLeft) {
+    tenancy
+        .shared
+        .messaging()
+        .router
+        .route(
+            release,
+            () -> !tenancy.holdsMessages(),
+            reply -> {
+              Status status = reply.getStatus();
+              if (status != Status.OK && status != Status.UNKNOWN_METHOD && attemptsLeft > 1) {
+                Runnable again = () -> attempt(release, attemptsLeft - 1);
+                tenancy.shared.context().loop().after(PAUSE.toNanos(), again);
+              }
+            });
+  }
+}

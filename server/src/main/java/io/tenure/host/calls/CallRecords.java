@@ -1,0 +1,111 @@
+package io.tenure.host.calls;
+
+import io.tenure.host.Request;
+import io.tenure.host.idempotency.KeyCheck;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.MessageIds;
+import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the record of a key means when the call comes from an object, or calls one.
+ *
+ * <p>A result is final. A failure changed nothing here, so a later call under the same key may
+ * replace it: after {@code cycle} any later call, and after another failure one that insists. Calls
+ * are numbered, and a failure's record has the highest number that was given that failure. So no
+ * delayed copy can succeed once its caller has been told that it failed. {@code models/calls.pml}
+ * checks these rules.
+ */
+public final class CallRecords {
+  private static final Logger log = LoggerFactory.getLogger(CallRecords.class);
+
+  private CallRecords() {}
+
+  /** Whether what is known of the key answers the call, which then must not run. */
+  public static boolean isAnswerTo(Request request, FoundKey seen) {
+    KeyRecord first = seen.getRecord();
+    if (first.getIsUnfinished()) {
+      return false;
+    } else if (first.getStatus() == Status.CYCLE) {
+      return !isLater(request, first);
+    } else if (isFailure(first) && request.call.getOrigin().getInsists()) {
+      return !isLater(request, first);
+    }
+    return KeyCheck.isAnswerTo(request, seen);
+  }
+
+  /** Whether the record must take this call's number before its answer is repeated. */
+  public static boolean needsRenumbering(Request request, KeyRecord first) {
+    return isFailure(first) && request.call.getOrigin().getIsSavedWork() && isLater(request, first);
+  }
+
+  /**
+   * Completes the answer that a record gives to a call.
+   *
+   * @param reply what a client would get: the first answer, or {@code key_reused}
+   */
+  public static Reply.Builder repeat(Request request, KeyRecord first, Reply.Builder reply) {
+    ObjectOrigin origin = request.call.getOrigin();
+    // A call's key follows from its caller's name, so a record with a number is that caller's.
+    if (reply.getStatus() == Status.KEY_REUSED && origin.hasCallNumber() && first.hasCallNumber()) {
+      if (origin.getInsists() || (origin.getIsSavedWork() && first.getStatus() != Status.OK)) {
+        reply.setStatus(first.getStatus()).setValue(first.getValue());
+        warnIfApplied(request, first);
+      } else {
+        reply.addAllFirstClockReadings(first.getClockReadingsList());
+      }
+    }
+    boolean isFirstAnswer = reply.getStatus() != Status.KEY_REUSED;
+    return reply
+        .setIsRepeat(request.call.hasOrigin())
+        .setMayHaveChangedOthers(isFirstAnswer && first.getMayHaveChangedOthers());
+  }
+
+  /** Adds what further attempts under the key need to know. */
+  public static KeyRecord.Builder complete(KeyRecord.Builder record, Request request) {
+    ObjectOrigin origin = request.call.getOrigin();
+    if (origin.hasCallNumber()) {
+      List<Long> readings = origin.getClockReadingsList();
+      int count = Math.min(readings.size(), CallJournal.MAX_CLOCK_READINGS);
+      record.setCallNumber(origin.getCallNumber()).addAllClockReadings(readings.subList(0, count));
+    }
+    return record.setMayHaveChangedOthers(request.mayHaveChangedOthers());
+  }
+
+  /**
+   * Makes the record that a turn saves before its first call that may write. Should the turn be cut
+   * short, a further attempt learns from it that other objects may have been changed.
+   */
+  public static KeyRecord.Builder unfinished(KeyRecord.Builder record) {
+    return record
+        .setStatus(Status.CALLEE_TIMED_OUT)
+        .setIsUnfinished(true)
+        .setMayHaveChangedOthers(true);
+  }
+
+  private static boolean isLater(Request request, KeyRecord first) {
+    return MessageIds.isAfter(request.call.getOrigin().getCallNumber(), first.getCallNumber());
+  }
+
+  private static boolean isFailure(KeyRecord record) {
+    return record.getStatus() == Status.REJECTED || record.getStatus() == Status.OBJECT_FAILED;
+  }
+
+  private static void warnIfApplied(Request request, KeyRecord first) {
+    if (first.getStatus() == Status.OK) {
+      String what =
+          "%s called %s of %s with other arguments than in its first attempt, which was applied"
+              .formatted(
+                  request.call.getOrigin().getObject(),
+                  request.call.getMethod(),
+                  request.call.getObject());
+      log.warn("{}. It is given the first result", what.replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.tenure.simulation;
+
+import io.tenure.edge.Result;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * {@link Biller}s on a simulated cluster. The payer lives in one shard, and the rest in another.
+ */
+final class BillingBench {
+  static final String PAYER = "biller/payer";
+
+  final Workbench bench;
+  final World world;
+  final SimNetwork network;
+
+  BillingBench(Duration keyWindow) {
+    bench = new Workbench(1, keyWindow, Biller.class);
+    world = bench.world;
+    network = bench.cluster.network;
+    setMood("payer", "");
+    bench.home = "c";
+    setMood("account", "");
+  }
+
+  void setMood(String name, String mood) {
+    bench.call("biller/" + name, "setMood", Map.of("mood", mood));
+  }
+
+  void begin(String turn, String style) {
+    bench.call(PAYER, "begin", Map.of("turn", turn, "style", style));
+  }
+
+  Result bill(String style, String key) {
+    return bench.await(PAYER, "bill", Map.of("style", style), key);
+  }
+
+  List<String> notesOf(String name) {
+    List<String> notes = new ArrayList<>();
+    bench.call("biller/" + name, "notes", Map.of()).forEach(note -> notes.add(note.asString()));
+    return notes;
+  }
+
+  SimNode ownerOf(String name) {
+    return network.nodes.get(bench.await("biller/" + name, "notes", Map.of(), "").owner());
+  }
+
+  /** Charges arrive and are applied, but from this one on their answers do not come back. */
+  void loseAnswersFromCharge(int number) {
+    Set<String> keys = new HashSet<>();
+    Set<Long> ids = new HashSet<>();
+    network.loses =
+        message -> {
+          if (message instanceof Call call && call.getMethod().equals("charge")) {
+            keys.add(call.getKey());
+            if (keys.size() >= number) {
+              ids.add(call.getId());
+            }
+          }
+          return message instanceof Reply reply
+              && reply.getStatus() == Status.OK
+              && ids.contains(reply.getId());
+        };
+  }
+
+  void mendNetwork() {
+    network.loses = _ -> false;
+  }
+}

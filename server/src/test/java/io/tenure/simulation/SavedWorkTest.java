@@ -1,0 +1,185 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.edge.Code;
+import io.tenure.wire.Address;
+import io.tenure.wire.Batch;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Question;
+import io.tenure.wire.SnapshotOrder;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An alarm, a hook or a message that calls another object takes effect, and its calls apply once.
+ */
+class SavedWorkTest {
+  private static final Duration HOUR = Duration.ofHours(1);
+  private static final Duration SHORT_WINDOW = Duration.ofSeconds(6);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarm", "effect", "undelivered", "message"})
+  void turnPassesTheTimeAndItsOwnerCrashes_theNextOwnerSeesTheSameTimes(String turn) {
+    var billing = new BillingBench(HOUR);
+    SimNode owner = billing.ownerOf("payer");
+    billing.loseAnswersFromCharge(2);
+    billing.begin(turn, "dated");
+    billing.world.runFor(3000);
+    assertThat(billing.notesOf("account")).hasSize(2);
+    owner.kill();
+    billing.mendNetwork();
+    billing.world.runFor(40_000);
+
+    assertThat(billing.notesOf("payer")).hasSize(2).isEqualTo(billing.notesOf("account"));
+  }
+
+  @Test
+  void clientsCallPassesTheTimeAndIsRetried_itSeesTheSameTimes() {
+    var billing = new BillingBench(HOUR);
+    billing.loseAnswersFromCharge(2);
+    assertThat(billing.bill("dated", "key").code()).isEqualTo(Code.TIMEOUT);
+    billing.mendNetwork();
+
+    assertThat(billing.bill("dated", "key").code()).isEqualTo(Code.OK);
+    assertThat(billing.notesOf("payer")).hasSize(2).isEqualTo(billing.notesOf("account"));
+  }
+
+  @Test
+  void clientUsesTheKeyOfAnUnfinishedCallForAnother_itIsNotGivenTheCalleesFirstAnswer() {
+    var billing = new BillingBench(HOUR);
+    billing.loseAnswersFromCharge(1);
+    assertThat(billing.bill("one", "key").code()).isEqualTo(Code.TIMEOUT);
+    billing.mendNetwork();
+
+    assertThat(billing.bill("another", "key").code()).isEqualTo(Code.OBJECT_FAILED);
+    assertThat(billing.notesOf("account")).containsExactly("one");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarm", "effect", "undelivered"})
+  void argumentComesFromStateThatChangesBetweenAttempts_theTurnGetsTheFirstResult(String turn) {
+    var billing = new BillingBench(HOUR);
+    billing.setMood("payer", "throws");
+    billing.begin(turn, "by mood");
+    billing.world.runFor(3000);
+    billing.setMood("payer", "calm");
+    billing.world.runFor(20_000);
+
+    assertThat(billing.notesOf("payer")).containsExactly("mood throws");
+    assertThat(billing.notesOf("account")).containsExactly("mood throws");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "alarm, plain, account, throws",
+    "alarm, dated, account, rejects",
+    "effect, plain, account, rejects",
+    "undelivered, plain, account, throws",
+    "alarm, with audit, account, throws",
+    "alarm, through broker, account, throws",
+    "effect, through broker, broker, rejects",
+    "alarm, plain, payer, throws",
+    "undelivered, dated, payer, rejects"
+  })
+  void oneObjectFailsForLongerThanTheKeyWindow_theTurnTakesEffectAfterwards(
+      String turn, String style, String failing, String mood) {
+    var billing = new BillingBench(SHORT_WINDOW);
+    billing.setMood(failing, mood);
+    billing.begin(turn, style);
+    billing.world.runFor(40_000);
+    assertThat(billing.notesOf("payer")).isEmpty();
+    billing.setMood(failing, "");
+    billing.world.runFor(90_000);
+
+    assertThat(billing.notesOf("account")).hasSize(style.equals("dated") ? 2 : 1);
+    assertThat(billing.notesOf("payer")).isEqualTo(billing.notesOf("account"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarm", "effect", "undelivered", "message"})
+  void callerIsAwayInMidCallForLongerThanTheKeyWindow_itStillGetsTheResult(String turn) {
+    var billing = new BillingBench(SHORT_WINDOW);
+    billing.loseAnswersFromCharge(1);
+    billing.begin(turn, "plain");
+    billing.world.runFor(3000);
+    assertThat(billing.notesOf("account")).containsExactly("plain");
+    billing.bench.cluster.hosts.forEach(SimNode::kill);
+    billing.world.runFor(90_000);
+    billing.mendNetwork();
+    billing.bench.cluster.hosts.forEach(SimNode::start);
+    billing.world.runFor(60_000);
+
+    assertThat(billing.notesOf("payer")).containsExactly("plain");
+    assertThat(billing.notesOf("account")).containsExactly("plain");
+  }
+
+  @Test
+  void turnCaughtARejectionAndChargedAnotherInstead_aFurtherAttemptDoesNotChargeBoth() {
+    var billing = new BillingBench(HOUR);
+    billing.setMood("account", "rejects");
+    billing.setMood("payer", "throws");
+    billing.begin("alarm", "with fallback");
+    billing.world.runFor(3000);
+    billing.setMood("account", "");
+    billing.world.runFor(20_000);
+    billing.setMood("payer", "");
+    billing.world.runFor(60_000);
+
+    assertThat(billing.notesOf("payer")).hasSize(1);
+    assertThat(billing.notesOf("fallback")).hasSize(1);
+    assertThat(billing.notesOf("account")).isEmpty();
+  }
+
+  @Test
+  void turnHasTakenEffect_itsCalleesKeepNoAnswerOfIt() {
+    var billing = new BillingBench(HOUR);
+    Set<Object> kept = new HashSet<>();
+    Set<Object> dropped = new HashSet<>();
+    billing.network.tap =
+        message -> {
+          if (message instanceof Batch batch) {
+            batch.getOperationsList().stream()
+                .flatMap(operation -> operation.getCommit().getWritesList().stream())
+                .filter(SavedWorkTest::isKeptAnswer)
+                .forEach(row -> (row.hasValue() ? kept : dropped).add(row.getKey()));
+          }
+        };
+    billing.begin("alarm", "through broker");
+    billing.world.runFor(5000);
+
+    assertThat(dropped).hasSize(2).isEqualTo(kept);
+  }
+
+  @Test
+  void callersShardHasTakenItsSnapshot_noCallLeavesUntilTheHoldEnds() {
+    var billing = new BillingBench(HOUR);
+    Question takeSnapshot =
+        Question.newBuilder()
+            .setSnapshot(SnapshotOrder.newBuilder().setAction(SnapshotOrder.Action.TAKE))
+            .build();
+    for (SimNode store : billing.bench.cluster.stores) {
+      billing
+          .network
+          .outbox(Address.backupRelay("b-host"))
+          .send(Address.replica(store.id(), 2), takeSnapshot);
+    }
+    billing.world.runFor(500);
+    billing.begin("alarm", "plain");
+    billing.world.runFor(3000);
+    assertThat(billing.notesOf("account")).isEmpty();
+    billing.world.runFor(10_000);
+
+    assertThat(billing.notesOf("account")).containsExactly("plain");
+    assertThat(billing.notesOf("payer")).containsExactly("plain");
+  }
+
+  private static boolean isKeptAnswer(Entry row) {
+    return row.getKey().byteAt(0) == (byte) 0xf4;
+  }
+}

@@ -1,0 +1,119 @@
+package io.tenure.simulation;
+
+import static io.tenure.simulation.BillingBench.PAYER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.DurableObject;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.Methods;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a caller is told about a turn that has called others is true. */
+class TrueAnswersTest {
+  /** It makes its call only in the first run of its turn. */
+  public static final class Fickle extends DurableObject {
+    static final AtomicBoolean CALLS = new AtomicBoolean();
+
+    public void draw() {
+      if (CALLS.getAndSet(false)) {
+        object(Dialer.class, "bank").call(Dialer::add, 1L);
+      }
+    }
+  }
+
+  private static final String ACCOUNT = "biller/account";
+
+  private final BillingBench billing = new BillingBench(Duration.ofHours(1));
+
+  @ParameterizedTest
+  @CsvSource({
+    "plain, payer, rejects, true",
+    "plain, payer, throws, true",
+    "through broker, broker, rejects, true",
+    "through broker, broker, throws, true",
+    "plain, account, rejects, false",
+    "through broker, account, throws, false",
+    "only read, account, calm, false"
+  })
+  void turnFailsAfterACall_itsClientAndARepeatAreToldWhetherAnyObjectChanged(
+      String style, String failing, String mood, boolean hasChanged) {
+    billing.setMood(failing, mood);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Result result = billing.bill(style, "key");
+      assertThat(result.code()).isIn(Code.REJECTED, Code.OBJECT_FAILED);
+      assertThat(result.mayHaveApplied()).isEqualTo(hasChanged);
+    }
+    assertThat(billing.notesOf("account")).hasSize(hasChanged ? 1 : 0);
+  }
+
+  @Test
+  void earlierAttemptMadeACallThatThisOneLeavesOut_theRejectionSaysSo() {
+    billing.loseAnswersFromCharge(1);
+    assertThat(billing.bill("unless calm", "key").code()).isEqualTo(Code.TIMEOUT);
+    billing.mendNetwork();
+    billing.ownerOf("payer").kill();
+    billing.world.runFor(10_000);
+    billing.setMood("payer", "calm");
+
+    Result result = billing.bill("unless calm", "key");
+
+    assertThat(billing.notesOf("account")).hasSize(1);
+    assertThat(result.code()).isEqualTo(Code.REJECTED);
+    assertThat(result.mayHaveApplied()).isTrue();
+  }
+
+  @Test
+  void turnLeavesOutItsCallWhenItRunsAgain_itFails() {
+    var bench = new Workbench(1, Fickle.class, Dialer.class);
+    Fickle.CALLS.set(true);
+
+    Result result = bench.await("fickle/x", "draw", Map.of(), "");
+
+    assertThat(result.code()).isEqualTo(Code.OBJECT_FAILED);
+    assertThat(result.explanation().detail()).contains("left out its call to add of dialer/bank");
+    assertThat(result.mayHaveApplied()).isTrue();
+  }
+
+  @Test
+  void callWasRefusedToBreakACycle_aDelayedCopyIsNotApplied() {
+    List<Call> charges = new ArrayList<>();
+    billing.network.tap =
+        message -> {
+          if (message instanceof Call call && call.getMethod().equals("charge")) {
+            charges.add(call);
+          }
+        };
+    // Only the account finds the cycle, so it is the charge that has to give way.
+    billing.network.loses =
+        message ->
+            message instanceof Call call
+                && call.getMethod().equals(Methods.WAITS_FOR)
+                && !call.getObject().equals(PAYER);
+    // These writes keep both calls behind the output gate until both objects are waiting.
+    billing.bench.cluster.edges.getLast().freeze();
+    billing.bench.send(PAYER, "setMood", Map.of("mood", ""), "", _ -> {});
+    billing.bench.send(ACCOUNT, "setMood", Map.of("mood", ""), "", _ -> {});
+    billing.bench.send(PAYER, "bill", Map.of("style", "or give up"), "key", _ -> {});
+    billing.bench.send(ACCOUNT, "consult", Map.of("other", "payer"), "", _ -> {});
+    billing.world.runFor(3000);
+    assertThat(billing.notesOf("payer")).containsExactly("cycle");
+
+    Call copy = charges.getLast().toBuilder().setId(-1).clearTimeLeftMillis().build();
+    Address owner = Address.host(billing.ownerOf("account").id());
+    billing.network.outbox(Address.hostLane("b-host", 0)).send(owner, copy);
+    billing.world.runFor(2000);
+
+    assertThat(billing.notesOf("account")).isEmpty();
+  }
+}
