@@ -116,7 +116,7 @@ public final class Host implements Receiver {
             turns,
             idleRelease,
             memory,
-            new Messaging(context, types, router, effectThreads));
+            new Messaging(context, types, router, effectThreads, memory));
     this.admission = new HostAdmission(shared);
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());

@@ -4,7 +4,9 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
+import io.tenure.flow.Limiter;
 import io.tenure.host.outbox.ShardClocks;
+import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.CallRouter;
@@ -16,6 +18,10 @@ public final class Messaging {
   public final CallRouter router;
   public final EffectThreads effectThreads;
   public final ShardClocks shardClocks;
+
+  /** For the results of effects that wait for their hook. */
+  public final Limiter effectResults;
+
   public final Counter delivered;
   public final Counter undelivered;
   public final Counter duplicates;
@@ -39,7 +45,9 @@ public final class Messaging {
       Context context,
       Function<String, Optional<ObjectType>> types,
       CallRouter router,
-      EffectThreads effectThreads) {
+      EffectThreads effectThreads,
+      MemoryBudget memory) {
+    this.effectResults = memory.buffers().effectResults().newLimiter();
     this.types = types;
     this.router = router;
     this.effectThreads = effectThreads;

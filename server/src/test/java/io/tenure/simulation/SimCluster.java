@@ -12,6 +12,7 @@ import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.node.MappedGroups;
 import io.tenure.raft.api.Records;
@@ -73,6 +74,9 @@ final class SimCluster {
 
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
+
+  /** What a host's buffers are shares of, from its next start on. */
+  long heapBytes = Runtime.getRuntime().maxMemory();
 
   private final World world;
   private final Weather weather;
@@ -230,7 +234,7 @@ final class SimCluster {
             },
         turns,
         IdleRelease.after(weather.idleRelease()),
-        MemoryBudget.of(() -> objectBytes),
+        new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
         newHostLane(node, number, context),
         threads);
   }

@@ -192,6 +192,11 @@ public final class Turn implements TurnState {
     outboxAllowance = allowance;
   }
 
+  /** That of the items which it has posted. */
+  public int stage() {
+    return outboxAllowance.stage();
+  }
+
   public List<Outgoing> posted() {
     return posted;
   }

@@ -117,6 +117,7 @@ final class Channel {
             .setPrevious(before.getLast())
             .setCountBefore(before.getCount())
             .setIsOldest(isOldest)
+            .setStage(message.getStage())
             .setOutboxFill(outbox.fill());
     return Call.newBuilder()
         .setObject(receiver)

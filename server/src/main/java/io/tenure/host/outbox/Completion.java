@@ -12,6 +12,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,14 +42,19 @@ final class Completion implements TurnPlan {
 
   /** Calls {@code then} once the turn is durable, unless the activation has ended. */
   void run(Runnable then) {
+    run(then, () -> true);
+  }
+
+  /** After each failure it asks whether to try again. If not, nothing more happens. */
+  void run(Runnable then, BooleanSupplier triesAgain) {
     outbox.enqueue(
         isEffect() ? ObjectType.EFFECT_HOOK : ObjectType.UNDELIVERED_HOOK,
         this,
         reply -> {
           if (reply.getStatus() == Status.OK) {
             then.run();
-          } else {
-            backoff.pauseBefore(() -> run(then));
+          } else if (triesAgain.getAsBoolean()) {
+            backoff.pauseBefore(() -> run(then, triesAgain));
           }
         });
   }
@@ -87,7 +93,7 @@ final class Completion implements TurnPlan {
 
   @Override
   public OutboxAllowance outboxAllowance() {
-    return OutboxAllowance.HOOK;
+    return OutboxAllowance.forHookOf(item);
   }
 
   @Override

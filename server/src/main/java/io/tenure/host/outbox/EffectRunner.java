@@ -10,9 +10,12 @@ import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.outgoing.Report;
 import io.tenure.wire.OutboxItem;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -35,8 +38,15 @@ final class EffectRunner {
 
   private static final int EVENT_OVERHEAD_BYTES = 256;
 
+  private static final Comparator<Pending> OLDEST_FIRST =
+      Comparator.comparingLong(it -> it.item.getId().getNumber());
+
   private final OutboxDispatcher outbox;
-  private final ArrayDeque<Pending> waiting = new ArrayDeque<>(0);
+  private final EffectResults results;
+
+  /** For each stage, by their numbers. */
+  private final TreeMap<Integer, PriorityQueue<Pending>> waiting = new TreeMap<>();
+
   private final List<Run> running = new ArrayList<>(0);
   private final Semaphore eventBudget = new Semaphore(EVENT_BUDGET_BYTES, /* fair= */ true);
   private List<ByteString> events = new ArrayList<>(0);
@@ -44,12 +54,13 @@ final class EffectRunner {
 
   EffectRunner(OutboxDispatcher outbox) {
     this.outbox = outbox;
+    this.results = new EffectResults(outbox.messaging.effectResults);
     this.leaseSeenNanos = outbox.context.nanoTime();
   }
 
   /** The effect's row must be durable. */
   void add(OutboxItem item) {
-    waiting.add(new Pending(item));
+    new Pending(item).queue();
     startWaiting();
   }
 
@@ -74,11 +85,11 @@ final class EffectRunner {
     for (Run run : List.copyOf(running)) {
       if (nowNanos - leaseSeenNanos > SUSPENSION_LIMIT.toNanos()) {
         run.stop();
-        waiting.add(run.pending);
+        run.pending.queue();
       } else if (nowNanos - run.startedNanos > TIME_LIMIT.toNanos()) {
         run.stop();
         String detail = "the effect ran for more than " + TIME_LIMIT.toMinutes() + " minutes";
-        run.pending.report(new CallAnswer.Failed(CallAnswer.TIMEOUT, detail));
+        run.pending.report(new CallAnswer.Failed(CallAnswer.TIMEOUT, detail), 0);
       }
     }
     startWaiting();
@@ -86,14 +97,22 @@ final class EffectRunner {
 
   void stopAll() {
     List.copyOf(running).forEach(Run::stop);
+    results.close();
   }
 
   private void startWaiting() {
-    while (!waiting.isEmpty()
-        && running.size() < MOST_PER_OBJECT
+    while (running.size() < MOST_PER_OBJECT
         && outbox.messaging.runningEffects < MOST_PER_LOOP
         && outbox.isOwner()) {
-      new Run(waiting.remove()).start();
+      Optional<Pending> oldest =
+          waiting.values().stream()
+              .map(PriorityQueue::peek)
+              .filter(it -> it != null && results.allowsStart(it.stage, !running.isEmpty()))
+              .min(OLDEST_FIRST);
+      if (oldest.isEmpty()) {
+        return;
+      }
+      new Run(waiting.get(oldest.get().stage).remove()).start();
     }
   }
 
@@ -101,35 +120,66 @@ final class EffectRunner {
   private final class Pending {
     final OutboxItem item;
     final Outgoing.Effect effect;
+    final int stage;
     private final Backoff backoff =
         new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
     private int attempts;
 
     Pending(OutboxItem item) {
       this.item = item;
+      this.stage = Math.clamp(item.getStage(), 0, OutboxAllowance.LAST_STAGE);
       this.effect = new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), item.getJson());
+    }
+
+    void queue() {
+      waiting.computeIfAbsent(stage, _ -> new PriorityQueue<>(1, OLDEST_FIRST)).add(this);
     }
 
     void ended(Outcome outcome) {
       CallAnswer answer = Effects.answerOf(outcome);
       if (outcome instanceof Outcome.Unavailable
           || (answer instanceof CallAnswer.Failed && ++attempts < EffectRun.MAX_ATTEMPTS)) {
-        backoff.pauseBefore(
-            () -> {
-              waiting.add(this);
-              startWaiting();
-            });
+        runAgainWithRoomFor(0);
       } else {
-        report(answer);
+        report(answer, EffectResults.bytesOf(outcome));
       }
     }
 
+    void runAgainWithRoomFor(int resultBytes) {
+      backoff.pauseBefore(
+          () -> {
+            if (outbox.isClosed()) {
+              return;
+            } else if (results.hostHasRoomFor(resultBytes)) {
+              queue();
+              startWaiting();
+            } else {
+              runAgainWithRoomFor(resultBytes);
+            }
+          });
+    }
+
     /** Its events go first. */
-    void report(CallAnswer answer) {
+    void report(CallAnswer answer, int resultBytes) {
+      results.add(stage, resultBytes);
+      var completion = new Completion(outbox, item, new Report(effect, answer), _ -> {});
       outbox.afterBookkeeping(
-          () ->
-              new Completion(outbox, item, new Report(effect, answer), _ -> {})
-                  .run(() -> outbox.forget(item)));
+          () -> completion.run(() -> reported(resultBytes), () -> keepsResult(resultBytes)));
+    }
+
+    private void reported(int resultBytes) {
+      results.add(stage, -resultBytes);
+      outbox.forget(item);
+      startWaiting();
+    }
+
+    private boolean keepsResult(int resultBytes) {
+      if (!results.isWorthDropping(resultBytes)) {
+        return true;
+      }
+      results.add(stage, -resultBytes);
+      runAgainWithRoomFor(resultBytes);
+      return false;
     }
   }
 
@@ -155,7 +205,12 @@ final class EffectRunner {
               () -> {
                 // The process may have been frozen since the check on the loop.
                 Outcome outcome = !isOver && outbox.hasLease() ? type.runEffect(run) : null;
-                outbox.context.loop().execute(() -> ended(outcome));
+                int bytes = EffectResults.bytesOf(outcome);
+                if (results.tryReserve(bytes)) {
+                  outbox.context.loop().execute(() -> ended(outcome, bytes));
+                } else {
+                  outbox.context.loop().execute(() -> dropped(bytes));
+                }
               });
     }
 
@@ -184,19 +239,23 @@ final class EffectRunner {
     }
 
     /** The outcome is null if the code never started. */
-    private void ended(Outcome outcome) {
+    private void ended(Outcome outcome, int resultBytes) {
+      results.endReservation(resultBytes);
+      threadEnded(outcome == null ? pending::queue : () -> pending.ended(outcome));
+    }
+
+    private void dropped(int resultBytes) {
+      threadEnded(() -> pending.runAgainWithRoomFor(resultBytes));
+    }
+
+    private void threadEnded(Runnable unlessStopped) {
       outbox.messaging.runningEffects--;
-      if (isOver) {
-        return;
+      if (!isOver) {
+        isOver = true;
+        running.remove(this);
+        unlessStopped.run();
+        startWaiting();
       }
-      isOver = true;
-      running.remove(this);
-      if (outcome == null) {
-        waiting.addFirst(pending);
-      } else {
-        pending.ended(outcome);
-      }
-      startWaiting();
     }
   }
 }

@@ -72,7 +72,7 @@ public final class IncomingMessage implements TurnPlan {
 
   @Override
   public OutboxAllowance outboxAllowance() {
-    return OutboxAllowance.forMessageFrom(envelope.getOutboxFill());
+    return OutboxAllowance.forMessageIn(envelope);
   }
 
   @Override

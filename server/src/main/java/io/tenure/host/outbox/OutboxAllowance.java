@@ -1,7 +1,9 @@
 package io.tenure.host.outbox;
 
 import io.tenure.runtime.Limits;
+import io.tenure.wire.Envelope;
 import io.tenure.wire.OutboxHead;
+import io.tenure.wire.OutboxItem;
 
 /**
  * How much one turn may add to its object's outbox. Amounts are fills: 1 is {@link
@@ -13,27 +15,47 @@ import io.tenure.wire.OutboxHead;
  * relieves is at least as full as the one that it adds to. In any cycle, the fullest outbox can
  * then always move on.
  *
+ * <p>A ceiling stops work that multiplies as it goes round a cycle. It rises with each stage of a
+ * pipeline, so the early stages cannot take the room that the later ones need in order to finish. A
+ * hook that takes out as much as it adds is admitted even there.
+ *
  * @param limit the turn may always fill the outbox up to this
  * @param relievedFill the fill of the outbox whose item the turn finishes
+ * @param stage that of the items which the turn adds
+ * @param freedBytes the size of the item that the turn takes out of this outbox, or -1 if none
  */
-public record OutboxAllowance(double limit, double relievedFill) {
+public record OutboxAllowance(double limit, double relievedFill, int stage, long freedBytes) {
   /** For a client's call or an alarm, which finishes no item. */
-  public static final OutboxAllowance NEW_WORK = new OutboxAllowance(1, Double.NEGATIVE_INFINITY);
+  public static final OutboxAllowance NEW_WORK =
+      new OutboxAllowance(1, Double.NEGATIVE_INFINITY, 0, -1);
+
+  static final int LAST_STAGE = 8;
+
+  private static final double FIRST_CEILING = 4;
+  private static final double ROOM_FOR_EACH_STAGE = 0.5;
 
   /** For a hook, which finishes an item of the very outbox that it adds to. */
-  static final OutboxAllowance HOOK = forMessageFrom(Double.POSITIVE_INFINITY);
+  static OutboxAllowance forHookOf(OutboxItem item) {
+    return new OutboxAllowance(
+        2, Double.POSITIVE_INFINITY, stageAfter(item.getStage()), item.getJson().size());
+  }
 
-  /** Only work that multiplies as it goes round a cycle gets this far. */
-  private static final double CEILING = 4;
+  static OutboxAllowance forMessageIn(Envelope envelope) {
+    return new OutboxAllowance(2, envelope.getOutboxFill(), stageAfter(envelope.getStage()), -1);
+  }
 
-  static OutboxAllowance forMessageFrom(double senderFill) {
-    return new OutboxAllowance(2, senderFill);
+  private static int stageAfter(int stage) {
+    return Math.clamp(stage + 1L, 1, LAST_STAGE);
   }
 
   /** Whether the turn may add so much in all to the outbox that it found. */
   public boolean admits(OutboxHead found, int items, long bytes) {
+    if (items == 1 && bytes <= freedBytes) {
+      return true;
+    }
     double after = fillOf(found.getItems() + items, found.getBytes() + bytes);
-    return after <= (fillOf(found) <= relievedFill ? CEILING : limit);
+    double ceiling = FIRST_CEILING + stage * ROOM_FOR_EACH_STAGE;
+    return after <= (fillOf(found) <= relievedFill ? ceiling : limit);
   }
 
   static double fillOf(OutboxHead head) {

@@ -89,7 +89,8 @@ public final class OutboxDispatcher {
 
   /** Adds the rows for what a turn has sent or started, just before that turn commits. */
   public void append(Turn turn) {
-    wakeMillis = new OutboxRows(turn).append(turn.posted(), type(), epoch(), nextWakeMillis());
+    wakeMillis =
+        new OutboxRows(turn).append(turn.posted(), turn.stage(), type(), epoch(), nextWakeMillis());
     requestBookkeeping();
   }
 

@@ -37,14 +37,14 @@ public record OutboxRows(TurnState state) {
   }
 
   /** The time counts only if the outbox was empty. Returns the time that is stored. */
-  long append(List<Outgoing> items, ObjectType type, long epoch, long wakeMillis) {
+  long append(List<Outgoing> items, int stage, ObjectType type, long epoch, long wakeMillis) {
     OutboxHead.Builder head = head().toBuilder();
     if (head.getItems() == 0) {
       head.setWakeMillis(wakeMillis);
     }
     for (Outgoing item : items) {
       long number = head.getLastNumber() + 1;
-      OutboxItem.Builder row = OutboxItem.newBuilder().setJson(item.json());
+      OutboxItem.Builder row = OutboxItem.newBuilder().setJson(item.json()).setStage(stage);
       row.setId(MessageId.newBuilder().setEpoch(epoch).setNumber(number));
       switch (item) {
         case Outgoing.Message it -> row.setReceiver(it.receiver()).setMethod(it.method());

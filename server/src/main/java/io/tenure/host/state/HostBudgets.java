@@ -8,8 +8,10 @@ import io.tenure.flow.ByteBudget;
  * @param calls those that have arrived and have no reply yet, with their arguments
  * @param output commits, results and events that wait for their batch to be applied
  * @param reads pages of state and recorded results that are on their way from storage
+ * @param effectResults those that wait for their hook
  */
-public record HostBudgets(ByteBudget calls, ByteBudget output, ByteBudget reads) {
+public record HostBudgets(
+    ByteBudget calls, ByteBudget output, ByteBudget reads, ByteBudget effectResults) {
   private static final long RESERVED_BYTES = 512 << 10;
 
   public static HostBudgets ofHeap() {
@@ -20,6 +22,7 @@ public record HostBudgets(ByteBudget calls, ByteBudget output, ByteBudget reads)
     return new HostBudgets(
         new ByteBudget(RESERVED_BYTES, 256 << 20, heapBytes / 8),
         new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 8),
-        new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16));
+        new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16),
+        new ByteBudget(RESERVED_BYTES, heapBytes / 6, heapBytes / 6));
   }
 }
