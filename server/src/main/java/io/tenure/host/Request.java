@@ -41,6 +41,9 @@ public final class Request {
   /** What storage said about the key; null until it has been asked and has answered. */
   public FoundKey found;
 
+  /** The same for the call's rival key. */
+  public FoundKey foundRival;
+
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
   public long lookedUpAtBatch = -1;
 
@@ -64,7 +67,7 @@ public final class Request {
   /** Its key's record says that its turn may be calling other objects. */
   public boolean isRecordedAsUnfinished;
 
-  /** If not null, this refusal is recorded under the key, and no code runs. */
+  /** If not null, no code runs, and this is the answer unless the key has one already. */
   public Reply.Builder mistake;
 
   /** Null unless the call is traced. */
@@ -114,9 +117,14 @@ public final class Request {
     }
   }
 
-  /** Whether the outcome is recorded under the key. A client's own key counts even for a read. */
+  /**
+   * Whether the key is looked up and the outcome recorded. A client's own key counts even for a
+   * read, unless its token may only read.
+   */
   public boolean isKeyed() {
-    return !call.getKey().isEmpty() && !(readOnly && (call.getEdgeKey() || call.hasOrigin()));
+    boolean readIgnoresKey =
+        call.getEdgeKey() || call.hasOrigin() || call.getCaller().getReadOnly();
+    return !call.getKey().isEmpty() && !(readOnly && readIgnoresKey);
   }
 
   /** It runs no code, and only learns the number of the last event. */

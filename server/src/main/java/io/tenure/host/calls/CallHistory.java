@@ -20,7 +20,7 @@ import java.util.Set;
  * <p>An earlier attempt may also have been given a failure, or have found other state and so passed
  * other arguments. The turn is first given that failure, or {@code key_reused}, because it may have
  * acted on it before, and must then do the same again. Only if the turn fails on that answer does
- * it <em>insist</em>: see {@link CallRecords}.
+ * it <em>insist</em>: see {@code CallRecords}.
  */
 final class CallHistory {
   /** A leftover is a failure that this attempt did not cause. */

@@ -11,6 +11,7 @@ import io.tenure.wire.Entry;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Reply;
+import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 
 /**
@@ -25,13 +26,15 @@ import io.tenure.wire.Status;
  * <p>Like the rows of an outbox, these outlive the object's deletion.
  */
 public final class KeptAnswers {
-  private static final ByteString PREFIX = ByteString.copyFrom(new byte[] {(byte) 0xf4});
+  private static final ByteString PREFIX = ByteString.copyFrom(new byte[] {StateKeys.KEPT_ANSWER});
 
   /** {@link CallKeys} makes no other keys for saved work. */
   private static final int KEY_LENGTH = 32;
 
   /** It bounds the commit that a peer can ask for, and is far above the calls of one turn. */
   private static final int MOST_RELEASED = 1_000;
+
+  private static final FoundKey EXPIRED = FoundKey.newBuilder().setExpired(true).build();
 
   private KeptAnswers() {}
 
@@ -52,18 +55,19 @@ public final class KeptAnswers {
   }
 
   /**
-   * What is known of a key that has expired.
+   * What is known of a key that has expired. A row that cannot be read tells nothing.
    *
    * @throws TurnState.NotLoaded if the row has to be fetched first
    */
   public static FoundKey find(TurnState state, Call call) {
     ByteString row = state.get(rowOf(call.getKey()));
     try {
-      return row == null
-          ? FoundKey.newBuilder().setExpired(true).build()
-          : FoundKey.newBuilder().setRecord(KeyRecord.parseFrom(row)).build();
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a kept answer is damaged", e);
+      KeyRecord record = row == null ? null : KeyRecord.parseFrom(row);
+      return record == null || record.getStatus() == Status.UNRECOGNIZED
+          ? EXPIRED
+          : FoundKey.newBuilder().setRecord(record).build();
+    } catch (InvalidProtocolBufferException _) {
+      return EXPIRED;
     }
   }
 

@@ -42,6 +42,8 @@ public final class WaitingTurn {
   private final Context context;
   private final Messaging messaging;
   private final String turnKey;
+  private final String rivalKey;
+  private final String markerKey;
   private final boolean readsByQuorum;
   private final boolean isSavedWork;
   private final long deadlineNanos;
@@ -66,6 +68,8 @@ public final class WaitingTurn {
     this.trace = request.trace;
     this.journal = journal;
     this.turnKey = turnKey;
+    this.rivalKey = call.getRivalKey();
+    this.markerKey = call.getMarkerKey();
     this.readsByQuorum = call.getQuorum();
     this.isSavedWork =
         request.alarm != null || request.plan != null || call.getOrigin().getIsSavedWork();
@@ -131,6 +135,8 @@ public final class WaitingTurn {
     final ObjectCall call;
     private final Runnable resume;
     private final String key;
+    private final String rival;
+    private final String marker;
     private final MessageId number =
         MessageId.newBuilder()
             .setEpoch(activation.epoch())
@@ -145,13 +151,21 @@ public final class WaitingTurn {
     Wait(ObjectCall call, Runnable resume) {
       this.call = call;
       this.resume = resume;
-      this.key =
-          CallKeys.derive(
-              turnKey, activation.object, call.method(), journal.earlierCallsLikeWanted());
+      this.key = derivedFrom(turnKey);
+      this.rival = derivedFrom(rivalKey);
+      this.marker = derivedFrom(markerKey);
       long nowNanos = context.nanoTime();
       Duration left = Duration.ofNanos(deadlineNanos - nowNanos);
       this.untilNanos =
           nowNanos + NANOSECONDS.convert(Collections.min(List.of(call.timeout(), left)));
+    }
+
+    /** Another attempt at the turn may have had the rival key, and made this call under that. */
+    private String derivedFrom(String own) {
+      return own.isEmpty()
+          ? ""
+          : CallKeys.derive(
+              own, activation.object, call.method(), journal.earlierCallsLikeWanted());
     }
 
     @Override
@@ -202,6 +216,8 @@ public final class WaitingTurn {
               .setMethod(call.method())
               .setArguments(call.arguments())
               .setKey(key)
+              .setRivalKey(rival)
+              .setMarkerKey(marker)
               .setQuorum(readsByQuorum)
               .setTimeLeftMillis((int) NANOSECONDS.toMillis(leftNanos()))
               .setOrigin(origin);

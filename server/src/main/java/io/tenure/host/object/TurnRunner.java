@@ -5,11 +5,12 @@ import io.tenure.flow.Limiter;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.calls.CallKeys;
-import io.tenure.host.calls.CallRecords;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.calls.WaitingTurn;
 import io.tenure.host.commit.Response;
+import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Fingerprints;
+import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.idempotency.KeyLookup;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
@@ -17,6 +18,7 @@ import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.Events;
@@ -29,6 +31,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -122,7 +125,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       } else if (request.plan != null) {
         runPlanned(request);
       } else if (request.mistake != null) {
-        refuseAndRecord(request, request.mistake);
+        refuseMistake(request);
       } else if (request.isJoin()) {
         join(request);
       } else if (request.call.getMethod().equals(Methods.DELETE)) {
@@ -139,13 +142,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** If it is not, the call takes over what an earlier attempt has noted under its key. */
   private static boolean isAnsweredBy(FoundKey seen, Request request) {
-    boolean isAnswer = CallRecords.isAnswerTo(request, seen);
+    boolean isAnswer = KeyCheck.isAnswerTo(request, seen);
     request.followsCallingAttempt |= !isAnswer && seen.getRecord().getMayHaveChangedOthers();
     return isAnswer;
   }
 
   /** Returns null if it has to be loaded first. */
   private FoundKey findKeptAnswer(Request request) {
+    // The load would wait for the very room that the key's lookup holds.
+    request.releaseLookupPermit();
     Turn look = live.newTurn();
     try {
       return KeptAnswers.find(look, request.call);
@@ -164,9 +169,19 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         ? commit.setKey(
             first.toBuilder()
                 .setKey(request.call.getKey())
+                .clearFiledMillis()
                 .setCallNumber(request.call.getOrigin().getCallNumber())
                 .setRecordedMillis(tenancy.shared.context().loop().wallMillis()))
         : commit;
+  }
+
+  /** Another jar may have the method, and a socket's call must not apply behind its next one. */
+  private void refuseMistake(Request request) {
+    if (request.call.hasOrder() && request.mistake.getStatus() == Status.UNKNOWN_METHOD) {
+      refuseAndRecord(request, request.mistake);
+    } else {
+      respond(request.mistake);
+    }
   }
 
   private void refuseAndRecord(Request request, Reply.Builder refusal) {
@@ -264,6 +279,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     long batch = tenancy.lastAppliedBatch();
     request.found = null;
+    request.foundRival = null;
     request.lookedUpAtBatch = batch;
     BooleanSupplier isWanted = () -> !request.isAnswered() && request.lookedUpAtBatch == batch;
     if (needsPermit) {
@@ -281,19 +297,31 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void lookUpKey(Request request, BooleanSupplier isWanted) {
     tenancy.shared.keyLookups().increment();
+    find(request, request.call.getKey(), isWanted, found -> request.found = found);
+    if (!request.call.getRivalKey().isEmpty()) {
+      find(
+          request,
+          request.call.getRivalKey(),
+          isWanted,
+          found -> request.foundRival = KeyLookup.withoutResult(found));
+    }
+  }
+
+  private void find(
+      Request request, String key, BooleanSupplier isWanted, Consumer<FoundKey> note) {
     List<EarlierHome> earlier = live.keys.earlierHomesOf(request.keyMillis, tenancy.shard());
     var lookup =
         new KeyLookup(
             1 + earlier.size(),
             found -> {
-              request.found = found;
-              if (!found.hasRecord()) {
+              note.accept(found);
+              if (!KeyLookup.needsRoom(request)) {
+                // The turn may need a load, and would wait for the very room that this holds.
                 request.releaseLookupPermit();
               }
               activation.advance();
             });
-    Question.Builder question =
-        Question.newBuilder().setObject(activation.object).setFindKey(request.call.getKey());
+    Question.Builder question = Question.newBuilder().setObject(activation.object).setFindKey(key);
     tenancy.ask(question, isWanted, lookup);
     for (EarlierHome home : earlier) {
       tenancy
@@ -306,7 +334,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private Reply.Builder repeat(Request request, FoundKey seen) {
     KeyRecord first = seen.getRecord();
     if (seen.getExpired() || first.getStatus() == Status.KEY_EXPIRED) {
-      return Replies.error(Status.KEY_EXPIRED, "the idempotency key is older than the key window")
+      String why =
+          first.getValue().isEmpty()
+              ? "the idempotency key is older than the key window"
+              : first.getValue().toStringUtf8();
+      return Replies.error(Status.KEY_EXPIRED, why)
           .setKeyClockMillis(tenancy.keyClock().getNowMillis());
     }
     Reply.Builder reply =
@@ -318,6 +350,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void join(Request request) {
     Reply.Builder reply = Reply.newBuilder().setStatus(Status.OK).setLastEvent(live.lastEvent());
+    reply.setLastDeletedEvent(live.lastDeletedEvent());
     reply.setAdmitsSockets(request.type.hasConnectHook());
     if (request.call.hasSubscribe()) {
       tenancy.shared.subscriptions().start(request, activation);
@@ -379,6 +412,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } catch (TurnState.NotLoaded _) {
       busy = true;
       load(look);
+    } catch (AlarmTable.Damaged damage) {
+      respond(Replies.error(Status.OBJECT_FAILED, damage.getMessage()));
     }
     return false;
   }
@@ -598,12 +633,14 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private int save(Request request, Commit.Builder commit) {
     int commitBytes = 0;
     KeptAnswers.addTo(commit, request.call);
-    if (commit.hasKey()
+    // A token that may only read must not be able to fill the stores with the records of keys.
+    if ((commit.hasKey() && !request.call.getCaller().getReadOnly())
         || commit.hasStrikes()
         || commit.getDeletesObject()
         || commit.getClearsCount() > 0
         || commit.getWritesCount() > 0
         || commit.getEventsCount() > 0) {
+      leaveMarker(request, commit);
       Commit built = commit.build();
       long batch = tenancy.commit(activation.object, built);
       live.committed(built, batch);
@@ -617,6 +654,25 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       }
     }
     return commitBytes;
+  }
+
+  /** The marker has a commit of its own, which goes first, so the key is never used without it. */
+  private void leaveMarker(Request request, Commit.Builder commit) {
+    String marker = request.call.getMarkerKey();
+    Status status = commit.getKey().getStatus();
+    if (marker.isEmpty()
+        || !commit.hasKey()
+        || Keys.leavesKeyFree(status)
+        || status == Status.KEY_EXPIRED) {
+      return;
+    }
+    KeyRecord record =
+        commit.getKey().toBuilder().setKey(marker).setStatus(Status.OK).clearValue().build();
+    Commit marking = live.nextCommit().setKey(record).build();
+    long batch = tenancy.commit(activation.object, marking);
+    live.committed(marking, batch);
+    tenancy.recentKeys.add(live.keys, record, request.keyMillis, batch, tenancy.nanoTime());
+    commit.setSequence(marking.getSequence() + 1);
   }
 
   private void respond(Reply.Builder reply) {

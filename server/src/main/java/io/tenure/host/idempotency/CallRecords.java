@@ -1,9 +1,7 @@
-package io.tenure.host.calls;
+package io.tenure.host.idempotency;
 
 import io.tenure.host.Request;
-import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.runtime.outgoing.CallJournal;
-import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.MessageIds;
 import io.tenure.wire.ObjectOrigin;
@@ -27,17 +25,12 @@ public final class CallRecords {
 
   private CallRecords() {}
 
-  /** Whether what is known of the key answers the call, which then must not run. */
-  public static boolean isAnswerTo(Request request, FoundKey seen) {
-    KeyRecord first = seen.getRecord();
-    if (first.getIsUnfinished()) {
-      return false;
-    } else if (first.getStatus() == Status.CYCLE) {
-      return !isLater(request, first);
-    } else if (isFailure(first) && request.call.getOrigin().getInsists()) {
-      return !isLater(request, first);
-    }
-    return KeyCheck.isAnswerTo(request, seen);
+  /** Whether the call is to run, although its key has this record. */
+  static boolean givesWayTo(Request request, KeyRecord first) {
+    boolean mayBeReplaced =
+        first.getStatus() == Status.CYCLE
+            || (isFailure(first) && request.call.getOrigin().getInsists());
+    return first.getIsUnfinished() || (mayBeReplaced && isLater(request, first));
   }
 
   /** Whether the record must take this call's number before its answer is repeated. */
