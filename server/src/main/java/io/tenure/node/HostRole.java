@@ -17,8 +17,8 @@ import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationDescription;
 import io.tenure.runtime.ObjectType;
-import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.runtime.sandbox.HeapMonitor;
+import io.tenure.runtime.scheduling.EffectCarriers;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.telemetry.MetricCatalog;
@@ -99,7 +99,7 @@ final class HostRole {
                       own.idleRelease,
                       memory,
                       lane,
-                      EffectThreads.VIRTUAL));
+                      EffectCarriers.OF_THIS_PROCESS));
       Mailbox mailbox = wiring.newMailbox(loop, host);
       loop.execute(() -> host.watchMailbox(mailbox::length));
       running.add(new Running(host, loop, mailbox));

@@ -1,0 +1,22 @@
+# Effects that computed kept all other effects of their host from starting
+
+## How it showed
+
+While one object had as many effects computing as its host had cores, no other effect there started (`checks/defects/busy-effects-stop-all-others.js`).
+
+## Cause
+
+Effects are virtual threads. One that never blocks keeps its carrier thread, and the JVM has one carrier for each core.
+
+## Fix
+
+`EffectCarriers` doubles the number of carriers whenever all are busy and a probe has found none for 250 ms, up to 1,024, and takes them away again when they are idle. Effects that start meanwhile get the lowest priority, so that they cannot starve the host's loops.
+A platform thread for each effect would have been simpler, but a host may run tens of thousands, and most of them only wait.
+
+## Cost
+
+One more thread, which wakes four times a second once a host has run an effect. More than 1,024 effects that compute at once still make the rest wait.
+
+## Tests
+
+`EffectCarriersTest`, which fails with plain virtual threads. The script and its control exit with 0.
