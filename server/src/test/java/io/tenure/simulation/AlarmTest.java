@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.type.TypeReference;
@@ -128,6 +129,30 @@ class AlarmTest {
     world.runFor(10_000);
 
     assertThat(fatesOf(bench, X).get("wake").rungMillis()).isBetween(at + 3000, at + 4000);
+  }
+
+  @Test
+  void oneOwnersClockIsAnHourBehind_itsManyAlarmsDoNotHoldUpAnotherOwners() {
+    Map<String, List<String>> byOwner = new TreeMap<>();
+    long at = bench.nowMillis() + 30_000;
+    for (int i = 0; i < 700; i++) {
+      String object = "reminders/" + i;
+      bench.send(
+          object,
+          "set",
+          Map.of("name", "n", "at", at, "failures", 0),
+          "",
+          result -> byOwner.computeIfAbsent(result.owner(), _ -> new ArrayList<>()).add(object));
+      world.runFor(10);
+    }
+    world.runFor(1000);
+    assertThat(byOwner.get("a-host-1")).hasSizeGreaterThan(256);
+    bench.cluster.network.nodes.get("a-host-1").setWallError(-3_600_000);
+    String other = byOwner.get("a-host-2").getFirst();
+    long later = set(other, "later", 40_000, 0);
+    world.runFor(45_000);
+
+    assertThat(fatesOf(bench, other).get("later").rungMillis()).isBetween(later, later + 2000);
   }
 
   @Test

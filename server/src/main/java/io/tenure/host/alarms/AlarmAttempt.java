@@ -4,6 +4,7 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.alarms.AlarmTable;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 
@@ -42,6 +43,13 @@ public final class AlarmAttempt {
     }
     alarm = due.getFirst();
     return true;
+  }
+
+  /** The time of the first alarm that is due by another clock, if this turn has found one. */
+  OptionalLong firstDueAt(long otherMillis) {
+    return table == null
+        ? OptionalLong.empty()
+        : table.dueAt(otherMillis).stream().mapToLong(AlarmTable.Entry::nextMillis).findFirst();
   }
 
   public Arguments arguments() {

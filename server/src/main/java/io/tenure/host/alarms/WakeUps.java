@@ -78,8 +78,9 @@ public final class WakeUps {
               .setChosen(true)
               .build();
       ObjectType type = types.apply(typeName).orElseGet(UnknownType::new);
-      var request = new Request(null, call, typeName, type, (_, _, reply) -> ended(reply));
-      request.alarm = new AlarmAttempt(this::nowMillis, this::chosen);
+      var attempt = new AlarmAttempt(this::nowMillis, this::chosen);
+      var request = new Request(null, call, typeName, type, (_, _, reply) -> ended(attempt, reply));
+      request.alarm = attempt;
       offer.accept(request);
     }
 
@@ -105,7 +106,13 @@ public final class WakeUps {
       return Math.min(wakeUp.getNowMillis() + elapsedMillis, shared.context().loop().wallMillis());
     }
 
-    private void ended(Reply.Builder reply) {
+    private void ended(AlarmAttempt attempt, Reply.Builder reply) {
+      attempt
+          .firstDueAt(wakeUp.getNowMillis())
+          .ifPresent(
+              millis ->
+                  result.setNotDueForMillis(
+                      Math.clamp(millis - nowMillis(), 0, Integer.MAX_VALUE)));
       if (reply.getStatus() == Status.REDIRECT) {
         result.setHolder(reply.getHolder());
       }

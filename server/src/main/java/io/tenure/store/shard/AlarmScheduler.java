@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.loop.Loop;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * While its replica leads, asks hosts to wake the objects whose alarms are due, oldest first.
@@ -35,6 +37,9 @@ final class AlarmScheduler {
   /** The pause after a host has declined, perhaps because its clock is a little behind. */
   private static final long PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A clock may be set right, or the object may get another owner or an earlier alarm. */
+  private static final long LONGEST_DEFERRAL_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** How long a host without a tenancy is passed over once it has failed to wake an object. */
   private static final long SUSPICION_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -48,6 +53,12 @@ final class AlarmScheduler {
   private final HostChooser hosts;
   private final Map<String, Open> open = new LinkedHashMap<>();
   private final Map<String, Long> suspectedNanos = new HashMap<>();
+
+  /**
+   * Objects whose owner's clock is far behind this one's. They wait outside the window, or they
+   * would keep the alarms of all other hosts out of it. A search reads this from its own thread.
+   */
+  private final Set<String> deferred = ConcurrentHashMap.newKeySet();
 
   /** Null unless a search of the index is under way. */
   private Search search;
@@ -85,7 +96,13 @@ final class AlarmScheduler {
     if (wakeUp == null || !wakeUp.host.equals(host)) {
       return;
     }
-    if (result.getRang()) {
+    long notDueNanos = MILLISECONDS.toNanos(Integer.toUnsignedLong(result.getNotDueForMillis()));
+    boolean isDeferred = !result.getRang() && notDueNanos > PAUSE_NANOS;
+    if (isDeferred) {
+      deferred.add(object);
+      loop.after(Math.min(notDueNanos, LONGEST_DEFERRAL_NANOS), () -> deferred.remove(object));
+    }
+    if (result.getRang() || isDeferred) {
       open.remove(object);
       // Each search passes over the open ones, so it should find at least as many new ones.
       if (open.size() == WINDOW / 2) {
@@ -142,7 +159,9 @@ final class AlarmScheduler {
           index.search(
               from,
               (object, millis) -> {
-                if (millis <= nowMillis && !skipped.contains(object)) {
+                if (millis <= nowMillis
+                    && !skipped.contains(object)
+                    && !deferred.contains(object)) {
                   due.add(object);
                 }
                 return millis <= nowMillis && due.size() + skipped.size() < WINDOW;
