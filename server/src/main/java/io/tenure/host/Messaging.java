@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.flow.Limiter;
+import io.tenure.host.outbox.PayloadBudget;
 import io.tenure.host.outbox.ShardClocks;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.ObjectType;
@@ -12,6 +13,7 @@ import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.CallRouter;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** What all objects on one of a host's loops share for their messages, calls and effects. */
 public final class Messaging {
@@ -21,6 +23,11 @@ public final class Messaging {
 
   /** For the results of effects that wait for their hook. */
   public final Limiter effectResults;
+
+  /** They are apart, because an effect may use its payload for half an hour. */
+  public final PayloadBudget messagePayloads;
+
+  public final PayloadBudget effectPayloads;
 
   public final Counter delivered;
   public final Counter undelivered;
@@ -36,9 +43,13 @@ public final class Messaging {
   /** The messages and effects that this loop's objects have yet to finish. */
   public int pendingItems;
 
+  /** What those take in memory, apart from their payloads. */
+  public long pendingItemBytes;
+
   /** An activation stays on one loop, so this orders the calls that it makes. */
   public long lastCallNumber;
 
+  private final LongSupplier objectBytes;
   private final Function<String, Optional<ObjectType>> types;
 
   Messaging(
@@ -49,6 +60,9 @@ public final class Messaging {
       MemoryBudget memory) {
     this.effectResults = memory.buffers().effectResults().newLimiter();
     this.types = types;
+    this.objectBytes = memory.limitBytes();
+    this.messagePayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
+    this.effectPayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
     this.router = router;
     this.effectThreads = effectThreads;
     this.shardClocks = new ShardClocks(context.loop());
@@ -62,6 +76,11 @@ public final class Messaging {
     effectRuns = meters.counter("tenure.host.effect.runs");
     Gauge.builder("tenure.host.effects.running", () -> runningEffects).register(meters);
     Gauge.builder("tenure.host.outbox.items", () -> pendingItems).register(meters);
+  }
+
+  /** With the payloads, outboxes take three quarters of the memory for objects at most. */
+  public boolean hasRoomForItems() {
+    return pendingItemBytes < objectBytes.getAsLong() / 4;
   }
 
   public ObjectType typeNamed(String name) {

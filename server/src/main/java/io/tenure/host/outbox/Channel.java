@@ -2,8 +2,6 @@ package io.tenure.host.outbox;
 
 import io.tenure.host.Replies;
 import io.tenure.runtime.outgoing.CallAnswer;
-import io.tenure.runtime.outgoing.Outgoing;
-import io.tenure.runtime.outgoing.Report;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Envelope;
@@ -82,16 +80,24 @@ final class Channel {
   }
 
   void startRound() {
-    List<Call> calls = new ArrayList<>();
-    ChannelPosition before = position;
+    List<OutboxItem> round = new ArrayList<>();
     int bytes = 0;
     for (OutboxItem message : unconfirmed) {
-      if (calls.size() == roundSize || bytes >= ROUND_BYTES || !outbox.isDurable(message)) {
+      if (round.size() == roundSize || bytes >= ROUND_BYTES || !outbox.isDurable(message)) {
         break;
       }
+      round.add(message);
+      bytes += Payloads.bytesOf(message);
+    }
+    outbox.payloads.withAll(round, () -> send(round));
+  }
+
+  private void send(List<OutboxItem> round) {
+    List<Call> calls = new ArrayList<>();
+    ChannelPosition before = position;
+    for (OutboxItem message : round) {
       calls.add(callFor(message, before, /* isOldest= */ calls.isEmpty()));
       before = after(before, message);
-      bytes += message.getJson().size();
     }
     var replies = new Reply[calls.size()];
     int[] missing = {replies.length};
@@ -103,6 +109,7 @@ final class Channel {
           reply -> {
             replies[index] = reply;
             if (--missing[0] == 0 && !outbox.isClosed()) {
+              round.forEach(outbox.payloads::idle);
               endRound(List.of(replies));
               outbox.roundEnded();
             }
@@ -122,7 +129,7 @@ final class Channel {
     return Call.newBuilder()
         .setObject(receiver)
         .setMethod(message.getMethod())
-        .setArguments(message.getJson())
+        .setArguments(outbox.payloads.of(message))
         .setTimeLeftMillis(ATTEMPT_MILLIS)
         .setOrigin(ObjectOrigin.newBuilder().setObject(outbox.object()).setEnvelope(envelope))
         .build();
@@ -187,10 +194,8 @@ final class Channel {
    * The next round waits until this is durable, because it lets the receiver forget the failure.
    */
   private void handBack(OutboxItem message, CallAnswer failure) {
-    var sent = new Outgoing.Message(receiver, message.getMethod(), message.getJson());
     ChannelPosition next = after(position, message);
-    new Completion(
-            outbox, message, new Report(sent, failure), rows -> rows.putSentTo(receiver, next))
+    new Completion(outbox, message, failure, rows -> rows.putSentTo(receiver, next))
         .run(
             () -> {
               outbox.messaging.undelivered.increment();

@@ -1,11 +1,13 @@
 package io.tenure.host.outbox;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.TurnPlan;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.outgoing.Report;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
@@ -27,15 +29,21 @@ final class Completion implements TurnPlan {
 
   private final OutboxDispatcher outbox;
   private final OutboxItem item;
-  private final Report report;
+  private final CallAnswer answer;
   private final Consumer<OutboxRows> otherWrites;
   private final Backoff backoff;
 
+  /** Null except during an attempt. */
+  private Report report;
+
   Completion(
-      OutboxDispatcher outbox, OutboxItem item, Report report, Consumer<OutboxRows> otherWrites) {
+      OutboxDispatcher outbox,
+      OutboxItem item,
+      CallAnswer answer,
+      Consumer<OutboxRows> otherWrites) {
     this.outbox = outbox;
     this.item = item;
-    this.report = report;
+    this.answer = answer;
     this.otherWrites = otherWrites;
     this.backoff = new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
   }
@@ -47,10 +55,22 @@ final class Completion implements TurnPlan {
 
   /** After each failure it asks whether to try again. If not, nothing more happens. */
   void run(Runnable then, BooleanSupplier triesAgain) {
+    outbox.payloads.withAll(List.of(item), () -> attempt(then, triesAgain));
+  }
+
+  private void attempt(Runnable then, BooleanSupplier triesAgain) {
+    ByteString json = outbox.payloads.of(item);
+    Outgoing made =
+        isEffect()
+            ? new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), json)
+            : new Outgoing.Message(item.getReceiver(), item.getMethod(), json);
+    report = new Report(made, answer);
     outbox.enqueue(
         isEffect() ? ObjectType.EFFECT_HOOK : ObjectType.UNDELIVERED_HOOK,
         this,
         reply -> {
+          report = null;
+          outbox.payloads.idle(item);
           if (reply.getStatus() == Status.OK) {
             then.run();
           } else if (triesAgain.getAsBoolean()) {
@@ -113,7 +133,7 @@ final class Completion implements TurnPlan {
 
   private void logIfFailure() {
     String detail =
-        switch (report.answer()) {
+        switch (answer) {
           case CallAnswer.Returned _ -> null;
           case CallAnswer.Rejected(var rejection) -> rejection.detail();
           case CallAnswer.Failed failed -> failed.detail();

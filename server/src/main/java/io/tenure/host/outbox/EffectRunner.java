@@ -7,7 +7,6 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Effects;
 import io.tenure.runtime.outgoing.Outgoing;
-import io.tenure.runtime.outgoing.Report;
 import io.tenure.wire.OutboxItem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,7 +118,6 @@ final class EffectRunner {
   /** One effect, over all this owner's attempts at it. */
   private final class Pending {
     final OutboxItem item;
-    final Outgoing.Effect effect;
     final int stage;
     private final Backoff backoff =
         new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
@@ -128,10 +126,10 @@ final class EffectRunner {
     Pending(OutboxItem item) {
       this.item = item;
       this.stage = Math.clamp(item.getStage(), 0, OutboxAllowance.LAST_STAGE);
-      this.effect = new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), item.getJson());
     }
 
     void queue() {
+      outbox.payloads.idle(item);
       waiting.computeIfAbsent(stage, _ -> new PriorityQueue<>(1, OLDEST_FIRST)).add(this);
     }
 
@@ -146,6 +144,7 @@ final class EffectRunner {
     }
 
     void runAgainWithRoomFor(int resultBytes) {
+      outbox.payloads.idle(item);
       backoff.pauseBefore(
           () -> {
             if (outbox.isClosed()) {
@@ -162,7 +161,7 @@ final class EffectRunner {
     /** Its events go first. */
     void report(CallAnswer answer, int resultBytes) {
       results.add(stage, resultBytes);
-      var completion = new Completion(outbox, item, new Report(effect, answer), _ -> {});
+      var completion = new Completion(outbox, item, answer, _ -> {});
       outbox.afterBookkeeping(
           () -> completion.run(() -> reported(resultBytes), () -> keepsResult(resultBytes)));
     }
@@ -188,7 +187,7 @@ final class EffectRunner {
     final Pending pending;
     final long startedNanos = outbox.context.nanoTime();
     private volatile boolean isOver;
-    private Runnable interrupt;
+    private Runnable interrupt = () -> {};
 
     Run(Pending pending) {
       this.pending = pending;
@@ -196,10 +195,21 @@ final class EffectRunner {
 
     void start() {
       running.add(this);
+      outbox.payloads.withAll(List.of(pending.item), this::startThread);
+    }
+
+    private void startThread() {
+      OutboxItem item = pending.item;
+      if (isOver) {
+        outbox.payloads.idle(item);
+        return;
+      }
+      var effect =
+          new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), outbox.payloads.of(item));
       outbox.messaging.runningEffects++;
       outbox.messaging.effectRuns.increment();
       ObjectType type = outbox.type();
-      var run = new EffectRun(outbox.object(), pending.effect, outbox.epoch(), this::emit);
+      var run = new EffectRun(outbox.object(), effect, outbox.epoch(), this::emit);
       interrupt =
           outbox.messaging.effectThreads.start(
               () -> {
@@ -217,6 +227,7 @@ final class EffectRunner {
     void stop() {
       isOver = true;
       running.remove(this);
+      outbox.payloads.idle(pending.item);
       interrupt.run();
     }
 

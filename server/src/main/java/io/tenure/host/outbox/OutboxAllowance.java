@@ -37,7 +37,7 @@ public record OutboxAllowance(double limit, double relievedFill, int stage, long
   /** For a hook, which finishes an item of the very outbox that it adds to. */
   static OutboxAllowance forHookOf(OutboxItem item) {
     return new OutboxAllowance(
-        2, Double.POSITIVE_INFINITY, stageAfter(item.getStage()), item.getJson().size());
+        2, Double.POSITIVE_INFINITY, stageAfter(item.getStage()), Payloads.bytesOf(item));
   }
 
   static OutboxAllowance forMessageIn(Envelope envelope) {

@@ -49,11 +49,15 @@ public final class OutboxDispatcher {
   /** Each new receiver may need a load, and the object's calls wait meanwhile. */
   private static final int ITEMS_PER_TURN = 64;
 
+  /** What a turn has loaded cannot be evicted until it has run. */
+  private static final int BYTES_PER_TURN = 1 << 20;
+
   private static final int MOST_ROUNDS = 256;
   private static final int ITEM_OVERHEAD_BYTES = 400;
 
   final Context context;
   final Messaging messaging;
+  final Payloads payloads = new Payloads(this);
 
   private final Activation activation;
   private final String typeName;
@@ -65,6 +69,8 @@ public final class OutboxDispatcher {
   private List<Runnable> awaitingSave = new ArrayList<>(0);
   private int rounds;
   private boolean isBookkeepingRequested;
+  private boolean wasBookkeepingRefused;
+  private boolean hasUnreadItems;
 
   /** The items up to these numbers have been read, and are known to be durable. */
   private long readThrough;
@@ -96,13 +102,15 @@ public final class OutboxDispatcher {
 
   /** Roughly how much memory it takes. */
   public int bytes() {
-    return heldBytes;
+    return heldBytes + (int) payloads.bytes();
   }
 
   /** The activation has ended. */
   public void close() {
     effects.stopAll();
+    payloads.close();
     messaging.pendingItems -= heldItems;
+    messaging.pendingItemBytes -= heldBytes;
   }
 
   String object() {
@@ -147,13 +155,37 @@ public final class OutboxDispatcher {
   /** The item has left the stored outbox. */
   void forget(OutboxItem item) {
     count(item, -1);
+    payloads.drop(item);
     progressNanos = context.nanoTime();
   }
 
   private void count(OutboxItem item, int change) {
     heldItems += change;
-    heldBytes += change * (item.getSerializedSize() + ITEM_OVERHEAD_BYTES);
+    int changeBytes = change * (item.getSerializedSize() + ITEM_OVERHEAD_BYTES);
+    heldBytes += changeBytes;
     messaging.pendingItems += change;
+    messaging.pendingItemBytes += changeBytes;
+  }
+
+  /** When the loop holds too many items, each object works through a small window of its own. */
+  private boolean mayReadItems() {
+    return heldItems < ITEMS_PER_TURN || messaging.hasRoomForItems();
+  }
+
+  private void readOn() {
+    if (hasUnreadItems && mayReadItems()) {
+      requestBookkeeping();
+    }
+  }
+
+  private int itemsToRead(OutboxHead head) {
+    if (!mayReadItems()) {
+      return 0;
+    }
+    long averageBytes = head.getBytes() / Math.max(1, head.getItems());
+    return wasBookkeepingRefused
+        ? 1
+        : Math.clamp(BYTES_PER_TURN / (averageBytes + 1), 1, ITEMS_PER_TURN);
   }
 
   void requestRound(Channel channel) {
@@ -235,6 +267,7 @@ public final class OutboxDispatcher {
     if (isClosed()) {
       return;
     }
+    readOn();
     if (heldItems == 0 && !isBookkeepingRequested) {
       activation.outboxEmptied();
       return;
@@ -285,7 +318,8 @@ public final class OutboxDispatcher {
       var rows = new OutboxRows(turn);
       OutboxHead head = rows.head();
       long after = Math.max(readThrough, head.getEmptyAtNumber());
-      List<OutboxItem> items = rows.items(after, head.getLastNumber(), ITEMS_PER_TURN);
+      int limit = itemsToRead(head);
+      List<OutboxItem> items = rows.items(after, head.getLastNumber(), limit);
       Map<String, ChannelPosition> positions = new HashMap<>();
       for (OutboxItem item : items) {
         if (!item.getReceiver().isEmpty() && !channels.containsKey(item.getReceiver())) {
@@ -294,27 +328,30 @@ public final class OutboxDispatcher {
       }
       // Everything has been read, so the turn can no longer be cut short.
       isBookkeepingRequested = false;
-      take(items, positions, head.getLastNumber());
+      take(items, positions);
+      if (items.size() < limit) {
+        readThrough = head.getLastNumber();
+      } else if (limit > 0) {
+        readThrough = items.getLast().getId().getNumber();
+      }
+      hasUnreadItems = readThrough < head.getLastNumber();
       write(turn, rows);
+      readOn();
       awaitingBookkeeping.forEach(context.loop()::execute);
       awaitingBookkeeping.clear();
       return Reply.newBuilder().setStatus(Status.OK);
     }
 
-    private void take(List<OutboxItem> items, Map<String, ChannelPosition> positions, long last) {
-      read = items;
+    private void take(List<OutboxItem> items, Map<String, ChannelPosition> positions) {
+      read = items.stream().map(payloads::takeFrom).toList();
       positions.forEach(
           (receiver, position) ->
               channels.put(receiver, new Channel(OutboxDispatcher.this, receiver, position)));
-      for (OutboxItem item : items) {
+      for (OutboxItem item : read) {
         count(item, 1);
         if (!item.getReceiver().isEmpty()) {
           channels.get(item.getReceiver()).add(item);
         }
-      }
-      readThrough = items.size() < ITEMS_PER_TURN ? last : items.getLast().getId().getNumber();
-      if (readThrough < last) {
-        requestBookkeeping();
       }
     }
 
@@ -339,6 +376,7 @@ public final class OutboxDispatcher {
 
     /** Either it was turned away, or it has run and all that it saw is durable. */
     private void ended() {
+      wasBookkeepingRefused = read == null;
       if (read == null) {
         context.loop().after(TICK.toNanos(), this::enqueue);
         return;

@@ -73,7 +73,7 @@ public record OutboxRows(TurnState state) {
     OutboxHead.Builder head = head().toBuilder();
     for (OutboxItem item : items) {
       state.delete(itemKey(item.getId().getNumber()));
-      head.setItems(head.getItems() - 1).setBytes(head.getBytes() - item.getJson().size());
+      head.setItems(head.getItems() - 1).setBytes(head.getBytes() - Payloads.bytesOf(item));
     }
     putHead(
         head.getItems() > 0 ? head : head.clearWakeMillis().setEmptyAtNumber(head.getLastNumber()));
