@@ -13,11 +13,11 @@ The callee dropped the call's result after the key window, but saved work is tri
 For a call from an alarm, a hook or a message, or from a turn that one of these called, the callee keeps a copy of the key's record among its own rows (`KeptAnswers`). Moves and backups carry it like any other row.
 The caller releases it once its turn is durable (`AnswerRelease`), and a backup's hold covers that release too. `models/calls.pml` breaks without either rule.
 
-**Still open:** a result of more than 2 MiB does not fit into a row, and is not kept. Nor can anything bring back a result that an older version has dropped.
+A result of more than 2 MiB takes several rows. Nothing can bring back a result that an older version has dropped.
 
 ## Cost
 
-Each such call of a method that writes costs the callee a row, and a second commit that deletes it. If the release is lost, as when the caller's host dies just after its commit, the row stays.
+Each such call of a method that writes costs the callee a row with a second copy of the result, and a second commit that deletes it. If the release is lost, as when the caller's host dies just after its commit, the row stays.
 The rows are a new stored format, under the prefix `f4`, which older versions leave alone.
 
 ## Tests

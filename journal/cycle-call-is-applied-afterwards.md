@@ -13,10 +13,12 @@ The refusal was recorded nowhere, because a record would have given every furthe
 Calls from objects are now numbered, by the caller's epoch and a counter. The refusal is recorded under the key with its number, in a commit that touches none of the waiting turn's state, and is sent once that is durable.
 It answers every copy with that number or a lower one. A later call runs as if the key were new. `models/calls.pml` finds the bug with `CYCLE_NOT_RECORDED`.
 
+There was a second way: an earlier copy of the refused call could be the very turn that waits. A copy of the running call is no longer refused, and another object of the cycle gives way instead.
+
 ## Cost
 
 Breaking a cycle takes one commit longer. An older host that finds such a record repeats `cycle` until the callee is on a newer host or the key expires.
 
 ## Tests
 
-`TrueAnswersTest.callWasRefusedToBreakACycle_aDelayedCopyIsNotApplied`, which fails on d105f5d5. The script exits with 0.
+`TrueAnswersTest.callWasRefusedToBreakACycle_aDelayedCopyIsNotApplied`, which fails on d105f5d5, and `earlierCopyOfACall...`, which fails without the second rule. The script exits with 0.

@@ -68,6 +68,14 @@ public final class Biller extends DurableObject {
         notes.append(second);
       }
       case "by mood" -> notes.append(account.call(Biller::charge, "mood " + mood.get()));
+      case "large" -> notes.append("" + account.call(Biller::chargeAndList).hashCode());
+      case "with check" -> {
+        try {
+          notes.append(account.within(Duration.ofSeconds(9)).call(Biller::checkAndCharge, style));
+        } catch (CallFailed failed) {
+          notes.append(failed.code());
+        }
+      }
       case "through broker" -> notes.append(biller("broker").call(Biller::passOn, style));
       case "with fallback" -> {
         try {
@@ -117,6 +125,18 @@ public final class Biller extends DurableObject {
     failIfInTheMood();
     notes.append(what);
     return what;
+  }
+
+  /** Its result takes three rows. */
+  public String chargeAndList() {
+    String list = "0123456".repeat(700_000);
+    charge("" + list.hashCode());
+    return list;
+  }
+
+  public String checkAndCharge(String what) {
+    consult("checker");
+    return charge(what);
   }
 
   /** Waits for the other object, and so closes a cycle if that calls this one. */

@@ -85,6 +85,7 @@ class SavedWorkTest {
     "alarm, through broker, account, throws",
     "effect, through broker, broker, rejects",
     "alarm, plain, payer, throws",
+    "alarm, large, payer, throws",
     "undelivered, dated, payer, rejects"
   })
   void oneObjectFailsForLongerThanTheKeyWindow_theTurnTakesEffectAfterwards(
@@ -136,8 +137,9 @@ class SavedWorkTest {
     assertThat(billing.notesOf("account")).isEmpty();
   }
 
-  @Test
-  void turnHasTakenEffect_itsCalleesKeepNoAnswerOfIt() {
+  @ParameterizedTest
+  @CsvSource({"through broker, 2", "large, 3"})
+  void turnHasTakenEffect_itsCalleesKeepNoAnswerOfIt(String style, int rows) {
     var billing = new BillingBench(HOUR);
     Set<Object> kept = new HashSet<>();
     Set<Object> dropped = new HashSet<>();
@@ -150,10 +152,10 @@ class SavedWorkTest {
                 .forEach(row -> (row.hasValue() ? kept : dropped).add(row.getKey()));
           }
         };
-    billing.begin("alarm", "through broker");
+    billing.begin("alarm", style);
     billing.world.runFor(5000);
 
-    assertThat(dropped).hasSize(2).isEqualTo(kept);
+    assertThat(dropped).hasSize(rows).isEqualTo(kept);
   }
 
   @Test

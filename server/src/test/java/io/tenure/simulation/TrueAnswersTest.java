@@ -9,6 +9,8 @@ import io.tenure.edge.Result;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,5 +117,39 @@ class TrueAnswersTest {
     billing.world.runFor(2000);
 
     assertThat(billing.notesOf("account")).isEmpty();
+  }
+
+  @Test
+  void earlierCopyOfACallIsTheTurnThatWaitsInACycle_theLaterCopyIsNotRefused() {
+    billing.setMood("checker", "");
+    Address owner = Address.host(billing.ownerOf("account").id());
+    List<Call> charges = new ArrayList<>();
+    List<Status> answersToCopy = new ArrayList<>();
+    billing.network.tap =
+        message -> {
+          if (message instanceof Call call && call.getMethod().equals("checkAndCharge")) {
+            charges.add(call);
+          } else if (message instanceof Reply reply && reply.getId() == -1) {
+            answersToCopy.add(reply.getStatus());
+          }
+        };
+    // Payer, account and checker wait for each other. At first only the account finds the cycle.
+    billing.network.loses =
+        message ->
+            message instanceof Call call
+                && call.getMethod().equals(Methods.WAITS_FOR)
+                && call.getObject().equals(ACCOUNT);
+    billing.bench.cluster.edges.getLast().freeze();
+    billing.bench.send(PAYER, "bill", Map.of("style", "with check"), "key", _ -> {});
+    billing.bench.send("biller/checker", "consult", Map.of("other", "payer"), "", _ -> {});
+    billing.world.runFor(2000);
+    Call copy = charges.getLast().toBuilder().setId(-1).clearTimeLeftMillis().build();
+    billing.network.outbox(Address.hostLane("b-host", 0)).send(owner, copy);
+    billing.world.runFor(2000);
+    assertThat(answersToCopy).isEmpty();
+    billing.mendNetwork();
+    billing.world.runFor(3000);
+
+    assertThat(answersToCopy).hasSize(1).doesNotContain(Status.CYCLE);
   }
 }

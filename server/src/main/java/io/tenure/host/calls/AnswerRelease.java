@@ -23,15 +23,17 @@ final class AnswerRelease implements OutputGate.Output {
 
   private final Tenancy tenancy;
   private final String caller;
-  private final Map<String, Set<String>> keysByCallee = new LinkedHashMap<>(0);
+  private final Map<String, Set<String>> rowsByCallee = new LinkedHashMap<>(0);
 
   AnswerRelease(Tenancy tenancy, String caller) {
     this.tenancy = tenancy;
     this.caller = caller;
   }
 
-  void add(String callee, String key) {
-    keysByCallee.computeIfAbsent(callee, _ -> new LinkedHashSet<>()).add(key);
+  void add(String callee, String key, int valueBytes) {
+    rowsByCallee
+        .computeIfAbsent(callee, _ -> new LinkedHashSet<>())
+        .addAll(KeptAnswers.rowNames(key, valueBytes));
   }
 
   @Override
@@ -41,14 +43,15 @@ final class AnswerRelease implements OutputGate.Output {
 
   @Override
   public void send() {
-    keysByCallee.forEach(
-        (callee, keys) ->
+    rowsByCallee.forEach(
+        (callee, rows) ->
             attempt(
                 Call.newBuilder()
                     .setObject(callee)
                     .setMethod(Methods.RELEASE_ANSWERS)
                     .setTimeLeftMillis(ATTEMPT_MILLIS)
-                    .setOrigin(ObjectOrigin.newBuilder().setObject(caller).addAllReleasedKeys(keys))
+                    .setOrigin(
+                        ObjectOrigin.newBuilder().setObject(caller).addAllReleasedAnswers(rows))
                     .build(),
                 ATTEMPTS));
   }

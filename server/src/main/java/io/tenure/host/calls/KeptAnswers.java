@@ -13,6 +13,8 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Reply;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * An alarm, a hook or a message may be tried again long after the key window, as when an old backup
@@ -20,7 +22,8 @@ import io.tenure.wire.Status;
  * releases it. The copy is read only once the key has expired. This is a stored format:
  *
  * <pre>
- * f4 key  KeyRecord
+ * f4 key        KeyRecord
+ * f4 key "." n  KeyRecord with only the next piece of a large result, for n from 1
  * </pre>
  *
  * <p>Like the rows of an outbox, these outlive the object's deletion.
@@ -34,7 +37,7 @@ public final class KeptAnswers {
   /** It bounds the commit that a peer can ask for, and is far above the calls of one turn. */
   private static final int MOST_RELEASED = 1_000;
 
-  private static final FoundKey EXPIRED = FoundKey.newBuilder().setExpired(true).build();
+  private static final int PIECE_BYTES = Limits.VALUE_BYTES;
 
   private KeptAnswers() {}
 
@@ -42,47 +45,77 @@ public final class KeptAnswers {
     return call.getOrigin().getIsSavedWork() && call.getKey().length() == KEY_LENGTH;
   }
 
+  /** The names of the rows that hold an answer of this size. */
+  static List<String> rowNames(String key, int valueBytes) {
+    return IntStream.range(0, Math.max(1, Math.ceilDiv(valueBytes, PIECE_BYTES)))
+        .mapToObj(piece -> nameOf(key, piece))
+        .toList();
+  }
+
   /** Adds the copy of the commit's key record, if it needs one. */
   public static void addTo(Commit.Builder commit, Call call) {
-    if (commit.hasKey() && areKeptFor(call)) {
-      Entry.Builder row = Entry.newBuilder().setKey(rowOf(call.getKey()));
-      // An answer that is too large for a row must still take the place of an earlier one.
-      if (commit.getKey().getValue().size() <= Limits.VALUE_BYTES) {
-        row.setValue(commit.getKey().toByteString());
-      }
-      commit.addWrites(row);
+    if (!commit.hasKey() || !areKeptFor(call)) {
+      return;
+    }
+    ByteString value = commit.getKey().getValue();
+    List<String> names = rowNames(call.getKey(), value.size());
+    for (int piece = 0; piece < names.size(); piece++) {
+      KeyRecord.Builder row = piece == 0 ? commit.getKey().toBuilder() : KeyRecord.newBuilder();
+      int from = piece * PIECE_BYTES;
+      row.setValue(value.substring(from, Math.min(from + PIECE_BYTES, value.size())));
+      row.setIsContinued(piece < names.size() - 1);
+      commit.addWrites(
+          Entry.newBuilder().setKey(rowOf(names.get(piece))).setValue(row.build().toByteString()));
     }
   }
 
   /**
    * What is known of a key that has expired. A row that cannot be read tells nothing.
    *
-   * @throws TurnState.NotLoaded if the row has to be fetched first
+   * @throws TurnState.NotLoaded if a row has to be fetched first
    */
   public static FoundKey find(TurnState state, Call call) {
-    ByteString row = state.get(rowOf(call.getKey()));
-    try {
-      KeyRecord record = row == null ? null : KeyRecord.parseFrom(row);
-      return record == null || record.getStatus() == Status.UNRECOGNIZED
-          ? EXPIRED
-          : FoundKey.newBuilder().setRecord(record).build();
-    } catch (InvalidProtocolBufferException _) {
-      return EXPIRED;
+    KeyRecord first = read(state, call.getKey());
+    KeyRecord last = first;
+    ByteString value = ByteString.EMPTY;
+    for (int next = 1; last != null && value.size() <= Limits.RESULT_BYTES; next++) {
+      value = value.concat(last.getValue());
+      if (!last.getIsContinued()) {
+        return FoundKey.newBuilder()
+            .setRecord(first.toBuilder().setValue(value).clearIsContinued())
+            .build();
+      }
+      last = read(state, nameOf(call.getKey(), next));
     }
+    return FoundKey.newBuilder().setExpired(true).build();
   }
 
   /** The turn that drops the answers which the caller has released. */
   public static TurnPlan release(Call call) {
     return turn -> {
-      call.getOrigin().getReleasedKeysList().stream()
-          .filter(key -> key.length() == KEY_LENGTH)
+      call.getOrigin().getReleasedAnswersList().stream()
+          .filter(name -> name.length() <= 2 * KEY_LENGTH)
           .limit(MOST_RELEASED)
-          .forEach(key -> turn.delete(rowOf(key)));
+          .forEach(name -> turn.delete(rowOf(name)));
       return Reply.newBuilder().setStatus(Status.OK);
     };
   }
 
-  private static ByteString rowOf(String key) {
-    return PREFIX.concat(ByteString.copyFromUtf8(key));
+  private static KeyRecord read(TurnState state, String name) {
+    ByteString row = state.get(rowOf(name));
+    try {
+      KeyRecord record = row == null ? null : KeyRecord.parseFrom(row);
+      return record == null || record.getStatus() == Status.UNRECOGNIZED ? null : record;
+    } catch (InvalidProtocolBufferException _) {
+      return null;
+    }
+  }
+
+  private static String nameOf(String key, int piece) {
+    return piece == 0 ? key : key + "." + piece;
+  }
+
+  private static ByteString rowOf(String name) {
+    return PREFIX.concat(ByteString.copyFromUtf8(name));
   }
 }

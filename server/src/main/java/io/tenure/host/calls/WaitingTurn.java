@@ -231,7 +231,7 @@ public final class WaitingTurn {
       CallAnswer answer = Replies.answerIn(reply);
       if (answer != null) {
         if (reply.getEpoch() != 0 && !reply.getIsReadOnly()) {
-          release.add(call.callee(), key);
+          release.add(call.callee(), key, reply.getValue().size());
         }
         end(answer, reply);
       } else {

@@ -215,7 +215,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return;
     }
     for (Request request : waiting.toList()) {
-      if (request.equals(waiting.first()) || !which.test(request)) {
+      if (isCopyOfFirst(request) || !which.test(request)) {
         continue;
       }
       FoundKey seen = request.isKeyed() ? checkKey(request) : FoundKey.getDefaultInstance();
@@ -240,6 +240,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           live.lastBatch(),
           new Response(request, reply, activation, null, List.of(), List.of(), commitBytes));
     }
+  }
+
+  /** The running call may yet be applied, so no copy of it may be told otherwise. */
+  private boolean isCopyOfFirst(Request request) {
+    Request first = waiting.first();
+    return request.equals(first)
+        || (request.isKeyed() && request.call.getKey().equals(first.call.getKey()));
   }
 
   private int expectedBytes() {
