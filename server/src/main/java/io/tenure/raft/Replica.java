@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import io.tenure.loop.ThreadLoop;
 import io.tenure.raft.api.Machine;
+import io.tenure.raft.election.Incarnations;
 import io.tenure.raft.jraft.RaftNode;
 import io.tenure.store.kv.DiskException;
 import io.tenure.wire.RaftMessage;
@@ -61,6 +62,7 @@ final class Replica {
             shared,
             group,
             self,
+            new Incarnations(self, nonces),
             folder,
             loop,
             machines,
@@ -128,6 +130,7 @@ final class Replica {
     FailureLatch latch = new FailureLatch(cause -> loop.execute(() -> recover(cause)));
     startedNanos = loop.nanoTime();
     try {
+      Divergence.throwIfRecordedIn(context.folder());
       engine =
           new Engine(context, latch, placement.get().timeouts().electionNanos(), nonces.nextLong());
       engine.start(placement.get().wantedVoters());
@@ -159,6 +162,12 @@ final class Replica {
   }
 
   private void recover(Throwable cause) {
+    if (cause instanceof Divergence) {
+      waitingFor(cause.getMessage());
+      LOG.error("Group {}: {}", context.group(), cause.getMessage());
+      closeEngine();
+      return;
+    }
     boolean mayBeDamaged =
         cause instanceof RaftNode.WillNotStart
             || (cause instanceof DiskException disk && disk.isDamage());

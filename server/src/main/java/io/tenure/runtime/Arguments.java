@@ -16,6 +16,7 @@ import tools.jackson.core.JsonParser;
  * @param caller is asked only if the object's code wants to know, since that parses the claims
  * @param socket the id of the socket that made the call, or 0
  * @param callingObject the "type/name" of the object that made the call, or empty
+ * @param isResultRead whether that object waits for the result, as it does not for a message's
  * @param report takes the place of the JSON for a hook that hears of a message or an effect, and is
  *     otherwise null
  */
@@ -25,6 +26,7 @@ public record Arguments(
     Supplier<Optional<Caller>> caller,
     long socket,
     String callingObject,
+    boolean isResultRead,
     Report report) {
   public Arguments(
       ByteString json,
@@ -32,11 +34,21 @@ public record Arguments(
       Supplier<Optional<Caller>> caller,
       long socket,
       String callingObject) {
-    this(json, fromQuery, caller, socket, callingObject, null);
+    this(json, fromQuery, caller, socket, callingObject, /* isResultRead= */ false);
+  }
+
+  public Arguments(
+      ByteString json,
+      boolean fromQuery,
+      Supplier<Optional<Caller>> caller,
+      long socket,
+      String callingObject,
+      boolean isResultRead) {
+    this(json, fromQuery, caller, socket, callingObject, isResultRead, null);
   }
 
   public Arguments(Report report) {
-    this(ByteString.EMPTY, false, Optional::empty, 0, "", report);
+    this(ByteString.EMPTY, false, Optional::empty, 0, "", /* isResultRead= */ false, report);
   }
 
   public Arguments(

@@ -2,8 +2,10 @@ package io.tenure.runtime.outgoing;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Failure;
+import io.tenure.api.Json;
 import io.tenure.runtime.Outcome;
 import java.util.List;
+import tools.jackson.core.JacksonException;
 
 /** How another object's turn, or an effect, ended. */
 public sealed interface CallAnswer {
@@ -32,8 +34,17 @@ public sealed interface CallAnswer {
     return switch (this) {
       case Returned _ -> null;
       case Rejected(Outcome.Rejected(var detail, var code, var data)) ->
-          new Failure(code.isEmpty() ? "rejected" : code, detail, AcceptedJson.value(data));
+          new Failure(code.isEmpty() ? "rejected" : code, detail, dataOrNull(data));
       case Failed(var code, var detail) -> new Failure(code, detail, null);
     };
+  }
+
+  /** The text comes from another host, which may send anything. */
+  private static Json dataOrNull(String text) {
+    try {
+      return AcceptedJson.value(text);
+    } catch (JacksonException _) {
+      return null;
+    }
   }
 }

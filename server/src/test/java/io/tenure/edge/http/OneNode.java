@@ -24,6 +24,7 @@ import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Turns;
+import io.tenure.simulation.Club;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.kv.MemoryTable;
 import io.tenure.store.shard.Shard;
@@ -34,12 +35,14 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
+import io.tenure.yjs.Yjs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 
 /**
  * The real edge, host, directory and shard on one manual loop, so that what a client sends goes as
@@ -58,18 +61,22 @@ final class OneNode implements NodeControls {
               .addGroups(group(PARTITION, Group.Kind.PARTITION))
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
-  private static final Application QUILLROOM =
-      Application.of(Counter.class, Register.class, Chat.class, Board.class);
+  private static final Application APPLICATION =
+      Application.of(Counter.class, Register.class, Chat.class, Board.class, Club.class, Yjs.class);
 
   final ManualLoop loop = new ManualLoop();
   final Lane lane;
   OriginPolicy origins = new OriginPolicy(List.of(), HostNames.LOOPBACK);
+  HttpSecurity security = HttpSecurity.OPEN;
 
   /** What the host's replies are made to say of their objects. */
   int objectPressure;
 
   /** While this is not null, the host's replies are put here instead of being delivered. */
   List<Runnable> heldReplies;
+
+  /** Gets each message with the task that delivers it, and may keep that for later. */
+  BiConsumer<Message, Runnable> network = (_, delivery) -> loop.execute(delivery);
 
   private final Map<Address, Receiver> receivers = new HashMap<>();
 
@@ -83,7 +90,7 @@ final class OneNode implements NodeControls {
         host,
         new Host(
             context(host),
-            QUILLROOM::type,
+            APPLICATION::type,
             turns,
             IdleRelease.after(Duration.ofMinutes(1)),
             MemoryBudget.of(() -> 64 << 20)));
@@ -114,7 +121,7 @@ final class OneNode implements NodeControls {
       if (heldReplies != null && message instanceof Reply) {
         heldReplies.add(delivery);
       } else {
-        loop.execute(delivery);
+        network.accept(sent, delivery);
       }
     };
   }
@@ -141,6 +148,11 @@ final class OneNode implements NodeControls {
   @Override
   public OriginPolicy originPolicy() {
     return origins;
+  }
+
+  @Override
+  public HttpSecurity httpSecurity() {
+    return security;
   }
 
   @Override
