@@ -18,4 +18,4 @@ A move or a hand-over may wait for all of a turn's calls, which is at most 10 s,
 
 ## Tests
 
-The tests of [the failover](alarm-dies-in-a-failover.md), and the seeds of `TradingStorm` with moves.
+The tests of [the failover](alarm-dies-in-a-failover.md), and the seeds of `TradingStorm` with moves. The script exited with 0 five times in a row, and so did its control once.

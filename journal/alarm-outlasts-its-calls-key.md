@@ -23,3 +23,4 @@ The rows are a new stored format, under the prefix `f4`, which older versions le
 ## Tests
 
 `SavedWorkTest.callerIsAwayInMidCallForLongerThanTheKeyWindow_...` and `oneObjectFailsForLongerThanTheKeyWindow_...`, which fail on d105f5d5. `TradingStorm` no longer excuses `key_expired`.
+On real processes, one backup that caught an alarm in mid-call was restored 45 s later, with a key window of 10 s. The alarm went on, and each period was charged once.

@@ -19,4 +19,4 @@ One more thread, which wakes four times a second once a host has run an effect. 
 
 ## Tests
 
-`EffectCarriersTest`, which fails with plain virtual threads. The script and its control exit with 0.
+`EffectCarriersTest` starts one more computing effect than there are carriers, and fails if the watchdog adds none. The script and its control exit with 0.

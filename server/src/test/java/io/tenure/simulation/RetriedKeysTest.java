@@ -216,8 +216,9 @@ class RetriedKeysTest {
     bench.cluster.hosts.forEach(SimNode::start);
   }
 
-  /** The objects that commit something in this message. */
-  /** It leaves out the commit that comes before a turn's first call, which waits for it. */
+  /**
+   * The objects that commit something in this message, other than the record that a call waits for.
+   */
   private static Stream<String> commitsIn(Message message) {
     return message instanceof Batch batch
         ? batch.getOperationsList().stream()
