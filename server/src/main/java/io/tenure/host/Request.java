@@ -64,6 +64,12 @@ public final class Request {
   /** Null until the turn has called another object. */
   public WaitingTurn waitingTurn;
 
+  /** An earlier attempt under its key may have changed another object by calling it. */
+  public boolean followsCallingAttempt;
+
+  /** Its key's record says that its turn may be calling other objects. */
+  public boolean isRecordedAsUnfinished;
+
   /** If not null, no code runs, and this is the answer unless the key has one already. */
   public Reply.Builder mistake;
 
@@ -134,6 +140,11 @@ public final class Request {
     return waitingTurn == null && (isGivenUp || deadline.hasPassed(nowNanos));
   }
 
+  /** Whether this attempt or an earlier one may have changed another object by calling it. */
+  public boolean mayHaveChangedOthers() {
+    return followsCallingAttempt || (waitingTurn != null && waitingTurn.mayHaveChangedOthers());
+  }
+
   public long leftNanos(long nowNanos) {
     return deadline.leftNanos(nowNanos);
   }
@@ -157,6 +168,10 @@ public final class Request {
   }
 
   public Arguments arguments() {
+    Arguments planned = plan == null ? null : plan.arguments();
+    if (planned != null) {
+      return planned;
+    }
     return alarm != null
         ? alarm.arguments()
         : new Arguments(
@@ -181,13 +196,16 @@ public final class Request {
       // It is being turned away half done, so nobody may be told that it had no effect.
       reply.clear().setStatus(Status.INTERRUPTED);
     }
+    if (mayHaveChangedOthers()) {
+      reply.setMayHaveChangedOthers(true);
+    }
     if (meters != null) {
       meters.replied(reply.getStatus(), nanoTime.getAsLong() - arrivedNanos);
     }
     if (trace != null) {
       trace.replied(reply);
     }
-    replier.finish(edge, call, reply.setHome(home));
+    replier.finish(edge, call, reply.setHome(home).setIsReadOnly(readOnly && call.hasOrigin()));
     releaseLookupPermit();
   }
 

@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.outgoing.Report;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonParser;
@@ -16,6 +17,8 @@ import tools.jackson.core.JsonParser;
  * @param socket the id of the socket that made the call, or 0
  * @param callingObject the "type/name" of the object that made the call, or empty
  * @param isResultRead whether that object waits for the result, as it does not for a message's
+ * @param report takes the place of the JSON for a hook that hears of a message or an effect, and is
+ *     otherwise null
  */
 public record Arguments(
     ByteString json,
@@ -23,7 +26,8 @@ public record Arguments(
     Supplier<Optional<Caller>> caller,
     long socket,
     String callingObject,
-    boolean isResultRead) {
+    boolean isResultRead,
+    Report report) {
   public Arguments(
       ByteString json,
       boolean fromQuery,
@@ -31,6 +35,20 @@ public record Arguments(
       long socket,
       String callingObject) {
     this(json, fromQuery, caller, socket, callingObject, /* isResultRead= */ false);
+  }
+
+  public Arguments(
+      ByteString json,
+      boolean fromQuery,
+      Supplier<Optional<Caller>> caller,
+      long socket,
+      String callingObject,
+      boolean isResultRead) {
+    this(json, fromQuery, caller, socket, callingObject, isResultRead, null);
+  }
+
+  public Arguments(Report report) {
+    this(ByteString.EMPTY, false, Optional::empty, 0, "", /* isResultRead= */ false, report);
   }
 
   public Arguments(

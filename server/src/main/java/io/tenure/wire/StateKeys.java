@@ -28,6 +28,9 @@ public final class StateKeys {
   /** The first byte of the key of a receiver's {@link ChannelPosition}. */
   public static final byte LAST_RECEIVED = (byte) 0xf3;
 
+  /** The first byte of the keys whose values are {@link KeyRecord}s, kept for other objects. */
+  public static final byte KEPT_ANSWER = (byte) 0xf4;
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

@@ -216,10 +216,14 @@ class RetriedKeysTest {
     bench.cluster.hosts.forEach(SimNode::start);
   }
 
-  /** The objects that commit something in this message. */
+  /**
+   * The objects that commit something in this message, other than the record that a call waits for.
+   */
   private static Stream<String> commitsIn(Message message) {
     return message instanceof Batch batch
-        ? batch.getOperationsList().stream().filter(Operation::hasCommit).map(Operation::getObject)
+        ? batch.getOperationsList().stream()
+            .filter(it -> it.hasCommit() && !it.getCommit().getKey().getIsUnfinished())
+            .map(Operation::getObject)
         : Stream.empty();
   }
 

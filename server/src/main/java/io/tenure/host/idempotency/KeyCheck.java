@@ -63,6 +63,7 @@ public final class KeyCheck {
     if (rival == null) {
       return null;
     }
+    request.followsCallingAttempt |= rival.getRecord().getMayHaveChangedOthers();
     boolean wasUsed =
         rival.hasRecord() ? !Keys.leavesKeyFree(rival.getRecord().getStatus()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;
@@ -96,7 +97,11 @@ public final class KeyCheck {
     if (!seen.hasRecord()) {
       return seen.getExpired();
     }
+    if (CallRecords.givesWayTo(request, seen.getRecord())) {
+      return false;
+    }
     return !Keys.leavesKeyFree(seen.getRecord().getStatus())
+        || seen.getRecord().getStatus() == Status.CYCLE
         || request.call.getOrder().getMayBeOvertaken();
   }
 

@@ -1,16 +1,20 @@
 package io.tenure.host.outbox;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.TurnPlan;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.outgoing.Report;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +33,9 @@ final class Completion implements TurnPlan {
   private final Consumer<OutboxRows> otherWrites;
   private final Backoff backoff;
 
+  /** Null except during an attempt. */
+  private Report report;
+
   Completion(
       OutboxDispatcher outbox,
       OutboxItem item,
@@ -42,16 +49,32 @@ final class Completion implements TurnPlan {
   }
 
   /** Calls {@code then} once the turn is durable, unless the activation has ended. */
-  void run(String hook, Arguments arguments, Runnable then) {
+  void run(Runnable then) {
+    run(then, () -> true);
+  }
+
+  /** After each failure it asks whether to try again. If not, nothing more happens. */
+  void run(Runnable then, BooleanSupplier triesAgain) {
+    outbox.payloads.withAll(List.of(item), () -> attempt(then, triesAgain));
+  }
+
+  private void attempt(Runnable then, BooleanSupplier triesAgain) {
+    ByteString json = outbox.payloads.of(item);
+    Outgoing made =
+        isEffect()
+            ? new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), json)
+            : new Outgoing.Message(item.getReceiver(), item.getMethod(), json);
+    report = new Report(made, answer);
     outbox.enqueue(
-        hook,
-        arguments.json(),
+        isEffect() ? ObjectType.EFFECT_HOOK : ObjectType.UNDELIVERED_HOOK,
         this,
         reply -> {
+          report = null;
+          outbox.payloads.idle(item);
           if (reply.getStatus() == Status.OK) {
             then.run();
-          } else {
-            backoff.pauseBefore(() -> run(hook, arguments, then));
+          } else if (triesAgain.getAsBoolean()) {
+            backoff.pauseBefore(() -> run(then, triesAgain));
           }
         });
   }
@@ -84,8 +107,13 @@ final class Completion implements TurnPlan {
   }
 
   @Override
+  public Arguments arguments() {
+    return new Arguments(report);
+  }
+
+  @Override
   public OutboxAllowance outboxAllowance() {
-    return OutboxAllowance.HOOK;
+    return OutboxAllowance.forHookOf(item);
   }
 
   @Override
@@ -104,7 +132,13 @@ final class Completion implements TurnPlan {
   }
 
   private void logIfFailure() {
-    if (answer.failure() != null) {
+    String detail =
+        switch (answer) {
+          case CallAnswer.Returned _ -> null;
+          case CallAnswer.Rejected(var rejection) -> rejection.detail();
+          case CallAnswer.Failed failed -> failed.detail();
+        };
+    if (detail != null) {
       String what =
           isEffect()
               ? "its effect " + item.getEffectClass()
@@ -113,7 +147,7 @@ final class Completion implements TurnPlan {
           "{}",
           OutboxDispatcher.printable(
               "%s has no hook to hear that %s failed: %s"
-                  .formatted(outbox.object(), what, answer.failure().detail())));
+                  .formatted(outbox.object(), what, detail)));
     }
   }
 }

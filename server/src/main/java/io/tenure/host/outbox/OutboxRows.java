@@ -22,6 +22,7 @@ import java.util.List;
  * f1 number    OutboxItem: a message or an effect that is not finished
  * f2 receiver  ChannelPosition: the last message to it that has left the outbox
  * f3 sender    ChannelPosition: the last message from it that has had its turn
+ * f4 key       see KeptAnswers
  * </pre>
  *
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.
@@ -36,14 +37,14 @@ public record OutboxRows(TurnState state) {
   }
 
   /** The time counts only if the outbox was empty. Returns the time that is stored. */
-  long append(List<Outgoing> items, ObjectType type, long epoch, long wakeMillis) {
+  long append(List<Outgoing> items, int stage, ObjectType type, long epoch, long wakeMillis) {
     OutboxHead.Builder head = head().toBuilder();
     if (head.getItems() == 0) {
       head.setWakeMillis(wakeMillis);
     }
     for (Outgoing item : items) {
       long number = head.getLastNumber() + 1;
-      OutboxItem.Builder row = OutboxItem.newBuilder().setJson(item.json());
+      OutboxItem.Builder row = OutboxItem.newBuilder().setJson(item.json()).setStage(stage);
       row.setId(MessageId.newBuilder().setEpoch(epoch).setNumber(number));
       switch (item) {
         case Outgoing.Message it -> row.setReceiver(it.receiver()).setMethod(it.method());
@@ -72,7 +73,7 @@ public record OutboxRows(TurnState state) {
     OutboxHead.Builder head = head().toBuilder();
     for (OutboxItem item : items) {
       state.delete(itemKey(item.getId().getNumber()));
-      head.setItems(head.getItems() - 1).setBytes(head.getBytes() - item.getJson().size());
+      head.setItems(head.getItems() - 1).setBytes(head.getBytes() - Payloads.bytesOf(item));
     }
     putHead(
         head.getItems() > 0 ? head : head.clearWakeMillis().setEmptyAtNumber(head.getLastNumber()));

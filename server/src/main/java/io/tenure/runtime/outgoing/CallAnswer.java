@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Failure;
 import io.tenure.api.Json;
 import io.tenure.runtime.Outcome;
-import java.util.Collections;
 import java.util.List;
+import tools.jackson.core.JacksonException;
 
 /** How another object's turn, or an effect, ended. */
 public sealed interface CallAnswer {
@@ -29,7 +29,7 @@ public sealed interface CallAnswer {
             .formatted(String.join(" -> ", objects), objects.getFirst()));
   }
 
-  /** Null if it returned. */
+  /** Null if it returned. It parses the user's JSON, so it is not for a host's loop. */
   default Failure failure() {
     return switch (this) {
       case Returned _ -> null;
@@ -42,11 +42,8 @@ public sealed interface CallAnswer {
   /** The text comes from another host, which may send anything. */
   private static Json dataOrNull(String text) {
     try {
-      Json data = Json.parse(text);
-      // A hook gets it within a failure, and so one level deeper.
-      var _ = Json.of(Collections.singletonList(data));
-      return data;
-    } catch (IllegalArgumentException _) {
+      return AcceptedJson.value(text);
+    } catch (JacksonException _) {
       return null;
     }
   }

@@ -7,12 +7,12 @@ import io.tenure.api.CallFailed;
 import io.tenure.api.Json;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
+import io.tenure.api.Undelivered;
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
 import io.tenure.api.spi.ObjectContext.Invocation;
 import io.tenure.runtime.Application;
-import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
@@ -106,7 +106,10 @@ public final class Invocations {
   }
 
   public static Outgoing.Message message(ObjectRef<?> receiver, Invocation message) {
-    return new Outgoing.Message(nameOf(receiver), checked(message.method()), argumentsOf(message));
+    return new Outgoing.Message(
+        nameOf(receiver),
+        checked(message.method()),
+        AcceptedJson.accept(argumentsOf(message), "the input of a message"));
   }
 
   /** Returns the result, or throws what the object's code is to see. */
@@ -121,10 +124,12 @@ public final class Invocations {
             argumentsOf(invocation),
             mayWrite,
             timeout);
+    CallJournal journal = state.callJournal();
     return switch (state.answerTo(call)) {
       case CallAnswer.Returned(var json) -> decode(json, invocation.resultType(), call);
       case CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data)) ->
-          throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
+          throw journal.failedWith(
+              new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data)));
       case CallAnswer.Failed(var code, _) when code.equals(CallAnswer.NOT_READ_ONLY) ->
           throw new Violation(
               Limits.shorten(
@@ -133,22 +138,16 @@ public final class Invocations {
                           call,
                           state.isWritable() ? "a turn that has written" : "a @ReadOnly method")));
       case CallAnswer.Failed(var code, var detail) ->
-          throw new CallFailed(code, Limits.shorten("calling " + call + ": " + detail));
+          throw journal.failedWith(
+              new CallFailed(code, Limits.shorten("calling " + call + ": " + detail)));
     };
   }
 
-  /** The arguments of the hook that hears of a message which was not applied. */
-  public static Arguments undelivered(Outgoing.Message message, CallAnswer answer) {
+  /** What the hook hears of a message that was not applied. */
+  public static Undelivered undelivered(Outgoing.Message message, CallAnswer answer) {
     String[] receiver = message.receiver().split("/", 2);
-    String json =
-        "{\"message\":{\"type\":%s,\"name\":%s,\"method\":%s,\"arguments\":%s,\"failure\":%s}}"
-            .formatted(
-                Json.of(receiver[0]),
-                Json.of(receiver[1]),
-                Json.of(message.method()),
-                message.json().toStringUtf8(),
-                Json.of(answer.failure()));
-    return new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false);
+    Map<String, Json> arguments = AcceptedJson.members(message.json());
+    return new Undelivered(receiver[0], receiver[1], message.method(), arguments, answer.failure());
   }
 
   /** Sorted, because a repeat of a call must have the same bytes whatever the map's order. */

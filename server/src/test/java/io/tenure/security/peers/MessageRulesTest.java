@@ -78,6 +78,8 @@ class MessageRulesTest {
     assertThat(MessageRules.permits(EDGE, fromClient)).isTrue();
     assertThat(MessageRules.permits(EDGE, fromObject)).isFalse();
     assertThat(MessageRules.permits(HOST, fromObject)).isTrue();
+    assertThat(List.of(Methods.WAITS_FOR, Methods.RELEASE_ANSWERS))
+        .allMatch(it -> MessageRules.permits(HOST, fromObject.toBuilder().setMethod(it).build()));
     assertThat(
             List.of(
                 fromClient.toBuilder(),

@@ -86,6 +86,7 @@ class ForgedBatchTest {
                 OutboxItem.newBuilder().setReceiver("no type").build().toByteString()),
             write(ByteString.copyFrom(new byte[] {StateKeys.OUTBOX_ITEM}), GARBAGE),
             write(ByteString.copyFrom(new byte[] {StateKeys.LAST_RECEIVED}), GARBAGE),
+            write(ByteString.copyFrom(new byte[] {StateKeys.KEPT_ANSWER}), GARBAGE),
             commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setStatusValue(77))),
             commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setRecordedMillis(-1)))));
   }
