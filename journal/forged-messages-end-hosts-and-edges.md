@@ -22,4 +22,4 @@ A host whose map does not have a new shard yet turns its calls away, and the edg
 
 ## Tests
 
-`ForgedMessagesTest`, which fails without the fix. It runs 60 seeds, and `-Dforgeries=N` runs more. `ForgedCallTest`, `ForgedBatchTest` and `YjsPayloadsTest` have the rarer cases. The two clamps in presence have no test of their own, and the fuzzing does not reach the HTTP layer.
+`ForgedMessagesTest`, which fails without the fix. It runs 60 seeds, and `-Dforgeries=N` runs more. `ForgedCallTest`, `ForgedBatchTest` and `YjsPayloadsTest`, and `YjsSocketTest.hostForges…`, have the rarer cases. The two clamps in presence have no test of their own, and the fuzzing does not reach the HTTP layer.

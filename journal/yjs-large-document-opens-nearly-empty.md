@@ -17,6 +17,7 @@ that come meanwhile are held back, or dropped if a later page covers them. Keep-
 
 The update is kept encoded, and is charged to the loop's memory for connections, as are the events that are held. Each loop gathers two large documents at a time,
 and starts the next up to 5 s later while half of that memory is taken (`YjsLoadQueue`). Otherwise a crowd would fill it, and all would be shed.
+A client that has read nothing for 2 s is then closed. Without that, 20 sockets that did not read held up the next visitor of a 10 MB document for 80 s.
 
 ## Cost
 

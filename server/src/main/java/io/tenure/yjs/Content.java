@@ -86,6 +86,9 @@ sealed interface Content {
 
   /** An array's elements or a map's value, each still encoded. */
   record Values(int kind, List<ByteString> values) implements Content {
+    /** A value of one byte is still an object once it is read, so a chunk may not hold too many. */
+    private static final int OVERHEAD_BYTES = 16;
+
     @Override
     public long length() {
       return values.size();
@@ -104,7 +107,7 @@ sealed interface Content {
 
     @Override
     public long mostBytes() {
-      return values.stream().mapToLong(ByteString::size).sum();
+      return values.stream().mapToLong(value -> value.size() + OVERHEAD_BYTES).sum();
     }
   }
 

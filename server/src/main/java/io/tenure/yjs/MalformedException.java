@@ -4,7 +4,7 @@ package io.tenure.yjs;
 public final class MalformedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  MalformedException(String what) {
+  public MalformedException(String what) {
     super("not Yjs's format: " + what, null, false, false);
   }
 }

@@ -141,6 +141,17 @@ class MergedUpdatesTest {
     assertThat(read).containsExactly(whole.slice(0, 4_096), whole.slice(4_096, 5_000));
   }
 
+  @Test
+  void arrayHasVeryManyTinyValues_noPartHoldsMoreThanATurnCanAfford() {
+    var values = new Content.Values(Content.VALUES, nCopies(200_000, ByteString.copyFromUtf8("~")));
+    var array =
+        new Struct(new Struct.Id(7, 0), new Struct.Id(9, 0), null, ByteString.EMPTY, false, values);
+
+    for (var parts = new UpdateSplitter(updateOf(array)); parts.hasNext(); ) {
+      assertThat(parts.next().size()).isLessThan(20_000);
+    }
+  }
+
   /** Client 7 types at the end of the text "t". */
   private static ByteString typed(long clock, String text) {
     Struct.Id left = clock == 0 ? null : new Struct.Id(7, clock - 1);

@@ -24,6 +24,14 @@ public final class Updates {
     return out.finish().getFirst();
   }
 
+  public static ByteString everyOtherDeleted(long client, int count) {
+    var out = new UpdateWriter(Long.MAX_VALUE);
+    for (long clock = 0; clock < 2L * count; clock += 2) {
+      out.add(new UpdateReader.Deletion(client, clock, clock + 1));
+    }
+    return out.finish().getFirst();
+  }
+
   /** Such as "7:0-10 -7:0-2". Structs are joined only if they follow each other in the update. */
   public static String describe(ByteString update) {
     List<long[]> runs = new ArrayList<>();

@@ -9,11 +9,11 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.yjs.JoinedPages;
+import io.tenure.yjs.MalformedException;
 import io.tenure.yjs.Messages;
 import io.tenure.yjs.Yjs;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Base64;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -103,11 +103,7 @@ final class YjsDownload {
     switch (phase) {
       case UNASKED, QUEUED, ENDED -> {}
       case FIRST_PAGE, JOINING, SENDING -> hold(event);
-      case LIVE ->
-          noticeIn(event)
-              .ifPresentOrElse(
-                  this::load,
-                  () -> socket.writer().writeAnySize(event.encodedBy(YjsDownload::frameOf)));
+      case LIVE -> passOn(event);
     }
   }
 
@@ -115,6 +111,7 @@ final class YjsDownload {
   void sendMore() {
     SocketWriter writer = socket.writer();
     while (phase == Phase.SENDING && writer.isReady()) {
+      queue.hasRead(memory);
       int from = sentBytes;
       sentBytes = Math.min(from + FRAGMENT_BYTES, message.size());
       boolean isLast = sentBytes == message.size();
@@ -129,11 +126,23 @@ final class YjsDownload {
   /** The socket is closing. */
   void end() {
     phase = Phase.ENDED;
+    queue.forget(memory);
     queue.remove(join);
     clientState = null;
     pages = null;
     message = ByteString.EMPTY;
     dropHeldEvents();
+  }
+
+  private void passOn(Event event) {
+    try {
+      noticeIn(event)
+          .ifPresentOrElse(
+              this::load,
+              () -> socket.writer().writeAnySize(event.encodedBy(YjsDownload::frameOf)));
+    } catch (MalformedException _) {
+      socket.close(Code.OBJECT_FAILED, "the document's host sent a malformed update");
+    }
   }
 
   private void load(long chunk) {
@@ -173,7 +182,14 @@ final class YjsDownload {
       waitInQueue();
       return;
     }
-    Yjs.Page page = Responses.JSON.readValue(result.value().toByteArray(), Yjs.Page.class);
+    try {
+      take(YjsPayloads.page(result.value()).orElseThrow(() -> new MalformedException("no page")));
+    } catch (MalformedException _) {
+      socket.close(Code.OBJECT_FAILED, "the document's host sent a malformed page");
+    }
+  }
+
+  private void take(Yjs.Page page) {
     ByteString update = UnsafeByteOperations.unsafeWrap(page.update());
     if (page.next() == null) {
       send(phase == Phase.JOINING ? pages.finish(update) : update, page.state());
@@ -207,6 +223,7 @@ final class YjsDownload {
         isHandshake ? Messages.of(Messages.Kind.STATE, documentState) : Messages.KEEP_ALIVE);
     if (phase != Phase.ENDED) {
       phase = Phase.SENDING;
+      queue.hasRead(memory);
       sendMore();
       count();
     }
@@ -214,6 +231,7 @@ final class YjsDownload {
 
   private void goLive() {
     phase = Phase.LIVE;
+    queue.forget(memory);
     message = ByteString.EMPTY;
     while (phase == Phase.LIVE && !heldEvents.isEmpty()) {
       deliver(heldEvents.remove());
@@ -259,8 +277,7 @@ final class YjsDownload {
     return SocketWriter.binaryFrame(Messages.of(Messages.Kind.UPDATE, updateIn(event)));
   }
 
-  /** An event is a JSON string in Base64. */
   private static byte[] updateIn(Event event) {
-    return Base64.getDecoder().decode(event.json.substring(1, event.json.size() - 1).toByteArray());
+    return YjsPayloads.update(event.json).orElseThrow(() -> new MalformedException("no update"));
   }
 }

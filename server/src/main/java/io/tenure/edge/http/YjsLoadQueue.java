@@ -1,10 +1,13 @@
 package io.tenure.edge.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 
@@ -18,15 +21,21 @@ final class YjsLoadQueue {
 
   /**
    * While memory is short, those who are still reading their documents get this long to finish.
-   * Then the next load starts regardless, so that clients who do not read cannot stop all others.
+   * Then the next load starts regardless, so that clients who read slowly cannot stop all others.
    */
   private static final int MOST_POLLS = 5_000 / POLL_MILLIS;
+
+  private static final long STALL_NANOS = SECONDS.toNanos(2);
 
   final Holdings holdings;
 
   private final EventExecutor loop;
   private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
   private final Set<Runnable> running = new HashSet<>();
+
+  /** When each client that is being sent a document last took some of it, the earliest first. */
+  private final SequencedMap<Holdings.Holder, Long> readNanos = new LinkedHashMap<>();
+
   private boolean isScheduled;
   private int polls;
 
@@ -49,6 +58,23 @@ final class YjsLoadQueue {
     }
   }
 
+  /** A client has taken more of its document. One that stops is shed if others need the memory. */
+  void hasRead(Holdings.Holder reader) {
+    readNanos.putLast(reader, loop.ticker().nanoTime());
+  }
+
+  void forget(Holdings.Holder reader) {
+    readNanos.remove(reader);
+  }
+
+  private void shedStalledReaders() {
+    while (holdings.isHalfFull()
+        && !readNanos.isEmpty()
+        && loop.ticker().nanoTime() - readNanos.firstEntry().getValue() > STALL_NANOS) {
+      readNanos.pollFirstEntry().getKey().shed();
+    }
+  }
+
   private void startNextIn(int millis) {
     if (!isScheduled) {
       isScheduled = true;
@@ -61,6 +87,7 @@ final class YjsLoadQueue {
     if (waiting.isEmpty() || running.size() >= MOST_AT_ONCE) {
       return;
     }
+    shedStalledReaders();
     if (holdings.isHalfFull() && polls++ < MOST_POLLS) {
       startNextIn(POLL_MILLIS);
       return;

@@ -72,6 +72,9 @@ final class OneNode implements NodeControls {
   /** What the host's replies are made to say of their objects. */
   int objectPressure;
 
+  /** While this is not null, it stands in for the value of the host's replies. */
+  ByteString forgedValue;
+
   /** While this is not null, the host's replies are put here instead of being delivered. */
   List<Runnable> heldReplies;
 
@@ -117,13 +120,19 @@ final class OneNode implements NodeControls {
           message instanceof Reply reply && objectPressure > 0
               ? reply.toBuilder().setObjectPressure(objectPressure).build()
               : message;
-      Runnable delivery = () -> receivers.get(to).receive(from, sent);
+      Runnable delivery = () -> receivers.get(to).receive(from, forged(sent));
       if (heldReplies != null && message instanceof Reply) {
         heldReplies.add(delivery);
       } else {
         network.accept(sent, delivery);
       }
     };
+  }
+
+  private Message forged(Message message) {
+    return message instanceof Reply reply && forgedValue != null
+        ? reply.toBuilder().setValue(forgedValue).build()
+        : message;
   }
 
   private void startLeader(int group, Machine.Factory factory) {

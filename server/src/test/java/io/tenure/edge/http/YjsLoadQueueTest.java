@@ -46,6 +46,25 @@ class YjsLoadQueueTest {
     assertThat(started).containsExactly(0);
   }
 
+  @Test
+  void aClientHasStoppedReading_itMakesRoomForTheNext() {
+    var deaf =
+        new Holdings.Holder() {
+          @Override
+          public void shed() {
+            holdings.release(this);
+          }
+        };
+    holdings.hold(deaf, 600_000);
+    queue.hasRead(deaf);
+
+    add(0);
+    pass(2_500);
+
+    assertThat(started).containsExactly(0);
+    assertThat(holdings.bytes()).isZero();
+  }
+
   private Runnable add(int number) {
     Runnable load = () -> started.add(number);
     queue.add(load);

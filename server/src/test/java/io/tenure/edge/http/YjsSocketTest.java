@@ -4,13 +4,16 @@ import static io.tenure.yjs.Messages.Kind.AWARENESS;
 import static io.tenure.yjs.Messages.Kind.MISSING_UPDATES;
 import static io.tenure.yjs.Messages.Kind.STATE;
 import static io.tenure.yjs.Messages.Kind.UPDATE;
+import static io.tenure.yjs.Updates.everyOtherDeleted;
 import static io.tenure.yjs.Updates.typing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.tenure.edge.Event;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.flow.ByteBudget;
 import io.tenure.security.tokens.SigningKeys;
@@ -26,6 +29,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client is only ever given whole states of a document. */
 class YjsSocketTest {
@@ -257,6 +262,57 @@ class YjsSocketTest {
     pass(10);
 
     assertThat(client.heard()).containsExactly("synced ");
+  }
+
+  /** The last two are pages whose update ends too early, found only when pages are joined. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{}", "{'update':'AQ==','next':1}", "{'update':'','next':1}"})
+  void hostForgesAPage_theSocketIsClosedAndNothingThrows(String json) {
+    YjsClient client = connect();
+    node.forgedValue = ByteString.copyFromUtf8(json.replace('\'', '"'));
+
+    client.send(STATE, NO_STATE);
+    pass(100);
+
+    assertThat(client.heard()).containsExactly("close 1013");
+  }
+
+  /** The last two are an update with no bytes, and a notice without its number. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "null", "'%'", "{'long':'enough to be no notice'}", "''", "'AAA='"})
+  void hostForgesAnEvent_theSocketIsClosedAndNothingThrows(String json) {
+    YjsClient client = synced();
+
+    var event = new Event(1, ByteString.copyFromUtf8(json.replace('\'', '"')));
+    client.wire.channel.pipeline().get(YjsSocket.class).event(event);
+    pass(10);
+
+    assertThat(client.heard()).containsExactly("synced ", "close 1013");
+  }
+
+  /** Expected to fail: see journal/yjs-limits-on-deletions-and-offline-edits.md. */
+  @Test
+  void offlineEditsPassFourMebibytes_theyAreSaved_expectedToFail() {
+    YjsClient author = connect();
+
+    author.send(MISSING_UPDATES, typing(1, 0, 5_000_000, 0));
+    pass(500);
+
+    List<String> heard = synced().heard();
+    assertThatThrownBy(() -> assertThat(heard).containsExactly("synced 1:0-5000000"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail, as above. */
+  @Test
+  void deletionsPassTheLimit_editsAreStillSaved_expectedToFail() {
+    YjsClient author = synced();
+
+    author.send(UPDATE, everyOtherDeleted(1, 200_000));
+    pass(500);
+
+    assertThatThrownBy(() -> assertThat(author.heard()).doesNotContain("close 4409"))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Two clients' edits take turns, so compaction leaves their chunks in no useful order. */
