@@ -38,3 +38,6 @@ Answers have three new fields. A peer of the earlier version counts as a witness
 
 `models/moves.pml` loses an entry with `DISK_FAULTS=2 TRUST_RESTARTED_PEERS` and with `HEAR_ONLY_VOTERS`, and holds with the rule for three forgetful disks.
 In `TwoVotersTest`, `bothDisksAreFromTheTimeOfTwoVoters_…` and `bothSurvivorsRestart_…` fail without the fix. They replace two cases that demanded the unsafe behaviour, and `TwoSurvivorsTest` was changed likewise. The script and its control exit with 0.
+
+The [schedules](../docs/testing.md#schedules) now let any disk forget while a good copy is left, and have a round of *amnesia*. With `--rounds amnesia,amnesia` on the server of d105f5d5, 11 of the seeds 1 to 16 lost a write:
+through two missing volumes, two old disks, or an old and an empty one. We did not see them reach the fork of two retired replicas, and they never replace a running process.

@@ -42,6 +42,7 @@ public final class ProgressCheck {
   private final Cluster cluster;
   private final Observer observer;
   private final Map<GroupHistory, Long> excusedFromShrinkingNanos = new HashMap<>();
+  private final Map<GroupHistory, List<Node>> drainingVoters = new HashMap<>();
   private final Set<String> counted = new HashSet<>();
 
   public ProgressCheck(Cluster cluster, Observer observer) {
@@ -85,7 +86,13 @@ public final class ProgressCheck {
     boolean isMoving =
         observer.map.groups().stream()
             .anyMatch(it -> it.getId() == group.id && !it.getLeaving().isEmpty());
-    if (isMoving || group.voters.all().stream().map(this::nodeOf).allMatch(Node::isRunning)) {
+    // A drain makes the leader hand over, and each leader counts the silence afresh.
+    List<Node> draining =
+        group.votingNodes().stream().map(cluster::node).filter(observer.map::isDraining).toList();
+    boolean drainsChanged = !draining.equals(drainingVoters.put(group, draining));
+    if (isMoving
+        || drainsChanged
+        || group.voters.all().stream().map(this::nodeOf).allMatch(Node::isRunning)) {
       excusedFromShrinkingNanos.put(group, Clock.nowNanos());
     }
     long sinceNanos =

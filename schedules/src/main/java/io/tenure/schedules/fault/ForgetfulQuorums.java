@@ -32,6 +32,8 @@ final class ForgetfulQuorums {
 
   /** Nothing else happens in this round, so every story ends with all its nodes up again. */
   void play() {
+    // The groups of the nodes that have just joined must be founded first.
+    Scheduler.sleep(TIME_TO_RECOVER);
     while (!stage.isOver()) {
       List<Node> voters = stage.votersOf(stage.anyGroup());
       Collections.shuffle(voters, stage.dice.random());

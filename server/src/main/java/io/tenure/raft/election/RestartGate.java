@@ -93,6 +93,13 @@ public final class RestartGate {
   private int probesThisRound;
   private long highestTerm;
   private long committedIndex;
+
+  /**
+   * The highest log's term when every member had answered, or -1 until then. Peers that skip terms
+   * thus agree on where to, and the last one in does not depose the leader that the others chose.
+   */
+  private long logTermAtFirstHearing = -1;
+
   private boolean vouched;
   private boolean admitted;
   private boolean wasOpenedByOperator;
@@ -272,6 +279,11 @@ public final class RestartGate {
     if (vouched && isOverdue()) {
       known.stream().filter(peer -> !round.hasHeard(peer)).forEach(excused::add);
     }
+    if (!members().allMatch(member -> member.equals(self) || round.hasHeard(member))) {
+      logTermAtFirstHearing = -1;
+    } else if (logTermAtFirstHearing < 0) {
+      logTermAtFirstHearing = round.highest().log.term;
+    }
     if (isProbing()) {
       // Each complete round is safe by itself, so the lowest will do. A floor that was only ever in
       // the memory of a peer that has since crashed would otherwise bar every candidate for good.
@@ -291,7 +303,7 @@ public final class RestartGate {
 
   private void setFloor(Position highest) {
     if (!admitted && hasHeldData() && !round.hasWitnesses()) {
-      highestTerm = Math.max(highestTerm, highest.term + TERMS_SKIPPED_WITHOUT_WITNESSES);
+      highestTerm = Math.max(highestTerm, logTermAtFirstHearing + TERMS_SKIPPED_WITHOUT_WITNESSES);
     }
     if (vouched && !admitted) {
       wasOpenedByOperator = true;

@@ -243,6 +243,17 @@ class RestartGateTest {
   }
 
   @Test
+  void thePeersAreLetInFirstAndElectALeader_itSkipsNoFurtherThanTheyDid() {
+    hear("a", restarted(standing(2, 2, 10, "abc", "")));
+    hear("c", restarted(standing(2, 2, 10, "abc", "")));
+    hear("a", standing(1003, 1003, 11, "abc", ""));
+
+    confirmMap();
+
+    assertThat(gate.fencedTerm()).isEqualTo(1003);
+  }
+
+  @Test
   void oneOfTwoVoters_aWitnessIsEnough_butARestartedPartnerIsNot() {
     gate = start("b", FOUNDED, standing(2, 2, 10, "ab", ""));
     hear("a", restarted(standing(2, 2, 10, "ab", "")));
