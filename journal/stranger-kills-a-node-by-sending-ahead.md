@@ -13,6 +13,8 @@ One read of 64 KiB holds 4,000 requests. All were decoded and kept, uncounted, o
 Memory is bounded as for [a half-close](stranger-kills-a-node-with-a-few-connections.md). Time is shared too: a connection decodes at most 64 requests or frames in a turn, or for half a millisecond.
 Those with more to decode wait in the loop's `BacklogQueue`, which serves them round robin, and polls between slices of that work. So a client with one request does not wait behind their backlogs.
 
+At first, an upload that was shed while it waited for its turn was cut off instead of refused. `SmallHeapTest` found that, and `RequestMemoryTest` now has a case for it.
+
 ## Cost
 
 A client that sends more than 64 requests or frames at once costs two more system calls for that read, and gets about half of a loop that is busy with others.

@@ -231,8 +231,8 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
 
   @Override
   public void shed() {
-    // If reading has been stopped, the client is not keeping up, and a response would only queue.
-    boolean keepsUp = !hasUnsentBytes() && channel.config().isAutoRead() && !awaitsAnswer();
+    // If earlier requests or answers are still waiting, a refusal would only queue behind them.
+    boolean keepsUp = !hasUnsentBytes() && throttle.isWanted() && !awaitsAnswer();
     boolean canBeRefused =
         keepsUp && !isShed && channel.pipeline().get(HttpConnection.class) != null;
     isShed = true;

@@ -71,6 +71,10 @@ final class ReadThrottle extends ChannelDuplexHandler {
     hasBegunRequest = false;
   }
 
+  boolean isWanted() {
+    return isWanted;
+  }
+
   boolean hasBacklog() {
     return hasBacklog;
   }

@@ -96,6 +96,14 @@ class RequestMemoryTest {
   }
 
   @Test
+  void anUploadFindsNoRoomWhileItWaitsForItsNextTurn_itIsRefusedAndNotCutOff() {
+    var uploader = new RawClient(node, 100_000);
+    String head = "POST /healthz HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n";
+
+    assertThat(uploader.send(head + "x".repeat(900_000))).startsWith("HTTP/1.1 429");
+  }
+
+  @Test
   void oneByteFollowsALargeRequest_theBufferThatItKeepsIsCounted() {
     client.send(
         "POST /healthz HTTP/1.1\r\nContent-Length: 60000\r\n\r\n" + "x".repeat(60_000) + "G");
