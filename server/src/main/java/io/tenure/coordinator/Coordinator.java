@@ -198,6 +198,7 @@ public final class Coordinator implements Machine {
   @Override
   public void leaderChanged(String leader, long term) {
     leadership.changed(leader, term);
+    operatorRequests.forgetWishes();
     census = new Census(parts.loop().nanoTime());
   }
 

@@ -12,9 +12,11 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Question;
 import io.tenure.wire.Report;
 import io.tenure.wire.Reports;
 import io.tenure.wire.Role;
+import io.tenure.wire.Wish;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +84,36 @@ class CoordinatorTest {
     run(2);
 
     assertThat(published).extracting(ClusterMap::getCluster).containsOnly("ours");
+  }
+
+  @Test
+  void leaderIsDeposedWithAWishInHand_itDoesNotCarryItOutWhenItNextLeads() {
+    lead(FIRST);
+    run(2);
+
+    wish(NodeInfo.State.DRAINING);
+    coordinator.leaderChanged("b", 2);
+    coordinator.leaderChanged("a", 3);
+    run(2);
+
+    assertThat(new Layout(published.getLast()).isServing("c")).isTrue();
+  }
+
+  @Test
+  void drainIsCancelledBeforeItIsPlanned_itNeverBegins() {
+    lead(FIRST);
+    run(2);
+
+    wish(NodeInfo.State.DRAINING);
+    wish(NodeInfo.State.SERVING);
+    run(2);
+
+    assertThat(new Layout(published.getLast()).isServing("c")).isTrue();
+  }
+
+  private void wish(NodeInfo.State state) {
+    var wish = Wish.newBuilder().setNode("c").setState(state);
+    coordinator.receive(Address.admin("b"), Question.newBuilder().setWish(wish).build());
   }
 
   private void lead(ClusterMap firstMap) {

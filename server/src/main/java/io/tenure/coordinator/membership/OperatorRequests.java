@@ -55,6 +55,8 @@ public final class OperatorRequests {
       return Optional.of(WishAnswer.newBuilder().setNoSuchNode(true).build());
     }
     if (wish.getState() == (wasRemoved ? State.REMOVED : node.get().getState())) {
+      // An earlier wish that has not been planned yet must not outlast this one.
+      wishes.remove(wish.getNode());
       return Optional.of(WishAnswer.getDefaultInstance());
     }
     Optional<String> objection = objectionTo(wish, layout, census);
@@ -72,6 +74,12 @@ public final class OperatorRequests {
         .node(wish.getNode())
         .filter(_ -> wish.getState() == State.REMOVED)
         .flatMap(node -> new Removal(layout, census, node).objection());
+  }
+
+  /** For a change of leader. Whoever asked will ask the next, and may change their mind there. */
+  public void forgetWishes() {
+    wishes.clear();
+    wantedRestore = Restore.getDefaultInstance();
   }
 
   /** The map with the wishes that still stand, and without removed nodes that no group names. */
