@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import io.tenure.raft.election.ElectionBackoff;
 import io.tenure.raft.election.ElectionTimer;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Position;
@@ -39,6 +40,7 @@ final class Voter {
   private final Supplier<Placement> placement;
   private final String self;
   private final ElectionTimer electionTimer;
+  private final ElectionBackoff backoff = new ElectionBackoff();
   private long appliedNanos;
 
   Voter(Engine engine, RestartGate gate, Supplier<Placement> placement) {
@@ -66,6 +68,7 @@ final class Voter {
   }
 
   void tick() {
+    backOff();
     if (engine.raft.leads()) {
       electionTimer.contented(now());
     } else if (engine.raft.isFollower() && electionTimer.isLeaderless(now())) {
@@ -74,6 +77,15 @@ final class Voter {
         engine.raft.askForPreVotes();
       }
     }
+  }
+
+  private void backOff() {
+    if (engine.raft.knowsLeader()) {
+      backoff.hasLeader();
+    } else if (engine.raft.isCandidate()) {
+      backoff.stands(engine.term());
+    }
+    engine.raft.setNextWaitForVotes(backoff.factor() * engine.electionNanos);
   }
 
   void replied(String peer, Reply reply) {

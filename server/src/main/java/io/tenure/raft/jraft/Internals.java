@@ -43,8 +43,12 @@ public final class Internals {
   }
 
   static void set(Object owner, String name, Object value) {
+    set(owner.getClass(), owner, name, value);
+  }
+
+  static void set(Class<?> declarer, Object owner, String name, Object value) {
     try {
-      declared(owner.getClass(), name).set(owner, value);
+      declared(declarer, name).set(owner, value);
     } catch (IllegalAccessException e) {
       throw new LinkageError(name, e);
     }

@@ -17,6 +17,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.ReplicaContext;
+import io.tenure.raft.election.ElectionBackoff;
 import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.Slack;
@@ -156,6 +157,10 @@ public final class RaftCalls {
     call.done = done;
     call.bytes = body.size();
     call.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    if (call.kind == Kind.VOTE && !call.isPreVote) {
+      // The candidate's own timer says when a vote is too late.
+      call.timeoutNanos *= ElectionBackoff.LONGEST;
+    }
     if (call.hasEntries) {
       updateWindow(peer, window -> window.add(call, call.bytes));
     } else {

@@ -1,5 +1,7 @@
 package io.tenure.raft.jraft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
@@ -22,6 +24,7 @@ import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotExecutorImpl;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.ThreadId;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.JointConsensus;
@@ -55,6 +58,7 @@ public final class RaftNode {
   private final LongSupplier savedTerm;
   private LogManager log;
   private FSMCaller applying;
+  private RepeatedTimer voteTimer;
   private EntriesInMemory entriesInMemory;
 
   public RaftNode(ReplicaId self, int group, LongSupplier savedTerm) {
@@ -72,6 +76,7 @@ public final class RaftNode {
     init(tuning);
     log = Internals.field(node, "logManager");
     applying = Internals.field(node, "fsmCaller");
+    voteTimer = Internals.field(node, "voteTimer");
     entriesInMemory = new EntriesInMemory(log);
     // Two threads and a timer for each group, for a kind of read that we never make.
     ReadOnlyService reads = Internals.field(node, "readOnlyService");
@@ -184,6 +189,18 @@ public final class RaftNode {
 
   public boolean isFollower() {
     return node.getNodeState() == State.STATE_FOLLOWER;
+  }
+
+  public boolean isCandidate() {
+    return node.getNodeState() == State.STATE_CANDIDATE;
+  }
+
+  /** An election that is under way keeps the time-out that it began with. */
+  public void setNextWaitForVotes(long nanos) {
+    int millis = (int) NANOSECONDS.toMillis(nanos);
+    if (voteTimer.getTimeoutMs() != millis) {
+      Internals.set(RepeatedTimer.class, voteTimer, "timeoutMs", millis);
+    }
   }
 
   public boolean leads() {
