@@ -6,6 +6,7 @@ import io.tenure.coordinator.membership.Arrivals;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Distances;
 import io.tenure.coordinator.membership.ShrunkGroups;
+import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.coordinator.placement.Evacuation;
 import io.tenure.coordinator.placement.Learners;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 public final class Planner {
   private final Policy policy;
   private final Distances distances;
+  private final StuckReplicas stuck;
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
   private final ShardTraffic traffic = new ShardTraffic();
@@ -41,6 +43,7 @@ public final class Planner {
   Planner(Policy policy) {
     this.policy = policy;
     this.distances = new Distances(policy);
+    this.stuck = new StuckReplicas(policy.repairAfter());
   }
 
   /** The map of a new cluster: its three coordinators, and their own group. */
@@ -65,6 +68,10 @@ public final class Planner {
     noteNodes(map, census);
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
+    stuck.note(census);
+    stuck
+        .nodesWithFailed(present.getGroupsList())
+        .forEach(it -> stalls.shun(it, census.nowNanos()));
     var workforce =
         new Workforce(new Layout(map.build()), census, policy, stalls.shunned(census.nowNanos()));
     Set<Integer> sound = noteLeaders(map, census, workforce);
@@ -75,7 +82,7 @@ public final class Planner {
       new Placer(map, workforce, policy).addGroups(arrivals.areOver());
     }
     var moves = new Moves(map, workforce);
-    new Evacuation(workforce, moves, sound, new ShrunkGroups(census)).relieve(map);
+    new Evacuation(workforce, moves, sound, new ShrunkGroups(census), stuck).relieve(map);
     stalls.callOff(map, workforce, moves, census.nowNanos());
     if (arrivals.areLongOver(census.nowNanos()) && workforce.isSurveyed()) {
       new Leveller(workforce, moves, sound).level(map);

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 
 import io.tenure.cluster.Duties;
 import io.tenure.coordinator.membership.ShrunkGroups;
+import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -13,19 +14,28 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
-/** Takes replicas off the nodes that are gone or draining, or says in the map why it cannot. */
+/**
+ * Takes replicas off the nodes that are gone, draining or unable to run them, or says in the map
+ * why it cannot.
+ */
 public final class Evacuation {
   private final Workforce workforce;
   private final Moves moves;
   private final Set<Integer> sound;
   private final ShrunkGroups shrunk;
+  private final StuckReplicas stuck;
 
   public Evacuation(
-      Workforce workforce, Moves moves, Set<Integer> soundGroups, ShrunkGroups shrunk) {
+      Workforce workforce,
+      Moves moves,
+      Set<Integer> soundGroups,
+      ShrunkGroups shrunk,
+      StuckReplicas stuck) {
     this.workforce = workforce;
     this.moves = moves;
     this.sound = soundGroups;
     this.shrunk = shrunk;
+    this.stuck = stuck;
   }
 
   /** Repairs come first, since a group with a member gone cannot lose another. */
@@ -61,7 +71,7 @@ public final class Evacuation {
     }
     Role role = moves.seatsOf(group).role;
     group.getMembersList().stream()
-        .filter(member -> workforce.mustGiveUp(role, member))
+        .filter(member -> workforce.mustGiveUp(role, member) || stuck.hasFailed(group, member))
         .toList()
         .forEach(member -> replace(group, member));
     if (!Moves.isMoving(group)) {
@@ -76,7 +86,8 @@ public final class Evacuation {
     Seats seats = moves.seatsOf(group);
     List<String> staying = Moves.without(group, member);
     Optional<String> silent = staying.stream().filter(it -> !workforce.isAlive(it)).findFirst();
-    Optional<String> successor = seats.next(group.getHome(), staying);
+    Optional<String> successor =
+        seats.next(group.getHome(), staying).filter(it -> !it.equals(member));
     if (shrunk.votersOf(group.getId()).contains(member)) {
       group.setHindrance(
           "%s cannot be replaced while it is one of only two voters".formatted(member));
@@ -99,7 +110,9 @@ public final class Evacuation {
   }
 
   private boolean mayLose(Group.Builder group, String member) {
-    return sound.contains(group.getId()) || !workforce.isAlive(member);
+    return sound.contains(group.getId())
+        || !workforce.isAlive(member)
+        || stuck.isStuckAlone(group, member);
   }
 
   /** A draining node that has to keep its replica can still give up the lead. */

@@ -30,6 +30,11 @@ public final class StalledMoves {
     return Set.copyOf(shunnedSinceNanos.keySet());
   }
 
+  /** For an hour, the node is given a replica only if no other can take it. */
+  public void shun(String node, long nowNanos) {
+    shunnedSinceNanos.put(node, nowNanos);
+  }
+
   public void callOff(ClusterMap.Builder map, Workforce workforce, Moves moves, long nowNanos) {
     for (Group.Builder group : map.getGroupsBuilderList()) {
       int id = group.getId();
@@ -42,7 +47,7 @@ public final class StalledMoves {
       } else if (nowNanos - underWay.get(id).sinceNanos() > allowed.toNanos()) {
         underWay.remove(id);
         patience.put(id, allowed.multipliedBy(2));
-        shunnedSinceNanos.put(newcomer, nowNanos);
+        shun(newcomer, nowNanos);
         moves.start(group, newcomer, group.getLeaving());
       }
     }

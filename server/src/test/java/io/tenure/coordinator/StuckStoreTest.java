@@ -1,0 +1,108 @@
+package io.tenure.coordinator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.coordinator.membership.Census;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A shard on a1, b1 and c1, some of whose replicas are stuck. c2 is spare. */
+class StuckStoreTest {
+  private static final List<String> MEMBERS = List.of("a1", "b1", "c1");
+
+  private final Planner planner = new Planner(new Policy(3, 1, 1, Duration.ofSeconds(60)));
+  private final Census census = new Census(0);
+  private final List<String> running = new ArrayList<>(List.of("a1", "b1", "c1", "c2"));
+  private boolean isLed = true;
+  private ClusterMap map =
+      ClusterMap.newBuilder()
+          .addAllNodes(running.stream().map(StuckStoreTest::store).toList())
+          .addGroups(
+              Group.newBuilder()
+                  .setKind(Group.Kind.SHARD)
+                  .setHome("a")
+                  .setFounded(true)
+                  .addAllMembers(MEMBERS))
+          .build();
+
+  @Test
+  void oneReplicaIsStuck_aDrainMovesItAtOnce() {
+    drainC1();
+
+    run(2, "c1");
+
+    assertThat(group().getArriving()).isEqualTo("c2");
+  }
+
+  @Test
+  void oneReplicaIsStuck_itIsReplacedWhenASilentOneWouldBe() {
+    run(55, "c1");
+    assertThat(group().getRevision()).isZero();
+
+    run(10, "c1");
+
+    assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "c2");
+  }
+
+  @Test
+  void noStoreCanTakeItsPlace_theMapSaysSo() {
+    running.remove("c2");
+
+    run(65, "c1");
+
+    assertThat(group().getMembersList()).containsExactlyInAnyOrderElementsOf(MEMBERS);
+    assertThat(group().getHindrance()).contains("c1 cannot be replaced");
+  }
+
+  @Test
+  void twoReplicasAreStuck_neitherIsMoved() {
+    drainC1();
+
+    run(90, "b1", "c1");
+
+    assertThat(group().getRevision()).isZero();
+  }
+
+  private void drainC1() {
+    map =
+        map.toBuilder()
+            .setNodes(2, store("c1").toBuilder().setState(NodeInfo.State.DRAINING))
+            .build();
+  }
+
+  private void run(int seconds, String... stuck) {
+    for (int i = 0; i < seconds; i++) {
+      census.advanceTo(census.nowNanos() + SECONDS.toNanos(1));
+      for (String node : running) {
+        Report.Builder report = Report.newBuilder().setNode(store(node));
+        if (List.of(stuck).contains(node)) {
+          report.addCatchingUp(0).getVitalsBuilder().addTroubledReplicasBuilder().setStuck(true);
+        } else if (node.equals("a1") && isLed) {
+          report.addLedBuilder().addVoters("a1").addVoters("b1");
+        }
+        census.note(report.build());
+      }
+      map = planner.plan(map, census);
+    }
+  }
+
+  private Group group() {
+    return map.getGroups(0);
+  }
+
+  private static NodeInfo store(String id) {
+    return NodeInfo.newBuilder()
+        .setId(id)
+        .setRegion(id.substring(0, 1))
+        .addRoles(Role.STORE)
+        .build();
+  }
+}
