@@ -119,6 +119,11 @@ public final class Layout {
     return !partitions.isEmpty() && !openShards.isEmpty();
   }
 
+  /** Such a shard has never been given a name, and so holds nothing. */
+  public static boolean isUnfoundedShard(GroupOrBuilder group) {
+    return group.getKind() == Group.Kind.SHARD && !group.getFounded();
+  }
+
   public boolean hasOpenShardIn(String region) {
     return openShards.containsKey(region);
   }

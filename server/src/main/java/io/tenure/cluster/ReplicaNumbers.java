@@ -53,6 +53,15 @@ public final class ReplicaNumbers {
     numbers.forEach((node, number) -> group.addReplicasBuilder().setNode(node).setNumber(number));
   }
 
+  /** Retires every replica, and gives each member a new one. */
+  public static void renew(Group.Builder group) {
+    group.clearReplicas();
+    for (String member : List.copyOf(group.getMembersList())) {
+      group.setLastReplicaNumber(group.getLastReplicaNumber() + 1);
+      group.addReplicasBuilder().setNode(member).setNumber(group.getLastReplicaNumber());
+    }
+  }
+
   private static List<String> namedBy(GroupOrBuilder group) {
     List<String> named = new ArrayList<>(group.getMembersList());
     named.addAll(group.getLearnersList());

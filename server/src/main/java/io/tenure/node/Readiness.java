@@ -10,6 +10,9 @@ import java.util.Optional;
 
 /** What the map lacks before a node can serve, in words for an operator. */
 final class Readiness {
+  /** Once so many regions serve, a further one that does not yet concerns only its own edges. */
+  private static final int FIRST_REGIONS = 3;
+
   private Readiness() {}
 
   static Optional<String> obstacle(Layout layout, NodeInfo self, List<String> silentSeeds) {
@@ -41,9 +44,11 @@ final class Readiness {
       return Optional.of("the directory has not elected its first leaders yet");
     }
     // A new store's shards take no names until they are ready, so only a region's first ones count.
-    return shards.stream()
-        .map(Group::getHome)
+    List<String> homes = shards.stream().map(Group::getHome).distinct().toList();
+    boolean hasBegun = homes.stream().filter(layout::hasOpenShardIn).count() >= FIRST_REGIONS;
+    return homes.stream()
         .filter(home -> !layout.hasOpenShardIn(home))
+        .filter(home -> !hasBegun || home.equals(self.getRegion()))
         .map(home -> "no shard in region " + home + " has both a leader and a host yet")
         .findFirst();
   }

@@ -3,6 +3,7 @@ package io.tenure.coordinator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -69,6 +70,34 @@ class StuckStoreTest {
     run(90, "b1", "c1");
 
     assertThat(group().getRevision()).isZero();
+  }
+
+  @Test
+  void founderIsGoneBeforeTheFirstElection_theShardBeginsAgainWithNewReplicas() {
+    beUnfounded();
+    running.remove("c1");
+
+    run(65, "a1", "b1");
+
+    assertThat(ReplicaNumbers.of(group()))
+        .containsOnlyKeys("a1", "b1", "c2")
+        .doesNotContainValue(0);
+    assertThat(group().getLeaving()).isEmpty();
+  }
+
+  @Test
+  void founderDrainsWhileTheFirstElectionMayYetSucceed_theShardKeepsItsReplicas() {
+    beUnfounded();
+    drainC1();
+
+    run(10);
+
+    assertThat(group().getRevision()).isZero();
+  }
+
+  private void beUnfounded() {
+    isLed = false;
+    map = map.toBuilder().setGroups(0, group().toBuilder().setFounded(false)).build();
   }
 
   private void drainC1() {

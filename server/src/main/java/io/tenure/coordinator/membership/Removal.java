@@ -57,7 +57,11 @@ record Removal(Layout layout, Census census, NodeInfo node) {
     Optional<String> silent = others.stream().filter(other -> !census.isAlive(other)).findFirst();
     List<String> behind = others.stream().filter(other -> isCatchingUp(other, group)).toList();
     Role role = group.getKind() == Group.Kind.MAP ? Role.COORDINATOR : Role.STORE;
-    if (silent.isPresent()) {
+    boolean areWaiting = others.stream().allMatch(other -> isStuck(other, group));
+    if (Layout.isUnfoundedShard(group) && areWaiting && hasSuccessor(group, role)) {
+      // It holds nothing, and will begin again without this node.
+      return Optional.empty();
+    } else if (silent.isPresent()) {
       return needed(group, "its replica on %s is silent too".formatted(silent.get()));
     } else if (others.stream().noneMatch(other -> leads(other, group))) {
       return needed(group, "it has no leader");
@@ -88,6 +92,12 @@ record Removal(Layout layout, Census census, NodeInfo node) {
   private boolean isCatchingUp(String voter, Group group) {
     return census.freshReportOf(voter).stream()
         .anyMatch(report -> report.getCatchingUpList().contains(group.getId()));
+  }
+
+  private boolean isStuck(String voter, Group group) {
+    return census.freshReportOf(voter).stream()
+        .flatMap(report -> report.getVitals().getTroubledReplicasList().stream())
+        .anyMatch(trouble -> trouble.getGroup() == group.getId() && trouble.getStuck());
   }
 
   private boolean hasSuccessor(Group group, Role role) {

@@ -3,6 +3,7 @@ package io.tenure.coordinator.placement;
 import static java.util.Comparator.comparing;
 
 import io.tenure.cluster.Duties;
+import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
@@ -45,6 +46,7 @@ public final class Evacuation {
     groups.stream().filter(Moves::isMoving).forEach(this::keepBothVoters);
     groups.stream().filter(Group.Builder::getFounded).forEach(this::repair);
     groups.stream().filter(Group.Builder::getFounded).forEach(this::drain);
+    groups.stream().filter(Layout::isUnfoundedShard).forEach(this::beginAgain);
   }
 
   /** Calls off a move that began just as the group shrank, if it would replace one of the two. */
@@ -63,6 +65,28 @@ public final class Evacuation {
         .filter(member -> !Moves.isMoving(group) || member.equals(group.getArriving()))
         .findFirst()
         .ifPresent(member -> replace(group, member));
+  }
+
+  /**
+   * A shard that waits in vain for a founder has no leader who could change its voters. It has
+   * taken no names, so it begins again with a successor. All its replicas get new numbers, in case
+   * the old ones have elected a leader who has not been reported.
+   */
+  private void beginAgain(Group.Builder group) {
+    for (String member : List.copyOf(group.getMembersList())) {
+      List<String> staying = Moves.without(group, member);
+      boolean areWaiting =
+          staying.stream().allMatch(it -> stuck.isStuck(group, it) || workforce.isGone(it));
+      if (areWaiting && workforce.mustGiveUp(Role.STORE, member)) {
+        Optional<String> successor = moves.seatsOf(group).next(group.getHome(), staying);
+        successor.ifPresentOrElse(
+            it -> moves.replaceFounder(group, member, it),
+            () -> group.setHindrance(noSuccessorFor(member, Role.STORE)));
+        if (successor.isPresent()) {
+          return;
+        }
+      }
+    }
   }
 
   private void drain(Group.Builder group) {
@@ -101,12 +125,15 @@ public final class Evacuation {
       group.setHindrance(
           "%s cannot be replaced while %s is silent".formatted(member, silent.get()));
     } else if (successor.isEmpty()) {
-      group.setHindrance(
-          "%s cannot be replaced: there is no other %s in its region, or in a fourth"
-              .formatted(member, seats.role.name().toLowerCase(Locale.ROOT)));
+      group.setHindrance(noSuccessorFor(member, seats.role));
     } else if (mayLose(group, member) && moves.hasRoomToRelieve(successor.get())) {
       moves.start(group, member, successor.get());
     }
+  }
+
+  private static String noSuccessorFor(String member, Role role) {
+    return "%s cannot be replaced: there is no other %s in its region, or in a fourth"
+        .formatted(member, role.name().toLowerCase(Locale.ROOT));
   }
 
   private boolean mayLose(Group.Builder group, String member) {

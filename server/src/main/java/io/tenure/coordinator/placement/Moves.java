@@ -1,5 +1,6 @@
 package io.tenure.coordinator.placement;
 
+import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -72,6 +73,14 @@ public final class Moves {
     reseat(group.setArriving(successor), workforce.layout.nearestFirst(group.getHome(), members));
     underWay.add(group);
     started++;
+  }
+
+  /** For a shard that has never been founded. Nothing is copied, so this counts as no move. */
+  void replaceFounder(Group.Builder group, String member, String successor) {
+    List<String> members = new ArrayList<>(without(group, member));
+    members.add(successor);
+    reseat(group, workforce.layout.nearestFirst(group.getHome(), members));
+    ReplicaNumbers.renew(group);
   }
 
   boolean hasStarted() {

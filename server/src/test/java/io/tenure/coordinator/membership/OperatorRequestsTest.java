@@ -149,6 +149,21 @@ class OperatorRequestsTest {
     assertThat(new Layout(map).isServing("a1")).isTrue();
   }
 
+  @Test
+  void shardNeverHadALeaderAndWaitsInVain_theDeadFounderIsRemoved() {
+    hearOnly("a2");
+    for (String node : List.of("b1", "c1")) {
+      Report.Builder report = Report.newBuilder().setNode(store(node)).addCatchingUp(0);
+      report.getVitalsBuilder().addTroubledReplicasBuilder().setStuck(true);
+      census.note(report.build());
+    }
+
+    changeGroup(map.getGroups(0).toBuilder().setFounded(true));
+    assertThat(wish("a1", REMOVED)).contains("it has no leader");
+    changeGroup(map.getGroups(0).toBuilder().setFounded(false));
+    assertThat(wish("a1", REMOVED)).isEqualTo(GRANTED);
+  }
+
   /** Ten seconds on, and the first of them says that it leads. */
   private void hearOnly(String leader, String... others) {
     census.advanceTo(SECONDS.toNanos(10));

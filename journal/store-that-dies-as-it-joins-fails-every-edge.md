@@ -1,0 +1,25 @@
+# A store that died as it joined took every edge out of service
+
+## How it showed
+
+The first store of a new region died before its shard had a leader. Every edge failed `/readyz/edge` for good, and the store could not be removed.
+
+## Cause
+
+Every edge waited for every region's first shard. Repairs passed over a group that had never had a leader, and `remove` demanded a leader.
+
+## Fix
+
+Once three regions serve, a further region without a shard holds up only its own edges.
+
+A shard that was never founded has taken no names. If one of its members is gone or draining, and the others report that they are stuck, it begins again with a successor. All its replicas get new numbers, so that they cannot mix with old ones that had elected a leader unreported. The dead founder may be removed.
+
+A partition of the directory that never had a leader is still not repaired. That concerns only a cluster which has never been ready.
+
+## Cost
+
+None.
+
+## Tests
+
+`ReadinessTest`, and cases of `StuckStoreTest` and `OperatorRequestsTest`, which failed without the fix. `checks/defects/store-that-dies-as-it-joins-fails-every-edge.js` passes.
