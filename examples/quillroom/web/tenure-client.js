@@ -7,6 +7,16 @@ var NEVER_CONNECTED = /* @__PURE__ */ new Set([
   "EAI_AGAIN",
   "UND_ERR_CONNECT_TIMEOUT"
 ]);
+var REFUSALS_OF_EVERY_COPY = /* @__PURE__ */ new Set([
+  "rejected",
+  "bad_request",
+  "forbidden",
+  "key_reused",
+  "not_found",
+  "too_large",
+  "unknown_method",
+  "unknown_type"
+]);
 async function attempt(url, init, timeoutMs, { json, token }) {
   const controller = new AbortController();
   const request = new Request(url, {
@@ -29,7 +39,7 @@ async function attempt(url, init, timeoutMs, { json, token }) {
       return { body };
     }
     const retryAfterMs = 1e3 * (Number(response.headers.get("retry-after")) || 0);
-    return { problem: problemIn(body, response.status, json), retryAfterMs };
+    return { problem: forEveryCopy(problemIn(body, response.status, json)), retryAfterMs };
   } catch (error) {
     const cause = error.cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : cause ?? String(error);
@@ -44,6 +54,10 @@ async function attempt(url, init, timeoutMs, { json, token }) {
     clearTimeout(timer);
     init.signal?.removeEventListener("abort", abort);
   }
+}
+function forEveryCopy(problem) {
+  const isNode = !globalThis.navigator || globalThis.navigator.userAgent?.startsWith("Node.js");
+  return isNode || REFUSALS_OF_EVERY_COPY.has(problem.code) ? problem : { ...problem, applied: "unknown" };
 }
 async function authorize(request, token, signal) {
   try {
@@ -144,17 +158,25 @@ function randomKey() {
 
 // src/reloads.ts
 var MOST_OBJECTS = 1024;
+var MOST_RELOAD_MS = 3e4;
 var Reloads = class {
-  #generations = /* @__PURE__ */ new Map();
-  note(path, generation) {
-    this.#generations.delete(path);
-    this.#generations.set(path, generation);
-    if (this.#generations.size > MOST_OBJECTS) {
-      this.#generations.delete(this.#generations.keys().next().value);
+  #resets = /* @__PURE__ */ new Map();
+  /** A subscription that had this reset has been closed. */
+  expectSuccessor(path, reset) {
+    this.#resets.delete(path);
+    this.#resets.set(path, reset);
+    if (this.#resets.size > MOST_OBJECTS) {
+      this.#resets.delete(this.#resets.keys().next().value);
     }
   }
-  generationOf(path) {
-    return this.#generations.get(path);
+  /** The generation of a new subscription's number, if that subscription is such a successor. */
+  claim(path, after) {
+    const reset = this.#resets.get(path);
+    if (!reset || after < reset.seq || performance.now() - reset.atMs > MOST_RELOAD_MS) {
+      return void 0;
+    }
+    this.#resets.delete(path);
+    return reset.generation;
   }
 };
 
@@ -189,29 +211,27 @@ var Caller = class {
     if ("value" in ending) {
       return ending.value;
     }
+    const isClockWrong = options.key === void 0 && makeKey === newKey && blamesTheClock(ending.problem);
+    if (isClockWrong) {
+      this.#makeKey = randomKey;
+    }
     if (ending.mayHaveApplied) {
       throw new OutcomeUnknownError(ending.problem, key);
     }
-    if (options.key === void 0 && makeKey === newKey && blamesTheClock(ending.problem)) {
-      this.#makeKey = randomKey;
+    if (isClockWrong) {
       return this.write(path, args, options);
     }
     throw new RefusedError(ending.problem);
   }
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path, args, options) {
-    const query = Object.entries(args).filter(([, value]) => value !== void 0).map(([name, value]) => `${encodeURIComponent(name)}=${this.#inQuery(value)}`).join("&");
+    const query = Object.entries(args).map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" })).filter(({ json }) => json !== "null").map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`).join("&");
     const headers = options.quorum ? { "Tenure-Read": "quorum" } : {};
     const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
     if ("value" in ending) {
       return ending.value;
     }
     throw new RefusedError(ending.problem);
-  }
-  /** Whatever is a string in JSON, such as a date, goes without its quotes. */
-  #inQuery(value) {
-    const text = this.settings.json.stringify(value) ?? "null";
-    return encodeURIComponent(text.startsWith('"') ? JSON.parse(text) : text);
   }
   async #send(path, init, options) {
     const { attemptTimeoutMs, json } = this.settings;
@@ -248,6 +268,9 @@ var Caller = class {
     return { problem: ABORTED, mayHaveApplied };
   }
 };
+function inQuery(json) {
+  return encodeURIComponent(json.startsWith('"') ? JSON.parse(json) : json);
+}
 function blamesTheEdge(problem) {
   return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);
 }
@@ -304,19 +327,42 @@ function withDefaults(options) {
   };
 }
 
+// src/patience.ts
+var LEAST_TICKS = 2;
+var MOST_TICKS = 128;
+var Patience = class {
+  #ticks = LEAST_TICKS;
+  /** A socket's first frame is small, so there is no reason to wait longer for that. */
+  silentTicks(hasHeard) {
+    return hasHeard ? this.#ticks : LEAST_TICKS;
+  }
+  ranOut() {
+    this.#ticks = Math.min(2 * this.#ticks, MOST_TICKS);
+  }
+  /** A pong has come, so whatever was on its way before it has arrived. */
+  caughtUp() {
+    this.#ticks = LEAST_TICKS;
+  }
+};
+
 // src/socket.ts
+var PING = '{"t":"ping"}';
 async function webSocketClass() {
   return globalThis.WebSocket ?? (await import("ws")).default;
 }
-function listen(socket, heartbeatMs, signal, onFrame) {
+function listen(socket, heartbeatMs, patience, signal, onFrame) {
   return new Promise((resolve) => {
     let silentTicks = 0;
+    let hasHeard = false;
     const heartbeat = setInterval(() => {
       silentTicks++;
-      if (silentTicks > 2) {
+      if (silentTicks > patience.silentTicks(hasHeard)) {
+        if (hasHeard) {
+          patience.ranOut();
+        }
         end();
-      } else if (socket.readyState === socket.OPEN && silentTicks > 1) {
-        socket.send('{"t":"ping"}');
+      } else if (socket.readyState === socket.OPEN && silentTicks === 2) {
+        socket.send(PING);
       }
     }, heartbeatMs);
     const end = (event) => {
@@ -329,7 +375,10 @@ function listen(socket, heartbeatMs, signal, onFrame) {
     };
     socket.onmessage = (message) => {
       silentTicks = 0;
-      onFrame(message.data);
+      hasHeard = true;
+      if (!onFrame(message.data)) {
+        end();
+      }
     };
     socket.onerror = () => {
     };
@@ -347,10 +396,12 @@ var ResumingSubscription = class {
   #path;
   #options;
   #stop = new AbortController();
+  #patience = new Patience();
   #failure;
   #lastSeq;
   /** The history that the last number is from, if that is known. */
   #lastGeneration;
+  #lastReset;
   #presenceFrame;
   /** The present socket, once its edge has said hello. */
   #live;
@@ -361,8 +412,11 @@ var ResumingSubscription = class {
     if (options.after !== void 0 && !(Number.isSafeInteger(options.after) && options.after >= 0)) {
       throw new RangeError("after must be the number of an event, or 0");
     }
+    Object.entries(options.parameters ?? {}).flat().forEach(encodeURIComponent);
     this.#lastSeq = options.after;
-    this.#lastGeneration = caller.reloads.generationOf(path);
+    if (options.after !== void 0) {
+      this.#lastGeneration = caller.reloads.claim(path, options.after);
+    }
     this.closed = this.#run();
   }
   setPresence(data) {
@@ -377,6 +431,9 @@ var ResumingSubscription = class {
     this.#sendPresence();
   }
   close() {
+    if (this.#lastReset && !this.#stop.signal.aborted) {
+      this.#caller.reloads.expectSuccessor(this.#path, this.#lastReset);
+    }
     this.#stop.abort();
   }
   async #run() {
@@ -399,14 +456,21 @@ var ResumingSubscription = class {
       const openedMs = performance.now();
       const protocols = token === void 0 ? [] : ["tenure", `bearer.${token}`];
       const socket = new Socket(this.#urlAt(edge), protocols);
-      const closeCode = await listen(socket, settings.heartbeatMs, signal, (text) => {
-        try {
-          this.#receive(settings.json.parse(text), socket, edge);
-        } catch (error) {
-          this.#failure = { error };
-          this.close();
+      const closeCode = await listen(
+        socket,
+        settings.heartbeatMs,
+        this.#patience,
+        signal,
+        (text) => {
+          try {
+            return this.#receive(settings.json.parse(text), socket, edge);
+          } catch (error) {
+            this.#failure = { error };
+            this.close();
+            return false;
+          }
         }
-      });
+      );
       const wasLive = this.#live !== void 0;
       this.#live = void 0;
       if (signal.aborted) {
@@ -445,6 +509,7 @@ var ResumingSubscription = class {
     }
     return url.href;
   }
+  /** Returns false if an event is not the next. The socket is then given up, and another resumes. */
   #receive(frame, socket, edge) {
     switch (frame.t) {
       case "hello":
@@ -452,16 +517,31 @@ var ResumingSubscription = class {
         if (this.#lastSeq === void 0) {
           this.#reach(frame.seq);
         }
+        this.#lastGeneration ??= 0;
+        if (this.#lastGeneration !== this.#live.generation) {
+          socket.send(PING);
+        }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
         break;
+      case "pong":
+        this.#patience.caughtUp();
+        this.#reach(this.#lastSeq);
+        break;
       case "event":
+        if (Number(frame.seq) !== this.#lastSeq + 1) {
+          return false;
+        }
         this.#reach(frame.seq);
         this.#options.onEvent?.(frame.data, Number(frame.seq));
         break;
       case "reset":
         this.#reach(frame.seq);
-        this.#caller.reloads.note(this.#path, this.#live.generation);
+        this.#lastReset = {
+          seq: Number(frame.seq),
+          generation: this.#live.generation,
+          atMs: performance.now()
+        };
         if (this.#options.onReset) {
           this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
@@ -477,6 +557,7 @@ var ResumingSubscription = class {
         this.#options.onPresence?.({ id: this.#live.id, count: frame.count, peers: frame.peers });
         break;
     }
+    return true;
   }
   #reach(seq) {
     this.#lastSeq = Number(seq);

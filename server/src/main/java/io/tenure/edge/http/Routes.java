@@ -57,6 +57,7 @@ final class Routes {
   private final AccessControl access;
   private final Lane lane;
   private final Flusher flusher;
+  private final YjsLoadQueue yjsLoads;
 
   /** The lane is null on a node that is not an edge. */
   Routes(NodeControls node, Lane lane, EventLoop loop, Budgets budgets) {
@@ -66,11 +67,12 @@ final class Routes {
     this.lane = lane;
     this.loop = loop;
     this.holdings = new Holdings(budgets.connections(), System::nanoTime);
+    this.yjsLoads = new YjsLoadQueue(loop, holdings);
     this.flusher = new Flusher(loop);
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
-    origins.check(request);
+    origins.check(request, access.asksForTokens());
     if (OriginPolicy.isPreflight(request)) {
       client.respond(Responses.PREFLIGHT);
       return;
@@ -203,13 +205,17 @@ final class Routes {
     }
     HttpHeaders headers = request.headers();
     String object = Inputs.object(segments[0], segments[1]);
+    if (object.startsWith(".application/")) {
+      // It describes the application to operators, and a client's scope for any type must not do.
+      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
+    }
     String home = Inputs.home(headers.get(HOME, ""));
     Lane edge = edge();
     if (segments.length == 2) {
       OptionalLong after = Inputs.after(query);
       var socket =
           request.uri().startsWith(YJS)
-              ? new YjsSocket(request, client, flusher)
+              ? new YjsSocket(request, client, flusher, yjsLoads)
               : new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.setParameters(Inputs.socketParameters(query));
       socket.setHistory(edge, Inputs.generation(query));

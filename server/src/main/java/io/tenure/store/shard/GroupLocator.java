@@ -30,4 +30,9 @@ public interface GroupLocator {
   boolean isShard(int group);
 
   int partitionOf(String object);
+
+  /** The shards that may have objects. */
+  default List<Integer> openShards() {
+    return List.of();
+  }
 }
