@@ -12,7 +12,7 @@ class ExtraDelayTest {
   @Test
   void answersKeepComingEverLater_theDifferenceIsQueueing() {
     for (int i = 0; i < 20; i++) {
-      answer(100 * i, 30 + 300 * i);
+      answer(100L * i, 30 + 300L * i);
     }
 
     assertThat(extraMillis()).isEqualTo(200 * 19);
