@@ -12,10 +12,12 @@ A living member was moved only out of a sound group, and this member itself made
 
 A member that reports its replica as stuck may be moved while the other two are sound and one of them leads (`StuckReplicas`). A drain does so at once, and the coordinator does so by itself after `--repair-after`. The store is then passed over for new replicas for an hour. If no other store can take the seat, the map says so.
 
+A replica that can open its files but not write looks sound for a moment after every start. After three failures in a row, a replica now stays in doubt until it has run for 8 s. One that works for longer between its failures is not replaced by itself.
+
 ## Cost
 
-None.
+A replica that has failed three times in a row is ready 8 s later.
 
 ## Tests
 
-`StuckStoreTest`, which failed without the fix. `checks/defects/store-with-a-failed-disk-is-never-replaced.js` passes.
+`StuckStoreTest`, which failed without the fix, and `DamageTest.replicaFailsAfterEveryStart_itDoesNotPassForSoundInBetween`. `checks/defects/store-with-a-failed-disk-is-never-replaced.js` passes. In a trial on a disk that was kept full, a replica was replaced 40 s later, with `--repair-after 20s`.

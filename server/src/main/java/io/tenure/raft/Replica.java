@@ -29,6 +29,9 @@ final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final int FAILURES_RAISING_DOUBT = 3;
+  private static final String KEEPS_FAILING =
+      "It has failed again and again, and has only just started.";
 
   private final ThreadLoop loop;
   private final Inbox inbox;
@@ -40,6 +43,7 @@ final class Replica {
   private Engine engine;
   private RunningReplica member;
   private long startedNanos;
+  private int failuresInARow;
   private long pauseNanos = FIRST_PAUSE_NANOS;
 
   /**
@@ -146,9 +150,18 @@ final class Replica {
       whileRunning(
           () -> {
             loop.nextTick(member.tick(), () -> tick(latch));
-            status = member.status();
+            status = keepsFailing() ? member.status().inDoubt(KEEPS_FAILING) : member.status();
           });
     }
+  }
+
+  /** On a full disk it looks well after every start, until it has to write. */
+  private boolean keepsFailing() {
+    return failuresInARow >= FAILURES_RAISING_DOUBT && !hasRunForLong();
+  }
+
+  private boolean hasRunForLong() {
+    return loop.nanoTime() - startedNanos > 2 * LONGEST_PAUSE_NANOS;
   }
 
   private void whileRunning(Runnable work) {
@@ -181,7 +194,8 @@ final class Replica {
     } else {
       LOG.error("Group {}: {}", context.group(), status.waitingFor(), cause);
     }
-    boolean ranForLong = loop.nanoTime() - startedNanos > 2 * LONGEST_PAUSE_NANOS;
+    boolean ranForLong = hasRunForLong();
+    failuresInARow = ranForLong ? 1 : failuresInARow + 1;
     pauseNanos = ranForLong ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     closeEngine();
     if (mayBeDamaged) {

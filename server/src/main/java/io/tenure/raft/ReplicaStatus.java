@@ -27,4 +27,20 @@ public record ReplicaStatus(
     long appliedIndex,
     long checkpoints,
     long checkpointsInstalled,
-    Optional<CatchUp> catchUp) {}
+    Optional<CatchUp> catchUp) {
+  /** The same replica, but nobody should count on it or take its catching up for progress. */
+  ReplicaStatus inDoubt(String why) {
+    return new ReplicaStatus(
+        group,
+        false,
+        why,
+        leader,
+        term,
+        voters,
+        revision,
+        appliedIndex,
+        checkpoints,
+        checkpointsInstalled,
+        Optional.empty());
+  }
+}

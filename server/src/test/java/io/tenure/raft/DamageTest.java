@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
@@ -199,6 +200,24 @@ class DamageTest extends GroupTestBase {
     group.write(group.awaitLeader("a"), 1);
     group.awaitAllSavedOn("c");
     assertThat(setAside("c")).doesNotExist();
+  }
+
+  @Test
+  void replicaFailsAfterEveryStart_itDoesNotPassForSoundInBetween() {
+    AtomicInteger failures = new AtomicInteger();
+    group.beforeApplying.put(
+        "c",
+        _ -> {
+          if (failures.incrementAndGet() <= 3) {
+            throw DiskException.of(new IOException("No space left on device"));
+          }
+        });
+
+    group.write("a", 1);
+
+    group.awaitAllSavedOn("c");
+    group.awaitWaitingFor("c", "again and again");
+    await().until(() -> group.status("c").admitted());
   }
 
   private Path setAside(String node) {
