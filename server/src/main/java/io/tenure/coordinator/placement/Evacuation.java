@@ -3,7 +3,9 @@ package io.tenure.coordinator.placement;
 import static java.util.Comparator.comparing;
 
 import io.tenure.cluster.Duties;
+import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.ShrunkGroups;
+import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -13,19 +15,28 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
-/** Takes replicas off the nodes that are gone or draining, or says in the map why it cannot. */
+/**
+ * Takes replicas off the nodes that are gone, draining or unable to run them, or says in the map
+ * why it cannot.
+ */
 public final class Evacuation {
   private final Workforce workforce;
   private final Moves moves;
   private final Set<Integer> sound;
   private final ShrunkGroups shrunk;
+  private final StuckReplicas stuck;
 
   public Evacuation(
-      Workforce workforce, Moves moves, Set<Integer> soundGroups, ShrunkGroups shrunk) {
+      Workforce workforce,
+      Moves moves,
+      Set<Integer> soundGroups,
+      ShrunkGroups shrunk,
+      StuckReplicas stuck) {
     this.workforce = workforce;
     this.moves = moves;
     this.sound = soundGroups;
     this.shrunk = shrunk;
+    this.stuck = stuck;
   }
 
   /** Repairs come first, since a group with a member gone cannot lose another. */
@@ -35,6 +46,7 @@ public final class Evacuation {
     groups.stream().filter(Moves::isMoving).forEach(this::keepBothVoters);
     groups.stream().filter(Group.Builder::getFounded).forEach(this::repair);
     groups.stream().filter(Group.Builder::getFounded).forEach(this::drain);
+    groups.stream().filter(Layout::isUnfoundedShard).forEach(this::beginAgain);
   }
 
   /** Calls off a move that began just as the group shrank, if it would replace one of the two. */
@@ -55,13 +67,35 @@ public final class Evacuation {
         .ifPresent(member -> replace(group, member));
   }
 
+  /**
+   * A shard that waits in vain for a founder has no leader who could change its voters. It has
+   * taken no names, so it begins again with a successor. All its replicas get new numbers, in case
+   * the old ones have elected a leader who has not been reported.
+   */
+  private void beginAgain(Group.Builder group) {
+    for (String member : List.copyOf(group.getMembersList())) {
+      List<String> staying = Moves.without(group, member);
+      boolean areWaiting =
+          staying.stream().allMatch(it -> stuck.isStuck(group, it) || workforce.isGone(it));
+      if (areWaiting && workforce.mustGiveUp(Role.STORE, member)) {
+        Optional<String> successor = moves.seatsOf(group).next(group.getHome(), staying);
+        successor.ifPresentOrElse(
+            it -> moves.replaceFounder(group, member, it),
+            () -> group.setHindrance(noSuccessorFor(member, Role.STORE)));
+        if (successor.isPresent()) {
+          return;
+        }
+      }
+    }
+  }
+
   private void drain(Group.Builder group) {
     if (Moves.isMoving(group) || group.getMembersList().stream().anyMatch(workforce::isGone)) {
       return;
     }
     Role role = moves.seatsOf(group).role;
     group.getMembersList().stream()
-        .filter(member -> workforce.mustGiveUp(role, member))
+        .filter(member -> workforce.mustGiveUp(role, member) || stuck.hasFailed(group, member))
         .toList()
         .forEach(member -> replace(group, member));
     if (!Moves.isMoving(group)) {
@@ -76,7 +110,8 @@ public final class Evacuation {
     Seats seats = moves.seatsOf(group);
     List<String> staying = Moves.without(group, member);
     Optional<String> silent = staying.stream().filter(it -> !workforce.isAlive(it)).findFirst();
-    Optional<String> successor = seats.next(group.getHome(), staying);
+    Optional<String> successor =
+        seats.next(group.getHome(), staying).filter(it -> !it.equals(member));
     if (shrunk.votersOf(group.getId()).contains(member)) {
       group.setHindrance(
           "%s cannot be replaced while it is one of only two voters".formatted(member));
@@ -90,16 +125,21 @@ public final class Evacuation {
       group.setHindrance(
           "%s cannot be replaced while %s is silent".formatted(member, silent.get()));
     } else if (successor.isEmpty()) {
-      group.setHindrance(
-          "%s cannot be replaced: there is no other %s in its region, or in a fourth"
-              .formatted(member, seats.role.name().toLowerCase(Locale.ROOT)));
+      group.setHindrance(noSuccessorFor(member, seats.role));
     } else if (mayLose(group, member) && moves.hasRoomToRelieve(successor.get())) {
       moves.start(group, member, successor.get());
     }
   }
 
+  private static String noSuccessorFor(String member, Role role) {
+    return "%s cannot be replaced: there is no other %s in its region, or in a fourth"
+        .formatted(member, role.name().toLowerCase(Locale.ROOT));
+  }
+
   private boolean mayLose(Group.Builder group, String member) {
-    return sound.contains(group.getId()) || !workforce.isAlive(member);
+    return sound.contains(group.getId())
+        || !workforce.isAlive(member)
+        || stuck.isStuckAlone(group, member);
   }
 
   /** A draining node that has to keep its replica can still give up the lead. */
