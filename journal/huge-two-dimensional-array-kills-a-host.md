@@ -13,7 +13,8 @@ Making an array cannot be stopped, so its size is checked first. The weaver did 
 ## Fix
 
 - `AllocationChecks` covers `multianewarray`, `Array.newInstance`, `Arrays.copyOf`, `String.repeat`, and the capacities of the JDK's
-  lists, maps, builders and buffers. The headers of the inner arrays count too.
+  lists, maps, builders and buffers. The headers of the inner arrays count too. The JDK's methods throw `OutOfMemoryError` instead of
+  trying, so that their objects still earn a strike.
 - The running turns of a process share a quarter of the heap for arrays of over 16 MiB (`LargeArrays`). A turn that finds no room gets a retryable 429.
 
 Other methods of the JDK can still fill the heap from inside, as `docs/objects.md` says. So can the listed ones if they are reached by

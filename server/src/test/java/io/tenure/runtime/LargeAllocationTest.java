@@ -29,11 +29,14 @@ class LargeAllocationTest {
         public Object rows(int n) { return new int[n][n][].length; }
         public Object reflected(int n) { return java.lang.reflect.Array.newInstance(long.class, n) != null; }
         public Object reflectedSquare(int n) { return java.lang.reflect.Array.newInstance(long.class, n, n) != null; }
-        public Object copy(int n) { return Arrays.copyOf(new long[1], n).length; }
-        public Object list(int n) { return new ArrayList<String>(n).size(); }
-        public Object builder(int n) { return new StringBuilder(n).length(); }
-        public Object buffer(int n) { return java.nio.ByteBuffer.allocate(n).capacity(); }
-        public Object repeat(int n) { return "x".repeat(n).length(); }
+        public Object copy(int n) { return tried(() -> Arrays.copyOf(new long[1], n)); }
+        public Object list(int n) { return tried(() -> new ArrayList<String>(n)); }
+        public Object builder(int n) { return tried(() -> new StringBuilder(n)); }
+        public Object buffer(int n) { return tried(() -> java.nio.ByteBuffer.allocate(n)); }
+        public Object repeat(int n) { return tried(() -> "x".repeat(n)); }
+        static String tried(Runnable code) {
+          try { code.run(); return "made"; } catch (OutOfMemoryError e) { throw new Rejected(e.getMessage()); }
+        }
         public int[][][] shape(int n) { return n > 0 ? new int[1][n][3] : null; }
       }
       """;

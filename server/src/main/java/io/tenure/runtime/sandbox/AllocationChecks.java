@@ -48,8 +48,10 @@ final class AllocationChecks {
   /** Emits whatever check has to come before the element. */
   static void emitBefore(CodeBuilder code, CodeElement element) {
     switch (element) {
-      case NewPrimitiveArrayInstruction array -> checkLength(code, bytesOf(array.typeKind()));
-      case NewReferenceArrayInstruction _ -> checkLength(code, bytesOf(TypeKind.REFERENCE));
+      case NewPrimitiveArrayInstruction array ->
+          checkLength(code, "checkArray", bytesOf(array.typeKind()));
+      case NewReferenceArrayInstruction _ ->
+          checkLength(code, "checkArray", bytesOf(TypeKind.REFERENCE));
       case NewMultiArrayInstruction array -> checkLengths(code, array);
       case InvokeInstruction call when call.owner().asInternalName().startsWith("java/") ->
           checkCall(code, call);
@@ -69,18 +71,18 @@ final class AllocationChecks {
               "checkRepeat",
               MethodTypeDesc.of(CD_void, call.owner().asSymbol(), CD_int));
     } else if (method.equals("java/util/Arrays.copyOf") && type.parameterCount() == 2) {
-      checkLength(code, bytesOf(TypeKind.from(type.returnType().componentType())));
+      checkLength(code, "checkCapacity", bytesOf(TypeKind.from(type.returnType().componentType())));
     } else if (type.parameterCount() == 1 && type.parameterType(0).equals(CD_int)) {
       SIZED_METHODS.entrySet().stream()
           .filter(sized -> sized.getKey().matcher(method).matches())
           .findAny()
-          .ifPresent(sized -> checkLength(code, sized.getValue()));
+          .ifPresent(sized -> checkLength(code, "checkCapacity", sized.getValue()));
     }
   }
 
-  private static void checkLength(CodeBuilder code, int elementBytes) {
+  private static void checkLength(CodeBuilder code, String check, int elementBytes) {
     code.loadConstant(elementBytes)
-        .invokestatic(STOP_CHECK, "checkArray", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+        .invokestatic(STOP_CHECK, check, MethodTypeDesc.of(CD_int, CD_int, CD_int));
   }
 
   /** Moves the lengths from the stack into an array, has that checked, and moves them back. */

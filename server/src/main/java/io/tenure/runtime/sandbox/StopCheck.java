@@ -62,7 +62,16 @@ public final class StopCheck {
   }
 
   public static void checkRepeat(String text, int count) {
-    checkArray(count, text.length());
+    checkCapacity(count, text.length());
+  }
+
+  /** For a method of the JDK. It fails as that method would in a full heap, and earns a strike. */
+  public static int checkCapacity(int length, int elementBytes) {
+    try {
+      return checkArray(length, elementBytes);
+    } catch (Violation tooLarge) {
+      throw new OutOfMemoryError(tooLarge.getMessage());
+    }
   }
 
   @SuppressWarnings("DoNotCallSuggester") // Only woven code calls it.
