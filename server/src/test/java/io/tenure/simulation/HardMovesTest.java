@@ -117,8 +117,8 @@ class HardMovesTest {
   /** The object commits more than the link carries. Returns its longest silence. */
   private long moveWhileWriting() {
     String object = "board/x";
-    String arguments = "{\"id\":\"hot\",\"shape\":\"%s\"}";
-    ByteString json = ByteString.copyFromUtf8(arguments.formatted("x".repeat(20_000)));
+    String arguments = "{\"id\":\"hot\",\"shape\":\"%s\"}".formatted("x".repeat(20_000));
+    ByteString json = ByteString.copyFromUtf8(arguments);
     var write = new Invocation(object, "put", json, false, "", "a", false);
     inA.call(new Client(), write, _ -> {});
     bench.world.runFor(2000);
