@@ -22,6 +22,9 @@ The host runs the name's reads one at a time, renews the lease during a slow one
 
 `models/trials.pml` checks the rules, and finds two copies when any of four is taken out.
 
+A host renews the lease for as long as a read runs, even if it has lapsed by the host's own clock. At first it did not. A host counts a lease from when it asked, so one that had
+waited over a second for the name got a lease that lapsed before its first renewal. The leader then freed the name in the middle of a slow read, with no fault at all.
+
 A host also remembers the strikes of such a name now, so reads that never end are quarantined as they are for any object.
 
 ## Cost
@@ -34,3 +37,4 @@ A host also remembers the strikes of such a name now, so reads that never end ar
 ## Tests
 
 `UnwrittenNameTest`, whose cases of a slow read fail without the fix. The simulation now holds reads of empty state against the leases too, where it used to excuse them. The script passes.
+An independent review went through changes of leader, restarts, dropped entries, moves, floods and forged fields by reading, and found the lease that lapses after a long wait. `aSlowReadHasWaitedLongForTheName_theFirstWriteStillWaitsForIt` fails without that fix.

@@ -26,6 +26,9 @@ class UnwrittenNameTest {
   /** A host's clock may be a twentieth fast, and its slow turn so much shorter. */
   private static final long LEAST_SLOW_MILLIS = SLOW_MILLIS * 20 / 21 - 1;
 
+  /** When the latest read began, even if its result was thrown away. */
+  private static long lastReadMillis;
+
   /** Each method says when it began. */
   public static final class Stamp extends DurableObject {
     private final Cell<Long> writes = cell("writes", 0L);
@@ -37,20 +40,22 @@ class UnwrittenNameTest {
 
     @ReadOnly
     public long read() {
-      return now().toEpochMilli();
+      lastReadMillis = now().toEpochMilli();
+      return lastReadMillis;
     }
   }
 
   private final Workbench bench;
   private final SimCluster cluster;
-  private final String object;
   private final boolean isGenerated;
+  private String object;
+  private int names;
 
   UnwrittenNameTest(long seed, boolean isGenerated) {
     this.isGenerated = isGenerated;
     bench = new Workbench(seed, Stamp.class);
     cluster = bench.cluster;
-    object = "stamp/" + (isGenerated ? cluster.layout.generateName("a", bench.world.random) : "x");
+    object = newName();
     bench.world.runFor(5000);
   }
 
@@ -86,6 +91,28 @@ class UnwrittenNameTest {
     long wroteMillis = await(send("c", "write"));
 
     assertThat(wroteMillis - await(read)).isGreaterThan(LEAST_SLOW_MILLIS);
+  }
+
+  /** The second read's host counts its lease from when it asked, and so finds little of it left. */
+  @Test
+  void aSlowReadHasWaitedLongForTheName_theFirstWriteStillWaitsForIt() {
+    for (int firstMillis = 1200; firstMillis <= 1700; firstMillis += 25) {
+      object = newName();
+      cluster.fixedTurnNanos = MILLISECONDS.toNanos(firstMillis);
+      List<Result> first = send("a", "read");
+      bench.world.runFor(400);
+      cluster.fixedTurnNanos = MILLISECONDS.toNanos(SLOW_MILLIS);
+      send("c", "read");
+      await(first);
+      bench.world.runFor(1000);
+      cluster.fixedTurnNanos = 1;
+      long readMillis = lastReadMillis;
+
+      long wroteMillis = await(send("a", "write"));
+
+      assertThat(wroteMillis - readMillis).isGreaterThan(LEAST_SLOW_MILLIS);
+      bench.world.runFor(5000);
+    }
   }
 
   @Test
@@ -124,6 +151,13 @@ class UnwrittenNameTest {
     assertThat(cluster.isInUse(object)).isFalse();
     await(send("c", "write"));
     assertThat(cluster.regionOf(object)).isEqualTo(isGenerated ? "a" : "c");
+  }
+
+  private String newName() {
+    return "stamp/"
+        + (isGenerated
+            ? cluster.layout.generateName("a", bench.world.random)
+            : "x".repeat(++names));
   }
 
   private List<Result> startSlowRead() {

@@ -52,12 +52,16 @@ final class HeldName {
         });
   }
 
-  /** One that has lapsed stays so, since the name may have been put to use meanwhile. */
+  /**
+   * Also renews a lease that has lapsed by this host's clock, since the group must not free the
+   * name while a read runs. That is safe, because each answer says whether the name is still
+   * unused.
+   */
   void renewIfDue() {
-    if (isValid() && context.nanoTime() - askedNanos >= timeouts.renewalNanos()) {
+    if (context.nanoTime() - askedNanos >= timeouts.renewalNanos()) {
       ask(
           (home, sent) -> {
-            if (home == 0 && isValid()) {
+            if (home == 0) {
               clock.renewed(sent);
             }
           });
