@@ -10,13 +10,15 @@ The edge took the shards to ask from its own copy of the map alone.
 
 ## Fix
 
-Each shard's answer names the shards in its own node's map, and the edge asks those too. If its map does not catch up in time, the listing fails.
-A new shard can still be missed while the edge and the leaders of all older shards lack it. Closing that would make every listing depend on the coordinators.
+A listing first has the coordinators confirm the map's version by an entry in their log, and waits until the edge has that map. If that takes too long, the listing fails.
+
+A first fix had each shard name the shards in its own node's map. That still missed a new shard while the edge and the leaders of all older shards lacked it, so it was taken out.
 
 ## Cost
 
-A few bytes for each shard in each answer, in a new field that older nodes ignore.
+Each page takes one round of the coordinators' log, and gets 503 while they have no quorum. Calls do not depend on that.
+Coordinators of d105f5d5 do not answer an edge, so in a rolling upgrade an upgraded edge lists only once an upgraded coordinator leads. An edge's certificate may now ask for this confirmation.
 
 ## Tests
 
-`StaleAnswersTest.edgeHasNotHeardOfANewShard_itsListingWaitsUntilItHas`, which fails without the fix.
+`StaleAnswersTest.edgeHasNotHeardOfANewShard_itsListingWaitsUntilItHas`. An independent review added its second case, in which the stores lack the new map too, and which fails with the first fix.

@@ -3,6 +3,7 @@ package io.tenure.edge;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
+import io.tenure.cluster.Layout;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
@@ -12,10 +13,8 @@ import io.tenure.wire.Names;
 import io.tenure.wire.Question;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -25,11 +24,15 @@ import java.util.function.Consumer;
  * Lists the objects of a type, by asking every shard for its first names and keeping the lowest. If
  * any shard does not answer, the listing fails, since a page with a hole would look complete.
  *
+ * <p>Only the coordinators know for certain which shards there are. So a listing first waits until
+ * this edge has the map that they confirm.
+ *
  * <p>An object that moves meanwhile may be in no shard's answer. So each shard also names those
  * that have left it lately, and the listing follows them to their new homes.
  */
 public final class ObjectLister {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MAP_POLL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Bounds the memory that the answers on their way can take. */
   private static final int QUESTIONS_AT_ONCE = 32;
@@ -62,10 +65,23 @@ public final class ObjectLister {
             .setAfter(type + "/" + after)
             .setLimit(limit + 1)
             .build();
-    if (context.layout().groups(Group.Kind.SHARD).stream().anyMatch(Group::getFounded)) {
-      new Listing(type + "/", request, done).proceed();
-    }
+    Runnable start = () -> new Listing(type + "/", request, done).proceed();
+    groupClient.ask(
+        Layout.MAP_GROUP,
+        Question.newBuilder().setConfirmMap(Question.Plain.getDefaultInstance()),
+        () -> !done.isDone(),
+        answer -> awaitMap(answer.getMapVersion(), done, start));
     return done;
+  }
+
+  private void awaitMap(long version, CompletableFuture<Page> done, Runnable then) {
+    Layout layout = context.layout();
+    if (layout.map().getVersion() >= version
+        && layout.groups(Group.Kind.SHARD).stream().anyMatch(Group::getFounded)) {
+      then.run();
+    } else if (!done.isDone()) {
+      context.loop().after(MAP_POLL_NANOS, () -> awaitMap(version, done, then));
+    }
   }
 
   /** One attempt at a page. */
@@ -74,7 +90,6 @@ public final class ObjectLister {
     private final ListNames request;
     private final CompletableFuture<Page> done;
     private final long startedNanos = context.nanoTime();
-    private final Set<Integer> shards = new HashSet<>();
     private final Queue<Runnable> unasked = new ArrayDeque<>();
     private final TreeSet<ByteString> lowest =
         new TreeSet<>(ByteString.unsignedLexicographicalComparator());
@@ -91,10 +106,8 @@ public final class ObjectLister {
     }
 
     private void askForNames(int shard) {
-      if (shards.add(shard)) {
-        Question.Builder question = Question.newBuilder().setListNames(request);
-        enqueue(shard, question, answer -> listed(shard, answer.getNames()));
-      }
+      Question.Builder question = Question.newBuilder().setListNames(request);
+      enqueue(shard, question, answer -> listed(shard, answer.getNames()));
     }
 
     private void listed(int shard, Names names) {
@@ -108,8 +121,6 @@ public final class ObjectLister {
       }
       names.getObjectsList().asByteStringList().forEach(this::add);
       names.getDepartedList().forEach(object -> follow(object, shard));
-      // This edge may not have heard of a new shard yet. It is then asked as soon as the edge has.
-      names.getShardsList().forEach(this::askForNames);
     }
 
     private void follow(String object, int shard) {

@@ -2,7 +2,6 @@ package io.tenure.node;
 
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.GroupLocator;
-import io.tenure.wire.Group;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -11,14 +10,6 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   @Override
   public List<String> membersOf(int group) {
     return layout.get().group(group).getMembersList();
-  }
-
-  @Override
-  public List<Integer> openShards() {
-    return layout.get().groups(Group.Kind.SHARD).stream()
-        .filter(Group::getFounded)
-        .map(Group::getId)
-        .toList();
   }
 
   @Override

@@ -156,10 +156,7 @@ class LifeCycleTest {
   private static CompletableFuture<Page> startListing(
       Workbench bench, String prefix, String after, int limit) {
     var page =
-        bench
-            .cluster
-            .laneOf(bench.cluster.edges.getLast())
-            .lister()
+        Listings.at(bench.cluster, bench.cluster.edges.getLast())
             .list("shelf", prefix, after, limit);
     while (!page.isDone()) {
       bench.world.runFor(100);

@@ -6,6 +6,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Event;
 import io.tenure.edge.Lane;
+import io.tenure.edge.ObjectLister;
 import io.tenure.edge.ObjectLister.Page;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
@@ -43,9 +44,9 @@ class StaleAnswersTest {
     List<CompletableFuture<Page>> whole = new ArrayList<>();
     List<CompletableFuture<Page>> middle = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
-      Lane lister = moving.cluster.laneOf(moving.world.pick(moving.cluster.edges));
-      whole.add(lister.lister().list("shelf", "", "", 10));
-      middle.add(lister.lister().list("shelf", "", "p", 2));
+      ObjectLister lister = Listings.at(moving.cluster, moving.world.pick(moving.cluster.edges));
+      whole.add(lister.list("shelf", "", "", 10));
+      middle.add(lister.list("shelf", "", "p", 2));
       moving.world.runFor(30);
     }
     moving.world.runFor(10_000);
@@ -65,15 +66,21 @@ class StaleAnswersTest {
         });
   }
 
-  @Test
-  void edgeHasNotHeardOfANewShard_itsListingWaitsUntilItHas() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void edgeHasNotHeardOfANewShard_itsListingWaitsUntilItHas(boolean haveStoresHeard) {
     bench.home = "c";
     bench.call(X, "put", Map.of("id", "a"));
     ClusterMap.Builder older = bench.cluster.layout.map().toBuilder();
     older.removeGroups(older.getGroupsCount() - 1);
-    bench.cluster.laterLayouts.put(bench.cluster.edges.getFirst().id(), new Layout(older.build()));
+    var outdated = new Layout(older.setVersion(older.getVersion() - 1).build());
+    SimNode edge = bench.cluster.edges.getFirst();
+    bench.cluster.laterLayouts.put(edge.id(), outdated);
+    if (!haveStoresHeard) {
+      bench.cluster.stores.forEach(store -> bench.cluster.laterLayouts.put(store.id(), outdated));
+    }
 
-    CompletableFuture<Page> page = lane.lister().list("shelf", "", "", 10);
+    CompletableFuture<Page> page = Listings.at(bench.cluster, edge).list("shelf", "", "", 10);
     bench.world.runFor(3000);
     bench.cluster.laterLayouts.clear();
     bench.world.runFor(3000);

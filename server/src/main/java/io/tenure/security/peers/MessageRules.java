@@ -112,6 +112,7 @@ public final class MessageRules {
     allow(Question.KindCase.REPORTS, COORDINATOR);
     allow(Question.KindCase.OVERVIEW, ANY_NODE);
     allow(Question.KindCase.WISH, ANY_NODE);
+    allow(Question.KindCase.CONFIRM_MAP, REPLICA.or(EDGE));
 
     // Backup and restore. They read and write every row, so no edge or host may pass them on.
     allow(Question.KindCase.SNAPSHOT, REPLICA);
@@ -119,7 +120,6 @@ public final class MessageRules {
     allow(Question.KindCase.RELEASE_MESSAGES, REPLICA);
     allow(Question.KindCase.IMPORT_PAGE, REPLICA);
     allow(Question.KindCase.RESTORE, REPLICA);
-    allow(Question.KindCase.CONFIRM_MAP, REPLICA);
 
     // Moves. An edge may ask for one, and the shards make it.
     allow(Question.KindCase.MOVE, EDGE);

@@ -30,9 +30,4 @@ public interface GroupLocator {
   boolean isShard(int group);
 
   int partitionOf(String object);
-
-  /** The shards that may have objects. */
-  default List<Integer> openShards() {
-    return List.of();
-  }
 }

@@ -87,9 +87,7 @@ record Queries(Table table, Ledger ledger, Moves moves, Predicate<TenancyRecord>
   private void list(ListNames request, Consumer<Names.Builder> reply) {
     moves.readAside(
         () -> ledger.names.list(request),
-        page ->
-            reply.accept(
-                moves.departures.addTo(page, request).addAllShards(moves.groups.openShards())));
+        page -> reply.accept(moves.departures.addTo(page, request)));
   }
 
   private boolean events(String object, ReadEvents read, Consumer<Events> reply) {

@@ -70,6 +70,15 @@ class MessageRulesTest {
   }
 
   @Test
+  void anEdge_mayHaveTheMapConfirmedForAListing() {
+    Question confirm =
+        Question.newBuilder().setConfirmMap(Question.Plain.getDefaultInstance()).build();
+
+    assertThat(MessageRules.permits(EDGE, confirm)).isTrue();
+    assertThat(MessageRules.permits(HOST, confirm)).isFalse();
+  }
+
+  @Test
   void anEdgeSpeaksOnlyForClients_andAHostOnlyForObjects() {
     Call fromClient = Call.newBuilder().setMethod("add").build();
     Call fromObject =
