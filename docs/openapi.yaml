@@ -193,6 +193,9 @@ paths:
                 home: {type: string}
       responses:
         "200": {description: It lives in that region. The request is safe to repeat.}
+        "429":
+          $ref: "#/components/responses/Problem"
+          description: The object writes faster than it can be copied, and stays where it is.
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/shards:
     get:

@@ -14,8 +14,14 @@ A piece counts as lost only after the time that it would take at 256 KiB/s, on t
 
 ## Cost
 
-If a large piece really is lost, as when the target's leader changes, the copy goes on 4 s later for each MiB of it. Links much slower than that rate can still make a move start again and again.
+If a large piece really is lost, as when the target's leader changes, the copy goes on 4 s later for each MiB of it.
+
+## What is open
+
+Over links much slower than that rate a move still starts again and again, until its request gets 504 after a minute. The object stays where it is.
+`HardMovesTest.aPieceTakesTenSecondsToCross_theObjectArrives_expectedToFail` shows it at 100 KB/s.
 
 ## Tests
 
 `HardMovesTest.piecesTakeSecondsToCross_theObjectArrives`, which fails without the fix. The script and its control exit with 0.
+An independent review read the fix, and added the test of what is open.

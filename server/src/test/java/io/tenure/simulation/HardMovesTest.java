@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Client;
@@ -21,13 +22,13 @@ import org.junit.jupiter.api.Test;
 
 /** Moves from region a to region c that meet a slow link, a busy object or the loss of a shard. */
 class HardMovesTest {
-  private static final String TILL = "till/x";
   private static final int SHARD_IN_A = 2;
 
   private final Workbench bench = new Workbench(1, Till.class, Board.class);
   private final Lane inA = bench.cluster.laneOf(bench.cluster.edges.getFirst());
   private final Lane inC = bench.cluster.laneOf(bench.cluster.edges.getLast());
   private final List<Code> moves = new ArrayList<>();
+  private String till = "till/x";
 
   @BeforeEach
   void awaitTheShards() {
@@ -108,6 +109,33 @@ class HardMovesTest {
     assertThat(fresh).map(it -> it.value().toStringUtf8()).containsExactly("2");
   }
 
+  /** Expected to fail: see journal/moved-object-needs-its-old-shard.md. */
+  @Test
+  void oldShardIsDown_anEdgeWithAnOldHintFindsAGeneratedName_expectedToFail() {
+    till = "till/" + bench.cluster.layout.generateName("a", bench.world.random);
+    add(inA, "");
+    bench.world.runFor(2000);
+    moveAndLoseTheOldShard();
+
+    List<Result> results = add(inA, "");
+    bench.world.runFor(11_000);
+
+    assertThatThrownBy(() -> assertThat(results).map(Result::code).containsExactly(Code.OK))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/move-over-a-slow-link-never-ends.md. */
+  @Test
+  void aPieceTakesTenSecondsToCross_theObjectArrives_expectedToFail() {
+    fillBoard(1, 1_000_000);
+    bench.cluster.network.bytesPerSecond = 100_000;
+
+    move("board/x", 61_000);
+
+    assertThatThrownBy(() -> assertThat(moves).containsExactly(Code.OK))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private void fillBoard(int shapes, int bytes) {
     for (int i = 0; i < shapes; i++) {
       bench.call("board/x", "put", Map.of("id", "s" + i, "shape", "x".repeat(bytes)));
@@ -138,11 +166,11 @@ class HardMovesTest {
   }
 
   private void moveAndLoseTheOldShard() {
-    move(TILL, 5000);
+    move(till, 5000);
     assertThat(moves).containsExactly(Code.OK);
     inC.call(
         new Client(),
-        new Invocation(TILL, "total", ByteString.EMPTY, true, "", "", false),
+        new Invocation(till, "total", ByteString.EMPTY, true, "", "", false),
         _ -> {});
     bench.world.runFor(2000);
     for (SimNode store : bench.cluster.stores) {
@@ -160,9 +188,9 @@ class HardMovesTest {
     return Keys.timed(Instant.ofEpochMilli(bench.nowMillis()).plus(ahead));
   }
 
-  private static List<Result> add(Lane lane, String key) {
+  private List<Result> add(Lane lane, String key) {
     List<Result> results = new ArrayList<>();
-    var add = new Invocation(TILL, "add", ByteString.EMPTY, false, key, "a", false);
+    var add = new Invocation(till, "add", ByteString.EMPTY, false, key, "a", false);
     lane.call(new Client(), add, results::add);
     return results;
   }

@@ -224,6 +224,8 @@ final class OutgoingMove {
     KeyClock clock = moves.ledger.keys.clock();
     // This shard refuses every key before its horizon, and so speaks for the others there.
     long refusedUntilMillis = KeyRecords.hasForgotten(clock) ? clock.getHorizonMillis() : 0;
+    // The horizon may have moved into the gap while that was sought.
+    here.setGapFromMillis(Math.max(here.getGapFromMillis(), refusedUntilMillis));
     List<EarlierHome> others =
         lease.getEarlierHomesList().stream()
             .filter(home -> home.getShard() != moves.shard())
