@@ -23,3 +23,4 @@ Eight bytes for each object in memory, and a new field in `Reply`, which older n
 ## Tests
 
 Two cases of `StaleAnswersTest`, one for the edge's cache and one for a lagging replica. Both fail without the fix.
+An independent review read the fix, and found no fault.

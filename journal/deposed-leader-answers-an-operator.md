@@ -23,3 +23,4 @@ A lookup, a listing and a page of state each take one round of the shard's log. 
 ## Tests
 
 `OperatorQueriesTest`, of which four cases fail without the fix. The script and its control exit with 0.
+An independent review read the fix for changes of leader and for moves during a read, and found no fault.

@@ -13,7 +13,11 @@ A host counted a call's time from when it read the call. Only a later call from 
 A host notices that its loop has stood still (`PauseDetector`). For the next three seconds it compares each call's delay with that of the same sender's last call before the pause, and deducts the
 difference from the call's time, up to the length of the pause. That bound keeps a sender whose clock drifts or was suspended from having its calls dropped for good.
 
-A sender's very first call, and a call that the network alone delays and that no other follows, still count from their arrival. A host has nothing to compare them with. Their clients are told `applied: "unknown"`.
+## What is open
+
+A sender's very first call, and a call that the network alone delays and that no other follows, still count from their arrival. A host has nothing to compare them with. Their clients are told `applied: "unknown"`, so no answer is wrong, and a retry under the same key still applies once.
+Two cases of `DeadlineTest` that end in `expectedToFail` show both. By reading, the same holds after a suspension, which the monotonic clock misses.
+A fix would need clocks that agree between nodes, or a round trip to the edge before each turn.
 
 ## Cost
 
@@ -22,3 +26,4 @@ None.
 ## Tests
 
 `DeadlineTest.aCallWaitedForAPausedHostBeyondItsDeadline_itNeverRunsThoughNoOtherFollows`, which fails without the fix. The script exits with 0.
+An independent review read the fix for calls that it drops wrongly, found none, and added the tests of what is open.

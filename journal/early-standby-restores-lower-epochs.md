@@ -19,3 +19,4 @@ Each step of a restore raises the generation to the present second, by the comma
 ## Tests
 
 The second case of `OverlapTest`, which fails without the fix.
+An independent review looked for a tenancy that opens under the earlier generation, and found none, since shards get hosts only after the last step.

@@ -22,3 +22,4 @@ Two or more lookups for each object in the page that has just moved. `Names` has
 ## Tests
 
 `StaleAnswersTest.objectsMoveToAndFro_everyListingHasThemAll`, which fails without the fix for each of its three seeds.
+An independent review read the fix for chains of moves, full pages and replicas that restart, and found no fault.

@@ -22,3 +22,4 @@ Two more requests to S3 for each backup.
 ## Tests
 
 `OverlapTest`, with a folder and with S3Proxy. Its first case fails without the fix. The script exits with 0. No test reaches the file system without links, or the repeated put.
+An independent review read the fix for repeated puts and for the loser's cleaning up, and found no fault.

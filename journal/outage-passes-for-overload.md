@@ -20,3 +20,4 @@ None known. A shard that answers less than once a second causes no pressure at t
 ## Tests
 
 `ExtraDelayTest`. Its case of an outage fails without the fix.
+An independent review read the rule for idle spells, a first sample and a lasting queue after an outage, and found no fault.

@@ -24,3 +24,4 @@ Each check of the lease reads a second clock. When a host's wall clock is set, i
 ## Tests
 
 `SuspendedHostTest`, whose four cases of a waking host fail without the fix. The script and its control exit with 0.
+An independent review read the fix for clocks that jump either way, and found no fault.

@@ -1,6 +1,7 @@
 package io.tenure.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.lease.IdleRelease;
@@ -91,6 +92,27 @@ class DeadlineTest {
     loop.runFor(3000);
 
     assertThat(replies).map(Reply::getStatus).containsExactly(Status.OK, Status.OK);
+  }
+
+  /** Expected to fail: see journal/dropped-call-runs-later.md. */
+  @Test
+  void anEdgesFirstCallWaitedForAPausedHostBeyondItsDeadline_itNeverRuns_expectedToFail() {
+    loop.runFor(2000);
+    loop.standStill(15_000);
+    add(9500);
+    loop.runFor(2000);
+
+    assertThatThrownBy(this::assertNothingWasAdded).isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/dropped-call-runs-later.md. */
+  @Test
+  void aCallSpentAllItsTimeOnACutLinkAndNoOtherFollows_itNeverRuns_expectedToFail() {
+    loop.runFor(15_000);
+    add(9500);
+    loop.runFor(2000);
+
+    assertThatThrownBy(this::assertNothingWasAdded).isInstanceOf(AssertionError.class);
   }
 
   private void assertNothingWasAdded() {
