@@ -17,7 +17,7 @@ At first, an upload that was shed while it waited for its turn was cut off inste
 
 ## Cost
 
-A client that sends more than 64 requests or frames at once costs two more system calls for that read, and gets about half of a loop that is busy with others.
+A client that sends more than 64 requests or frames at once costs two more system calls for that read, and gets at most half of a loop that is busy with others.
 
 ## Tests
 

@@ -16,6 +16,8 @@ The connection keeps its own `Holding`, for its decoder's buffer, unfinished hea
 Counting was not enough: the node lived, but was too busy refusing 768,000 streams to answer anybody. So `Http2FrameSplitter` gives Netty one frame at a time, under the [same throttle](stranger-kills-a-node-by-sending-ahead.md) as HTTP/1.1.
 Netty's log of HTTP/2 is turned down, since it wrote a line for each refused stream.
 
+An attack over HTTPS then still held over 700 MB. Netty does not reset a stream that is closed after its whole response was written, though that still waits for a window. So shed streams stayed, uncounted. They are now reset. A closed stream also stays counted until the loop has taken it apart, a refusal ends the connection's turn, and a slice of backlogs lasts 20 ms at most.
+
 ## Cost
 
 A response's headers are some dozens of bytes longer. While the budget is full, an honest connection gets one request at a time, and is closed if it holds more than 8 KiB itself.

@@ -15,6 +15,9 @@ import java.util.SequencedSet;
 final class BacklogQueue {
   private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
+  /** The tasks that a slice leaves behind wait for its end, and so do links on the same loop. */
+  private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
+
   private final SequencedSet<ReadThrottle> waiting = new LinkedHashSet<>();
   private boolean isScheduled;
 
@@ -39,8 +42,9 @@ final class BacklogQueue {
 
   private void serve(EventExecutor loop, long scheduledNanos) {
     long nowNanos = loop.ticker().nanoTime();
-    // As much time as the loop has just spent on all else, so that neither starves the other.
-    long untilNanos = nowNanos + Math.max(SHORTEST_SLICE_NANOS, nowNanos - scheduledNanos);
+    // As much time as the loop has just spent on all else, within those limits.
+    long untilNanos =
+        nowNanos + Math.clamp(nowNanos - scheduledNanos, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
     try {
       while (!waiting.isEmpty() && untilNanos - loop.ticker().nanoTime() > 0) {
         waiting.removeFirst().takeTurn();

@@ -95,6 +95,11 @@ final class Holdings {
     limiter.addBytes(heldBytes - before.bytes());
   }
 
+  /** Counts bytes that shedding cannot free, or with a negative number gives them back. */
+  void addUnowned(long changeBytes) {
+    limiter.addBytes(changeBytes);
+  }
+
   /** From now on the holder counts as the youngest. */
   void renew(Holder holder) {
     Held held = holders.remove(holder);

@@ -14,11 +14,14 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2FrameStream;
 import io.netty.handler.codec.http2.Http2FrameStreamException;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.tenure.edge.Client;
 import java.util.ArrayDeque;
@@ -120,6 +123,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     if (bells > HttpConnection.BELLS_BEFORE_CLOSING || !hasRoomForStream()) {
       // This tells the client that nothing has been done, and that it may try again.
       stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.REFUSED_STREAM));
+      holding.throttle.yieldTurn();
       return;
     }
     stream.config().setAllocator(stream.parent().alloc());
@@ -128,7 +132,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     var requests = new HttpConnection(routes, () -> routes, own, share);
     openStreams++;
     stream.pipeline().addLast(own, new Http2StreamCodec(), new BodyAggregator(), requests);
-    stream.closeFuture().addListener(_ -> ended(requests, stream.parent()));
+    stream.closeFuture().addListener(_ -> ended(requests, (Http2StreamChannel) stream));
     timeouts.watch(stream);
   }
 
@@ -138,8 +142,14 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         && (openStreams == 0 || routes.holdings.makeRoomFor(STREAM_BYTES));
   }
 
-  private void ended(HttpConnection requests, Channel connection) {
-    openStreams--;
+  private void ended(HttpConnection requests, Http2StreamChannel stream) {
+    Channel connection = stream.parent();
+    if (requests.holding.hasUnsentBytes() && connection.isActive()) {
+      resetIfOpen(connection, stream.stream());
+    }
+    // Netty takes a closed stream apart in a later task, and a busy loop can pile up thousands.
+    routes.holdings.addUnowned(STREAM_BYTES);
+    connection.eventLoop().execute(this::streamIsGone);
     freeShares.push(requests.share);
     if (requests.abandonCall(() -> abandonedCalls--)) {
       abandonedCalls++;
@@ -152,6 +162,20 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
       wire.write(Unpooled.EMPTY_BUFFER).addListener(_ -> holding.addUnsent(-leftBytes));
       wire.executor().execute(() -> flush(wire));
     }
+  }
+
+  /** Netty resets no stream whose whole response is written, though that still waits for room. */
+  private static void resetIfOpen(Channel connection, Http2FrameStream stream) {
+    ChannelHandlerContext context = connection.pipeline().context(Http2FrameCodec.class);
+    if (context != null && stream.state() != Http2Stream.State.CLOSED) {
+      ((Http2FrameCodec) context.handler())
+          .resetStream(context, stream.id(), Http2Error.CANCEL.code(), context.newPromise());
+    }
+  }
+
+  private void streamIsGone() {
+    openStreams--;
+    routes.holdings.addUnowned(-STREAM_BYTES);
   }
 
   private void flush(ChannelHandlerContext wire) {

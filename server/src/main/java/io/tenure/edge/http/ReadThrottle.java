@@ -66,6 +66,11 @@ final class ReadThrottle extends ChannelDuplexHandler {
     return !hasBacklog;
   }
 
+  /** Whatever else has come waits for the next turn. */
+  void yieldTurn() {
+    steps = STEPS_PER_TURN;
+  }
+
   private void endTurn() {
     steps = 0;
     hasBegunRequest = false;

@@ -1,11 +1,15 @@
 package io.tenure.edge.http;
 
 import static io.tenure.edge.http.RawClient.bytes;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class Http2ConnectionTest {
@@ -50,6 +54,48 @@ class Http2ConnectionTest {
     client.send(add(3));
 
     assertThat(heard(DATA)).extracting(Frame::payload).containsExactly("1", "2");
+  }
+
+  @Test
+  void streamsAreCancelledAtOnce_theyAreCountedUntilTheLoopHasTakenThemApart() {
+    connect(400_000, "");
+    var countedBytes = new AtomicLong();
+
+    var frames = new StringBuilder();
+    for (int stream = 1; stream < 40; stream += 2) {
+      frames.append(add(stream)).append(frame(RESET, 0, stream, CANCEL));
+    }
+    var measurer =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) {
+            context.fireChannelRead(bytes);
+            countedBytes.set(client.countedBytes());
+          }
+        };
+    client.channel.pipeline().addFirst(measurer);
+
+    client.wire.send(frames.toString().getBytes(ISO_8859_1));
+    client.hear();
+
+    assertThat(countedBytes).hasValueGreaterThan(20 * 4000);
+    assertThat(client.countedBytes()).isZero();
+  }
+
+  @Test
+  void aStreamIsShedWhileItsAnswerCannotLeave_itIsResetSoThatTheAnswerIsDropped() {
+    connect(20_000, NO_WINDOW);
+    client.routes.holdings.hold(() -> {}, 8000);
+    client.routes.holdings.hold(() -> {}, 8000);
+
+    // The refusal of this request repeats its long parameter.
+    String name = "x".repeat(7900);
+    String path = "/v1/objects/counter/c/get?" + name + "&" + name;
+    int rest = path.length() - 127;
+    String head = bytes(0x82, 0x86, 1, 1, 'x', 4, 127, rest | 0x80, rest >> 7) + path;
+    client.send(frame(HEADERS, END_HEADERS | END_STREAM, 1, head));
+
+    assertThat(heard(RESET)).containsExactly(new Frame(RESET, 1, CANCEL));
   }
 
   @Test
