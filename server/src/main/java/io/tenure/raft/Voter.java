@@ -13,6 +13,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import io.tenure.raft.election.CommittedEntries;
+import io.tenure.raft.election.ElectionBackoff;
 import io.tenure.raft.election.ElectionTimer;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Position;
@@ -43,6 +44,7 @@ final class Voter {
   private final Supplier<Placement> placement;
   private final String self;
   private final ElectionTimer electionTimer;
+  private final ElectionBackoff backoff = new ElectionBackoff();
   private long appliedNanos;
 
   Voter(
@@ -72,6 +74,7 @@ final class Voter {
   }
 
   void tick() {
+    backOff();
     if (engine.raft.leads()) {
       electionTimer.contented(now());
     } else if (engine.raft.isFollower() && electionTimer.isLeaderless(now())) {
@@ -80,6 +83,15 @@ final class Voter {
         engine.raft.askForPreVotes();
       }
     }
+  }
+
+  private void backOff() {
+    if (engine.raft.knowsLeader()) {
+      backoff.hasLeader();
+    } else if (engine.raft.isCandidate()) {
+      backoff.stands(engine.term());
+    }
+    engine.raft.setNextWaitForVotes(backoff.factor() * engine.electionNanos);
   }
 
   void replied(String peer, Reply reply) {

@@ -16,6 +16,7 @@ import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.outgoing.Invocations;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.outgoing.Report;
 import java.io.Serializable;
 import java.lang.reflect.Type;
 import java.time.Duration;
@@ -61,9 +62,9 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     try {
       thread.setContextClassLoader(type.loader());
       Object[] values =
-          methodName.equals(ObjectType.EFFECT_HOOK)
-              ? new Object[] {type.effects().resultIn(arguments)}
-              : method.bind(arguments);
+          arguments.report() == null
+              ? method.bind(arguments)
+              : new Object[] {argumentFor(arguments.report())};
       state = guarded;
       running = arguments;
       if (target == null) {
@@ -92,7 +93,23 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     if (type.loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
     }
+    noteEnding(turnState, thrown);
     return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name());
+  }
+
+  private static void noteEnding(TurnState turnState, Throwable thrown) {
+    try {
+      turnState.callJournal().runEndedWith(thrown);
+    } catch (Throwable _) {
+      // The exception's own getCause has thrown, so it names no call as its cause.
+    }
+  }
+
+  private Object argumentFor(Report report) {
+    return switch (report.item()) {
+      case Outgoing.Message message -> Invocations.undelivered(message, report.answer());
+      case Outgoing.Effect effect -> type.effects().resultOf(effect, report.answer());
+    };
   }
 
   private void construct() throws Throwable {

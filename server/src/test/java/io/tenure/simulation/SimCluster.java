@@ -12,6 +12,7 @@ import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.node.MappedGroups;
 import io.tenure.raft.api.Machine;
@@ -77,6 +78,9 @@ final class SimCluster {
 
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
+
+  /** What a host's buffers are shares of, from its next start on. */
+  long heapBytes = Runtime.getRuntime().maxMemory();
 
   /** A test whose nodes lie to each other turns this off. */
   boolean checksLeases = true;
@@ -240,7 +244,7 @@ final class SimCluster {
             },
         turns,
         IdleRelease.after(weather.idleRelease()),
-        MemoryBudget.of(() -> objectBytes),
+        new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
         newHostLane(node, number, context),
         threads);
   }
@@ -254,7 +258,9 @@ final class SimCluster {
     Address address = Address.hostLane(node.id(), number);
     Outbox watched =
         (to, message) -> {
-          if (message instanceof Call call && !call.getMethod().equals(Methods.WAITS_FOR)) {
+          if (message instanceof Call call
+              && !call.getMethod().equals(Methods.WAITS_FOR)
+              && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
             turnStarts(node, call.getOrigin().getObject());
           }
           network.outbox(address).send(to, message);

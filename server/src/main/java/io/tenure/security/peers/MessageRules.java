@@ -168,7 +168,9 @@ public final class MessageRules {
     }
     String method = call.getMethod();
     return HOST.test(sender)
-        && (method.equals(Methods.WAITS_FOR) || !(method.isEmpty() || method.contains("(")))
+        && (method.equals(Methods.WAITS_FOR)
+            || method.equals(Methods.RELEASE_ANSWERS)
+            || !(method.isEmpty() || method.contains("(")))
         && !call.hasCaller()
         && call.getSocket() == 0
         && call.getStreamCase() == Call.StreamCase.STREAM_NOT_SET;

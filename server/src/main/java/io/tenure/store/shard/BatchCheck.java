@@ -96,6 +96,8 @@ final class BatchCheck {
           !write.hasValue() || holds(write.getValue(), OutboxItem.parser(), it -> isSound(key, it));
       case StateKeys.LAST_SENT, StateKeys.LAST_RECEIVED ->
           holds(write.getValue(), ChannelPosition.parser(), it -> isKnown(it.getFailure()));
+      case StateKeys.KEPT_ANSWER ->
+          !write.hasValue() || holds(write.getValue(), KeyRecord.parser(), BatchCheck::mayBeLogged);
       default -> true;
     };
   }

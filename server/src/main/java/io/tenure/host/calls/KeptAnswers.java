@@ -1,0 +1,121 @@
+package io.tenure.host.calls;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.host.TurnPlan;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.TurnState;
+import io.tenure.wire.Call;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Reply;
+import io.tenure.wire.StateKeys;
+import io.tenure.wire.Status;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An alarm, a hook or a message may be tried again long after the key window, as when an old backup
+ * is restored. So the callee keeps a copy of the key's record among its own rows, until the caller
+ * releases it. The copy is read only once the key has expired. This is a stored format:
+ *
+ * <pre>
+ * f4 key        KeyRecord
+ * f4 key "." n  KeyRecord with only the next piece of a large result, for n from 1
+ * </pre>
+ *
+ * <p>Like the rows of an outbox, these outlive the object's deletion.
+ */
+public final class KeptAnswers {
+  private static final ByteString PREFIX = ByteString.copyFrom(new byte[] {StateKeys.KEPT_ANSWER});
+
+  /** {@link CallKeys} makes no other keys for saved work. */
+  private static final int KEY_LENGTH = 32;
+
+  /** It bounds the commit that a peer can ask for, and is far above the calls of one turn. */
+  private static final int MOST_RELEASED = 1_000;
+
+  private static final int PIECE_BYTES = Limits.VALUE_BYTES;
+
+  private KeptAnswers() {}
+
+  public static boolean areKeptFor(Call call) {
+    return call.getOrigin().getIsSavedWork() && call.getKey().length() == KEY_LENGTH;
+  }
+
+  /** The names of the rows that hold an answer of this size. */
+  static List<String> rowNames(String key, int valueBytes) {
+    return IntStream.range(0, Math.max(1, Math.ceilDiv(valueBytes, PIECE_BYTES)))
+        .mapToObj(piece -> nameOf(key, piece))
+        .toList();
+  }
+
+  /** Adds the copy of the commit's key record, if it needs one. */
+  public static void addTo(Commit.Builder commit, Call call) {
+    if (!commit.hasKey() || !areKeptFor(call)) {
+      return;
+    }
+    ByteString value = commit.getKey().getValue();
+    List<String> names = rowNames(call.getKey(), value.size());
+    for (int piece = 0; piece < names.size(); piece++) {
+      KeyRecord.Builder row = piece == 0 ? commit.getKey().toBuilder() : KeyRecord.newBuilder();
+      int from = piece * PIECE_BYTES;
+      row.setValue(value.substring(from, Math.min(from + PIECE_BYTES, value.size())));
+      row.setIsContinued(piece < names.size() - 1);
+      commit.addWrites(
+          Entry.newBuilder().setKey(rowOf(names.get(piece))).setValue(row.build().toByteString()));
+    }
+  }
+
+  /**
+   * What is known of a key that has expired. A row that cannot be read tells nothing.
+   *
+   * @throws TurnState.NotLoaded if a row has to be fetched first
+   */
+  public static FoundKey find(TurnState state, Call call) {
+    KeyRecord first = read(state, call.getKey());
+    KeyRecord last = first;
+    ByteString value = ByteString.EMPTY;
+    for (int next = 1; last != null && value.size() <= Limits.RESULT_BYTES; next++) {
+      value = value.concat(last.getValue());
+      if (!last.getIsContinued()) {
+        return FoundKey.newBuilder()
+            .setRecord(first.toBuilder().setValue(value).clearIsContinued())
+            .build();
+      }
+      last = read(state, nameOf(call.getKey(), next));
+    }
+    return FoundKey.newBuilder().setExpired(true).build();
+  }
+
+  /** The turn that drops the answers which the caller has released. */
+  public static TurnPlan release(Call call) {
+    return turn -> {
+      call.getOrigin().getReleasedAnswersList().stream()
+          .filter(name -> name.length() <= 2 * KEY_LENGTH)
+          .limit(MOST_RELEASED)
+          .forEach(name -> turn.delete(rowOf(name)));
+      return Reply.newBuilder().setStatus(Status.OK);
+    };
+  }
+
+  private static KeyRecord read(TurnState state, String name) {
+    ByteString row = state.get(rowOf(name));
+    try {
+      KeyRecord record = row == null ? null : KeyRecord.parseFrom(row);
+      return record == null || record.getStatus() == Status.UNRECOGNIZED ? null : record;
+    } catch (InvalidProtocolBufferException _) {
+      return null;
+    }
+  }
+
+  private static String nameOf(String key, int piece) {
+    return piece == 0 ? key : key + "." + piece;
+  }
+
+  private static ByteString rowOf(String name) {
+    return PREFIX.concat(ByteString.copyFromUtf8(name));
+  }
+}
