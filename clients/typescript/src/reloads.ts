@@ -5,6 +5,8 @@ const MOST_RELOAD_MS = 30_000;
 
 /** A reset that a subscription was given, and the generation of the cluster that gave it. */
 export interface Reset {
+  /** The `onReset` that was told. */
+  handler: unknown;
   seq: number;
   generation: number;
   atMs: number;
@@ -28,10 +30,17 @@ export class Reloads {
     }
   }
 
-  /** The generation of a new subscription's number, if that subscription is such a successor. */
-  claim(path: string, after: number): number | undefined {
+  /**
+   * The generation of a new subscription's number, if that subscription is such a successor. The
+   * handler that was told to reload may go back to any number, such as a snapshot's.
+   */
+  claim(path: string, handler: unknown, after: number): number | undefined {
     const reset = this.#resets.get(path);
-    if (!reset || after < reset.seq || performance.now() - reset.atMs > MOST_RELOAD_MS) {
+    if (
+      !reset ||
+      (after < reset.seq && handler !== reset.handler) ||
+      performance.now() - reset.atMs > MOST_RELOAD_MS
+    ) {
       return undefined;
     }
     this.#resets.delete(path);

@@ -84,7 +84,7 @@ export class ResumingSubscription<Event> implements Subscription {
       .forEach(encodeURIComponent);
     this.#lastSeq = options.after;
     if (options.after !== undefined) {
-      this.#lastGeneration = caller.reloads.claim(path, options.after);
+      this.#lastGeneration = caller.reloads.claim(path, options.onReset, options.after);
     }
     this.closed = this.#run();
   }
@@ -139,8 +139,9 @@ export class ResumingSubscription<Event> implements Subscription {
           try {
             return this.#receive(settings.json.parse(text), socket, edge);
           } catch (error) {
+            // Nothing shows that the subscriber has reloaded, and it may try its old number again.
             this.#failure = { error };
-            this.close();
+            this.#stop.abort();
             return false;
           }
         },
@@ -215,12 +216,13 @@ export class ResumingSubscription<Event> implements Subscription {
         break;
       case "reset":
         this.#reach(frame.seq);
-        this.#lastReset = {
-          seq: Number(frame.seq),
-          generation: this.#live!.generation,
-          atMs: performance.now(),
-        };
         if (this.#options.onReset) {
+          this.#lastReset = {
+            handler: this.#options.onReset,
+            seq: Number(frame.seq),
+            generation: this.#live!.generation,
+            atMs: performance.now(),
+          };
           this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
           throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);

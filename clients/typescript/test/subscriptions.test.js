@@ -208,6 +208,38 @@ test("only the subscription that replaces one with a reset inherits its generati
   );
 });
 
+const resetTo20 = (send) =>
+  [
+    { ...hello(20), generation: 7 },
+    { t: "reset", seq: 20 },
+  ].forEach(send);
+const queriesAt = (edge) => edge.urls.map((url) => url.split("?")[1]);
+
+test("a subscriber that reloads an older snapshot is not told to reload again", async (t) => {
+  const edge = await socketEdge(t, resetTo20, resetTo20);
+  const chat = chatAt(edge.url);
+  let subscription;
+  const onReset = () => subscription.close();
+
+  for (const after of [15, 12]) {
+    subscription = chat.subscribe({ after, onReset });
+    await subscription.closed;
+  }
+
+  assert.deepEqual(queriesAt(edge), ["after=15", "after=12&generation=7"]);
+});
+
+test("a number whose reset ended in an error is not believed on the next try", async (t) => {
+  const edge = await socketEdge(t, resetTo20, resetTo20);
+  const chat = chatAt(edge.url);
+
+  for (const after of [20, 20]) {
+    await assert.rejects(chat.subscribe({ after, onEvent() {} }).closed, /missed/);
+  }
+
+  assert.deepEqual(queriesAt(edge), ["after=20", "after=20"]);
+});
+
 test("an event that is not the next is not delivered, and the subscription resumes", async (t) => {
   const edge = await socketEdge(
     t,

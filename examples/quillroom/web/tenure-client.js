@@ -169,10 +169,13 @@ var Reloads = class {
       this.#resets.delete(this.#resets.keys().next().value);
     }
   }
-  /** The generation of a new subscription's number, if that subscription is such a successor. */
-  claim(path, after) {
+  /**
+   * The generation of a new subscription's number, if that subscription is such a successor. The
+   * handler that was told to reload may go back to any number, such as a snapshot's.
+   */
+  claim(path, handler, after) {
     const reset = this.#resets.get(path);
-    if (!reset || after < reset.seq || performance.now() - reset.atMs > MOST_RELOAD_MS) {
+    if (!reset || after < reset.seq && handler !== reset.handler || performance.now() - reset.atMs > MOST_RELOAD_MS) {
       return void 0;
     }
     this.#resets.delete(path);
@@ -415,7 +418,7 @@ var ResumingSubscription = class {
     Object.entries(options.parameters ?? {}).flat().forEach(encodeURIComponent);
     this.#lastSeq = options.after;
     if (options.after !== void 0) {
-      this.#lastGeneration = caller.reloads.claim(path, options.after);
+      this.#lastGeneration = caller.reloads.claim(path, options.onReset, options.after);
     }
     this.closed = this.#run();
   }
@@ -466,7 +469,7 @@ var ResumingSubscription = class {
             return this.#receive(settings.json.parse(text), socket, edge);
           } catch (error) {
             this.#failure = { error };
-            this.close();
+            this.#stop.abort();
             return false;
           }
         }
@@ -537,12 +540,13 @@ var ResumingSubscription = class {
         break;
       case "reset":
         this.#reach(frame.seq);
-        this.#lastReset = {
-          seq: Number(frame.seq),
-          generation: this.#live.generation,
-          atMs: performance.now()
-        };
         if (this.#options.onReset) {
+          this.#lastReset = {
+            handler: this.#options.onReset,
+            seq: Number(frame.seq),
+            generation: this.#live.generation,
+            atMs: performance.now()
+          };
           this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
           throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);

@@ -12,8 +12,8 @@ import java.util.SequencedMap;
  * generation, since its number may be from the lost history.
  */
 final class Reloads {
-  /** A reset that a subscription was given, and the generation of the cluster that gave it. */
-  record Reset(long seq, long generation, long atNanos) {}
+  /** A reset that a subscriber was given, and the generation of the cluster that gave it. */
+  record Reset(Subscriber<?> subscriber, long seq, long generation, long atNanos) {}
 
   private static final int MOST_OBJECTS = 1024;
 
@@ -30,11 +30,14 @@ final class Reloads {
     }
   }
 
-  /** The generation of a new subscription's number, if that subscription is such a successor. */
-  synchronized OptionalLong claim(String path, long after) {
+  /**
+   * The generation of a new subscription's number, if that subscription is such a successor. The
+   * subscriber that was told to reload may go back to any number, such as a snapshot's.
+   */
+  synchronized OptionalLong claim(String path, Subscriber<?> subscriber, long after) {
     Reset reset = resets.get(path);
     if (reset == null
-        || after < reset.seq
+        || (after < reset.seq && !subscriber.equals(reset.subscriber))
         || System.nanoTime() - reset.atNanos > MOST_RELOAD_NANOS) {
       return OptionalLong.empty();
     }

@@ -49,7 +49,9 @@ final class ResumingSubscription<E> implements Subscription {
     this.heartbeat = heartbeat;
     this.lastSeq = after;
     this.lastGeneration =
-        after.isPresent() ? caller.reloads.claim(path, after.getAsLong()) : OptionalLong.empty();
+        after.isPresent()
+            ? caller.reloads.claim(path, subscriber, after.getAsLong())
+            : OptionalLong.empty();
     this.eventType = eventType;
     this.subscriber = subscriber;
   }
@@ -67,16 +69,12 @@ final class ResumingSubscription<E> implements Subscription {
 
   @Override
   public void close() {
-    expectSuccessor();
-    isClosing = true;
-    thread.interrupt();
-  }
-
-  private void expectSuccessor() {
     Reloads.Reset reset = lastReset.getAndSet(null);
     if (reset != null) {
       caller.reloads.expectSuccessor(path, reset);
     }
+    isClosing = true;
+    thread.interrupt();
   }
 
   private boolean isWanted() {
@@ -102,7 +100,8 @@ final class ResumingSubscription<E> implements Subscription {
       // It was closed.
     } catch (RuntimeException | Error e) {
       if (isWanted()) {
-        expectSuccessor();
+        // Nothing shows that the subscriber has reloaded, and it may try its old number again.
+        lastReset.set(null);
         closed.completeExceptionally(e);
       }
     } finally {
@@ -177,7 +176,8 @@ final class ResumingSubscription<E> implements Subscription {
       }
       case "reset" -> {
         reached(frame.seq);
-        lastReset.set(new Reloads.Reset(frame.seq, socketsGeneration, System.nanoTime()));
+        lastReset.set(
+            new Reloads.Reset(subscriber, frame.seq, socketsGeneration, System.nanoTime()));
         subscriber.onReset(frame.seq);
       }
       case "message" -> subscriber.onMessage(frame.data);

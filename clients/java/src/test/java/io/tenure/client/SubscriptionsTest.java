@@ -4,6 +4,7 @@ import static io.tenure.client.ScriptedSockets.AWAIT_TEXT;
 import static io.tenure.client.ScriptedSockets.CLOSE;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.api.Json;
 import java.io.IOException;
@@ -58,11 +59,31 @@ class SubscriptionsTest implements Subscriber<Json> {
     subscribeAndAwait(21, "reset 20");
     first.close();
     for (long after : List.of(19L, 22L, 23L)) {
-      subscribeAndAwait(after, "reset 20");
+      failOnReset(after);
     }
 
     assertThat(edge.queries)
         .containsExactly("after=15", "after=21", "after=19", "after=22&generation=7", "after=23");
+  }
+
+  @Test
+  void subscriberReloadsAnOlderSnapshot_itIsNotToldToReloadAgain() throws Exception {
+    play(List.of(List.of(RESTORED_HELLO, RESET), List.of(RESTORED_HELLO, event(13))));
+
+    subscribeAndAwait(15, "reset 20").close();
+    subscribeAndAwait(12, "event 13");
+
+    assertThat(edge.queries).containsExactly("after=15", "after=12&generation=7");
+  }
+
+  @Test
+  void resetEndsASubscriptionWithAnError_itsNumberIsNotBelievedOnTheNextTry() throws Exception {
+    play(nCopies(2, List.of(RESTORED_HELLO, RESET)));
+
+    failOnReset(20);
+    failOnReset(20);
+
+    assertThat(edge.queries).containsExactly("after=20", "after=20");
   }
 
   @Test
@@ -87,6 +108,14 @@ class SubscriptionsTest implements Subscriber<Json> {
   @Override
   public void onReset(long seq) {
     heard.add("reset " + seq);
+  }
+
+  /** Its subscriber is another one, which has no handler for resets. */
+  private void failOnReset(long after) {
+    try (Subscription subscription =
+        client.object("chat", "x").subscribeAfter(after, Json.class, (_, _) -> {})) {
+      assertThatThrownBy(subscription.closed()::get).hasMessageContaining("override onReset");
+    }
   }
 
   private void play(List<List<String>> scripts) throws IOException {
