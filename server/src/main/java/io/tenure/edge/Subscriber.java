@@ -40,6 +40,9 @@ public interface Subscriber {
   /** The object wants it gone. It is to tell its client why, and leave. */
   default void expelled(Result why) {}
 
+  /** The object has been deleted since it joined, and some events with it. */
+  default void deleted() {}
+
   /** Whether the last event that it has may be from before a restore. */
   default boolean resumesAnotherHistory() {
     return false;

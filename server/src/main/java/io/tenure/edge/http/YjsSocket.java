@@ -173,6 +173,17 @@ final class YjsSocket extends Socket {
     }
   }
 
+  /**
+   * Its further edits would rest on what is gone, and its further pages would be of another
+   * document. It is not asked to connect again, since that would undo the deletion.
+   */
+  @Override
+  public void deleted() {
+    if (writer() != null) {
+      upload.fail(Result.refusal(Code.NOT_FOUND, "the document was deleted"));
+    }
+  }
+
   @Override
   void deliver(View view) {
     latestView = view.peers;

@@ -158,7 +158,8 @@ final class YjsUpload {
     }
   }
 
-  private void fail(Result why) {
+  /** Closes the socket, and saves no more. */
+  void fail(Result why) {
     if (!hasFailed) {
       hasFailed = true;
       parts = null;

@@ -60,10 +60,17 @@ final class EventFeed {
   /** The owner has said that the events up to this one are durable. */
   void reached(int shard, long number, long lastDeleted) {
     this.shard = shard;
-    this.lastDeleted = Math.max(this.lastDeleted, lastDeleted);
+    deletedUpTo(lastDeleted);
     if (number > latest) {
       latest = number;
       seats.stream().filter(seat -> seat.next <= latest).forEachOrdered(behind::add);
+    }
+  }
+
+  private void deletedUpTo(long number) {
+    if (number > lastDeleted) {
+      lastDeleted = number;
+      seats.forEach(seat -> seat.subscriber.deleted());
     }
   }
 
@@ -97,6 +104,9 @@ final class EventFeed {
   }
 
   void publish(Events events) {
+    if (events.getFollowsDeletion()) {
+      deletedUpTo(events.getFirst() - 1);
+    }
     for (Event event : unpack(events)) {
       latest = Math.max(latest, event.number);
       for (RoomMember seat : seats) {

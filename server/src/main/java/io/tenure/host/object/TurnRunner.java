@@ -628,9 +628,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void finish(Commit.Builder commit, Reply.Builder reply, List<SocketOutput> direct) {
     Request request = waiting.first();
     Events events = null;
-    if (commit.getEventsCount() > 0 && !activation.subscribers().isEmpty()) {
+    boolean hasNews = commit.getEventsCount() > 0 || commit.getDeletesObject();
+    if (hasNews && !activation.subscribers().isEmpty()) {
       events =
           Events.newBuilder()
+              .setFollowsDeletion(commit.getDeletesObject())
               .setFirst(live.lastEvent() + 1)
               .addAllData(commit.getEventsList())
               .build();

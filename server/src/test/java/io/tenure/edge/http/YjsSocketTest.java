@@ -6,6 +6,7 @@ import static io.tenure.yjs.Messages.Kind.STATE;
 import static io.tenure.yjs.Messages.Kind.UPDATE;
 import static io.tenure.yjs.Updates.everyOtherDeleted;
 import static io.tenure.yjs.Updates.typing;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +17,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.tenure.edge.Event;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.flow.ByteBudget;
+import io.tenure.fuzz.Wire;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
@@ -211,6 +213,56 @@ class YjsSocketTest {
   }
 
   @Test
+  void roomIsDeleted_itsClientsAreToldAndAddNoEditThatRestsOnWhatIsGone() {
+    YjsClient author = synced();
+    author.send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+
+    deleteRoom();
+    YjsClient visitor = synced();
+    author.send(UPDATE, typing(1, 10, 1, 5));
+    pass(100);
+
+    assertThat(visitor.heard()).containsExactly("synced ");
+    assertThat(author.heard()).endsWith("close 4404");
+  }
+
+  @Test
+  void roomIsDeletedAndWrittenAgainBetweenTwoPages_theyAreNotJoined() {
+    synced().send(UPDATE, typing(1, 0, 1_000_000, 0));
+    pass(200);
+    YjsClient visitor = connect();
+    visitor.send(STATE, NO_STATE);
+    while (visitor.routes.holdings.bytes() < 100_000) {
+      pass(1);
+    }
+
+    clients.remove(visitor);
+    deleteRoom();
+    synced().send(UPDATE, typing(2, 0, 3_000_000, 0));
+    pass(500);
+    clients.add(visitor);
+    pass(200);
+
+    assertThat(visitor.heard()).containsExactly("close 4404");
+  }
+
+  @Test
+  void clientRepeatsItsHandshakeWhileItTypes_noEditIsLost() {
+    YjsClient author = writeLargeDocument();
+
+    for (int clock = 0; clock < 30; clock++) {
+      author.send(STATE, NO_STATE);
+      author.send(UPDATE, typing(3, clock, 1, 0));
+      pass(1);
+    }
+    pass(200);
+
+    assertThat(author.heard()).noneMatch(heard -> heard.startsWith("close"));
+    assertThat(synced().heard()).containsExactly("synced 3:0-30 2:0-700000 1:0-700000 -1:0-5");
+  }
+
+  @Test
   void followerTidies_itGoesOnFollowingAndChangesNothing(@TempDir Path folder) throws Exception {
     TokenIssuer issuer = demandTokens(folder);
     useToken(issuer, "write");
@@ -324,6 +376,17 @@ class YjsSocketTest {
       pass(10);
     }
     return author;
+  }
+
+  private void deleteRoom() {
+    var wire = new Wire();
+    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), budgets);
+    HttpServer.install(wire.channel, routes, () -> routes);
+    wire.send("DELETE /v1/admin/objects/yjs/room HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+    pass(100);
+    wire.settle();
+    assertThat(new String(wire.received(), ISO_8859_1)).startsWith("HTTP/1.1 200");
+    wire.hangUp();
   }
 
   private TokenIssuer demandTokens(Path folder) throws Exception {
