@@ -24,3 +24,6 @@ ones use keys without a time.
 ## Tests
 
 `browser.test.js` in the TypeScript client, in which four cases fail on d105f5d5. It was not tried with a real browser's resend.
+
+An independent review read the fix and found no hole in it. A proxy's repeat is still open: `CallsTest.proxyRepeatsAnAppliedCall…` is expected to fail. The client
+gets the same bytes as without a proxy, and an edge that sheds a copy knows nothing of the first. So the only remedy is the browser's rule in every client, by which no overload would ever be called a refusal.

@@ -19,3 +19,5 @@ A read can no longer give null to a `Json` parameter. It gets a 400, and `call` 
 ## Tests
 
 `CallsTest.readHasNullArguments_…`, and "a read leaves out what is null in JSON" in the TypeScript client's `calls.test.js`. Both fail on d105f5d5. The script exits with 0.
+
+An independent review tried other values, and found that [a string can arrive as a number](read-turns-a-string-into-a-number.md). Through a Java interface, a `Json` parameter takes null again.

@@ -24,3 +24,5 @@ None.
 ## Tests
 
 In `YjsSocketTest`: `followerInserts_…`, `oneFrameFallsIntoVeryManyParts_…` and `awarenessHasVeryManyEntries_…`, which fail on d105f5d5. The script exits with 0.
+
+An independent review timed the longest step that is left, the check of one JSON value of 4 MB. Huge numbers, long names and deep or wide arrays took at most half a second in a cold JVM, and only a writer can cause it.

@@ -32,3 +32,6 @@ fail on d105f5d5. `YjsLoadQueueTest` covers the queue. The script exits with 0.
 `YjsTest.authorsWriteALargeDocumentAndItsOwnerDies_…` runs `yjs-authors.js` with the real packages: three authors make random rich-text edits, with offline
 spells and visitors. After each update that any client receives, it must have nothing put aside and only whole edits. At the end each must equal a
 document that never met the server. By hand it passed for three seeds of 2 MB and three of 10 MB, each with two kills of the owner's node.
+
+An independent review found that [a deletion between two pages](yjs-room-is-deleted-under-its-clients.md) mixed two documents, which is fixed. Repeated handshakes did no harm (`clientRepeatsItsHandshakeWhileItTypes_…`).
+By reading, clients that read slowly but never stop can still make each large load on their loop wait its 5 s.

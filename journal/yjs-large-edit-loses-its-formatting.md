@@ -31,3 +31,5 @@ if an old host lacks a method, and the client tries again. An old edge passes th
 
 In `YjsSocketTest`: `updateIsLarge_…`, `authorsEdgeStallsBetweenTwoParts_…`, `anUpdateIsRefused_…`, `authorTypesBeforeItsOfflineEditsAreSent_…` and
 `authorNeverAnswersTheHandshake_…`, which fail on d105f5d5. `largeUpdateEndsInNonsense_…` and `authorLeavesRightAfterABurst_…` guard the fix. The script exits with 0.
+
+An independent review followed failovers, compactions and deletions between `stage` and `commit` by reading, and found only that [edits after a deletion](yjs-room-is-deleted-under-its-clients.md) were stored without what they rest on.

@@ -36,9 +36,13 @@ final class Encoding {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
-  static String asBody(Object arguments) {
+  static String asJson(Object value) {
     // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
-    String body = new String(JSON.writeValueAsBytes(arguments), UTF_8);
+    return new String(JSON.writeValueAsBytes(value), UTF_8);
+  }
+
+  static String asBody(Object arguments) {
+    String body = asJson(arguments);
     if (!body.startsWith("{")) {
       throw new IllegalArgumentException("arguments go by name, so give a map or a record");
     }

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.api.Json;
 import io.tenure.api.ReadOnly;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -49,26 +50,36 @@ final class InterfaceProxy implements InvocationHandler {
     }
     boolean isAsync = method.getReturnType() == CompletableFuture.class;
     Type declared = method.getGenericReturnType();
+    boolean isRead = method.isAnnotationPresent(ReadOnly.class);
     var call =
         object.prepare(
             method.getName(),
-            byName(method.getParameters(), values),
+            byName(method.getParameters(), values, isRead),
             isAsync ? contentOf(declared) : declared,
-            method.isAnnotationPresent(ReadOnly.class));
+            isRead);
     return isAsync ? RemoteObject.inBackground(call) : call.get();
   }
 
-  private static Type contentOf(Type future) {
-    return future instanceof ParameterizedType of ? of.getActualTypeArguments()[0] : Object.class;
+  private static Type contentOf(Type wrapper) {
+    return wrapper instanceof ParameterizedType of ? of.getActualTypeArguments()[0] : Object.class;
   }
 
-  private static Map<String, Object> byName(Parameter[] parameters, Object[] values) {
+  private static Map<String, Object> byName(
+      Parameter[] parameters, Object[] values, boolean isRead) {
     var arguments = new LinkedHashMap<String, Object>();
     for (int i = 0; i < parameters.length; i++) {
       if (!Optional.empty().equals(values[i])) {
-        arguments.put(parameters[i].getName(), values[i]);
+        // A host reads such a parameter from a query as JSON, so a string has to keep its quotes.
+        boolean goesAsText = isRead && isJson(parameters[i]);
+        Object value = goesAsText ? Encoding.asJson(values[i]) : values[i];
+        arguments.put(parameters[i].getName(), value);
       }
     }
     return arguments;
+  }
+
+  private static boolean isJson(Parameter parameter) {
+    Type type = parameter.getParameterizedType();
+    return Json.class.equals(parameter.getType() == Optional.class ? contentOf(type) : type);
   }
 }

@@ -91,6 +91,56 @@ class CallsTest {
   }
 
   @Test
+  void interfaceReadsWithJsonParameters_aStringKeepsItsQuotesAndNullIsSent() throws IOException {
+    interface Index {
+      @ReadOnly
+      void find(Json a, Json b, Optional<Json> c, Optional<Json> d, String e);
+    }
+    ScriptedEdge edge = edge(ok("1"));
+    Json digit = Json.of("7");
+
+    objectAt(edge.url())
+        .as(Index.class)
+        .find(digit, null, Optional.of(digit), Optional.empty(), "7");
+
+    assertThat(edge.requests.getFirst().target()).endsWith("/find?a=%227%22&b=null&c=%227%22&e=7");
+  }
+
+  /** Expected to fail: see journal/read-turns-a-string-into-a-number.md. */
+  @Test
+  void readWithoutAnInterface_aStringOfDigitsDiffersFromANumber_expectedToFail()
+      throws IOException {
+    ScriptedEdge edge = edge(ok("1"));
+
+    objectAt(edge.url()).read("find", Map.of("value", "7"), Json.class);
+    objectAt(edge.url()).read("find", Map.of("value", 7), Json.class);
+
+    assertThatThrownBy(() -> assertThat(edge.requests).doesNotHaveDuplicates())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/browser-resend-makes-the-client-say-refused.md. */
+  @Test
+  void proxyRepeatsAnAppliedCallAndTheCopyIsShed_theOutcomeIsUnknown_expectedToFail()
+      throws IOException {
+    ScriptedEdge edge = edge(ok("1"));
+    Ledger behindProxy = objectAt(edge.url()).as(Ledger.class);
+    ScriptedEdge proxy =
+        edge(
+            exchange -> {
+              // It loses the first copy's answer, and passes on the second's.
+              long _ = behindProxy.add(1);
+              problem(429, "overloaded", "no", MUCH_LATER).handle(exchange);
+            });
+
+    Throwable failure = catchThrowable(() -> objectAt(proxy.url()).as(Ledger.class).add(1));
+
+    assertThat(edge.requests).hasSize(1);
+    assertThatThrownBy(() -> assertThat(failure).isInstanceOf(OutcomeUnknownException.class))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void objectRejectsWithACode_theProblemHasItAndItsData() throws IOException {
     String body =
         "{\"code\":\"rejected\",\"applied\":\"no\",\"rejection\":{\"code\":\"low\",\"data\":[1.10]}}";

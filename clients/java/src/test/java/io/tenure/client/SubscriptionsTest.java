@@ -86,6 +86,19 @@ class SubscriptionsTest implements Subscriber<Json> {
     assertThat(edge.queries).containsExactly("after=20", "after=20");
   }
 
+  /** Expected to fail: see journal/bare-client-keeps-a-lost-history.md. */
+  @Test
+  void anotherSubscriberComesFirstWithALostNumber_itIsNotBelieved_expectedToFail()
+      throws Exception {
+    play(nCopies(2, List.of(RESTORED_HELLO, RESET)));
+
+    subscribeAndAwait(15, "reset 20").close();
+    failOnReset(20);
+
+    assertThatThrownBy(() -> assertThat(edge.queries).endsWith("after=20"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void eventIsNotTheNext_itIsNotDeliveredAndTheSubscriptionResumes() throws Exception {
     play(
