@@ -12,7 +12,7 @@ A follower trusted its leader to have every committed entry, as Raft may. And th
 ## Fix
 
 - A follower checks each append and each offer of a checkpoint against the entries that it knows to be committed (`CommittedEntries`). Raft forgets at a restart which those are, so a replica notes the index once a second (`CommitMarkFile`). Its table's index counts too.
-- A replica that reaches its floor with a log that ends before that index has lost entries too.
+- A replica that reaches its floor with a log that ends before its table's index has lost entries too.
 - Either way it stops that group, marks its folder with the file `diverged`, and says in its log, `/readyz` and `status` what happened and what to do. It stays stopped through restarts. If the map retires it, the folder is renamed to `diverged-GROUP` and not deleted.
 - A gate that is vouched for skips a million terms or more, so that terms tell the two histories apart.
 

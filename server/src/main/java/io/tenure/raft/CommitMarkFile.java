@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
@@ -32,6 +33,20 @@ final class CommitMarkFile {
     this.file = replicaFolder.resolve("meta").resolve("committed");
     this.background = background;
     this.savedNanos = nowNanos;
+  }
+
+  /**
+   * The saved mark, unless the log has other entries in place of the marked ones. It gets those if
+   * damage has cut it short, and an operator has let the group go on without what was cut off.
+   */
+  Mark loadFor(long lastIndex, LongUnaryOperator termAt) {
+    Mark mark = load();
+    long index = mark.within(lastIndex).index();
+    if (mark.rulesOut(index, termAt.applyAsLong(index))) {
+      savedIndex = 0;
+      return Mark.NONE;
+    }
+    return mark;
   }
 
   Mark load() {

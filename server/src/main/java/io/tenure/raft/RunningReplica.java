@@ -50,6 +50,9 @@ final class RunningReplica {
   private LeaderDuties leadership;
   private long probedNanos;
 
+  /** How much was committed before this start. Damage may have cut the log shorter than that. */
+  private long markedIndex;
+
   /** Null unless the gate has asked the coordinators for their map. */
   private Future<?> mapConfirmation;
 
@@ -69,10 +72,13 @@ final class RunningReplica {
     this.commitMarks =
         new CommitMarkFile(
             context.folder(), context.shared().background(), context.loop().nanoTime());
+    long lastIndex = standing().log().index();
+    Mark saved = commitMarks.loadFor(lastIndex, engine.raft::termAt);
+    this.markedIndex = saved.index();
     this.committed =
         new CommittedEntries(
             engine.raft::termAt,
-            commitMarks.load(),
+            saved.within(lastIndex),
             new Mark(engine.appliedIndex(), engine.term()));
     this.refillMarker = new RefillMarker(context.folder(), standing().log());
     context.incarnations().begin(System.currentTimeMillis());
@@ -306,6 +312,10 @@ final class RunningReplica {
       // A log at its floor has every committed entry, unless the group has lost some.
       throw Divergence.recordIn(context.folder());
     }
+    if (gate.mayStand()) {
+      // Its log has those entries again, or they have been given up.
+      markedIndex = 0;
+    }
     if (gate.isAdmitted()) {
       refillMarker.update(gate.mayStand() || gate.wasOpenedByOperator());
     }
@@ -327,7 +337,7 @@ final class RunningReplica {
   }
 
   private long committedIndex() {
-    return Math.max(engine.raft.committedIndex(), committed.indexAtStart());
+    return Math.max(engine.raft.committedIndex(), Math.max(committed.indexAtStart(), markedIndex));
   }
 
   private Standing standing() {

@@ -23,7 +23,13 @@ public final class CommittedEntries {
   public record Mark(long index, long highestTerm) {
     public static final Mark NONE = new Mark(0, 0);
 
-    private boolean rulesOut(long entryIndex, long entryTerm) {
+    /** What a log that ends at this index still has of these entries. */
+    public Mark within(long lastIndex) {
+      return new Mark(Math.min(index, lastIndex), highestTerm);
+    }
+
+    /** Whether an entry with this index and term cannot be one of these. */
+    public boolean rulesOut(long entryIndex, long entryTerm) {
       return entryIndex <= index && highestTerm > 0 && entryTerm > highestTerm;
     }
   }
