@@ -12,7 +12,10 @@ After a failed sync, Linux keeps the pages in memory, marks them clean, and repo
 
 `PartialCheckpoint` notes how much of each file a successful sync has covered. A later attempt cuts each file back to that.
 
-The log has a like case that is still open. It cuts its file back after a failed sync. If that fails too, or the process dies between the two, the next start may read entries from memory. That disk then counts as one that has lied about a sync.
+The log cuts its file back after a failed sync. If that fails too, or the sync that opens the log does, the process remembers the file (`FailedSyncs`), and writes it again before it next reads it.
+
+One case is still open. If the process ends before that, and the machine does not, the next process may read entries from memory. A later loss of power then leaves an old disk, which the restart gate allows for.
+To close it, every start would have to write each log's newest file again. A replica on a full disk could then no longer start and answer its peers' gates, on file systems that copy on write.
 
 ## Cost
 
@@ -21,3 +24,5 @@ After a crash, up to 4 MiB of a download are fetched again. A download that the 
 ## Tests
 
 `PartialCheckpointTest`. With the old class, the second attempt kept the bytes that no sync had covered. No test makes the kernel drop pages.
+
+An independent review found no fault in the download, and added the fix of the log. `RaftLogTest.syncFailsAndSoDoesTheCutAfterIt_…` failed without it.

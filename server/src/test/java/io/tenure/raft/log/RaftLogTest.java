@@ -14,8 +14,10 @@ import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +51,24 @@ class RaftLogTest {
   @AfterEach
   void close() {
     log.close();
+  }
+
+  @Test
+  void syncFailsAndSoDoesTheCutAfterIt_theNextStartWritesTheFileAgain() throws IOException {
+    Path newest = Folders.list(folder).getLast();
+    FileTime longAgo = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(newest, longAgo);
+    FileChannel failing = FileChannel.open(newest);
+    failing.close();
+    var syncs =
+        new GroupCommit(
+            new FailureLatch(failures::add), background::add, () -> 0, () -> false, Duration.ZERO);
+    assertThatThrownBy(() -> syncs.sync(newest, failing, 0)).isInstanceOf(IOException.class);
+
+    reopen();
+
+    assertThat(Files.getLastModifiedTime(newest)).isNotEqualTo(longAgo);
+    assertThat(entries()).hasSize(6).endsWith(data(5, 1), data(6, 1));
   }
 
   @Test
