@@ -27,3 +27,6 @@ A new cluster starts 3 s later. It does not start while nodes of another cluster
 ## Tests
 
 `JoiningTest` and the model. `JoiningTest` uses new parts of `Member.Owner`, so it was run against the new code with the listening and the callers taken out, where it failed. `checks/defects/emptied-coordinators-found-a-second-cluster.js` passes.
+
+An independent review read what an edge's or a host's key can forge during a founding. It cannot offer a map, but by naming a cluster it can hold the founding up, and `/readyz` then names that node.
+The review found no fix for a call that comes too late. `JoiningTest.storeOfTheirClusterCallsLate_…` shows that case, and is expected to fail.

@@ -22,8 +22,8 @@ import java.util.TreeSet;
  * nobody has called any of them, and otherwise take the map of their {@link Callers}.
  *
  * <p>A coordinator that awaits a restore has been told that the old cluster is lost. It ignores
- * callers. It joins a cluster that serves only on the word of two seeds, since one may be an old
- * node that has come back at its address.
+ * callers. Any node that awaits one joins a cluster that serves only on the word of two seeds,
+ * since one may be an old node that has come back at its address.
  */
 final class Joining {
   private static final int REGIONS_NEEDED = 3;
@@ -110,8 +110,7 @@ final class Joining {
     }
     seedsWithoutMap.remove(sender);
     clustersOfSeeds.put(sender, map.getCluster());
-    boolean doubtsSeeds = isCoordinator() && owner.awaitsRestore();
-    if (!doubtsSeeds || Generations.awaitsRestore(map) || isConfirmed(map)) {
+    if (!owner.awaitsRestore() || Generations.awaitsRestore(map) || isConfirmed(map)) {
       return true;
     }
     owner.waitsBecause(

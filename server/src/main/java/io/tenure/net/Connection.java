@@ -176,6 +176,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       transport.incumbencyOf(peer).confirmed(this, System.nanoTime());
     }
     switch (frame.message()) {
+      // It may be kept, so it must be as small as the first.
+      case Hello again when again.getSerializedSize() > FrameDecoder.MAX_HELLO_BYTES ->
+          channel.close();
       case Hello again -> noteCluster(again);
       case KeepAlive keepAlive -> keptAlive(keepAlive);
       case Dismissal notice -> transport.dismissedBy(peer, notice);

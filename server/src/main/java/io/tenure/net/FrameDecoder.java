@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Cuts a connection's bytes into frames. The first is a hello, and must be small. */
 final class FrameDecoder extends ByteToMessageDecoder {
-  private static final int MAX_HELLO_BYTES = 4096;
+  static final int MAX_HELLO_BYTES = 4096;
 
   private int maxBodyBytes = MAX_HELLO_BYTES;
 

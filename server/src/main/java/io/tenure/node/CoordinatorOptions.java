@@ -46,8 +46,9 @@ final class CoordinatorOptions {
   @Option(
       names = "--await-restore",
       description =
-          "Coordinator: a new cluster serves nothing until ./tenure restore has filled it. Give"
-              + " this to all three. It has no effect on a cluster that exists.")
+          "A new cluster serves nothing until ./tenure restore has filled it. All three"
+              + " coordinators need this, and it keeps other nodes from joining the lost cluster."
+              + " It has no effect on a node that has joined.")
   boolean awaitsRestore;
 
   /** Of a cluster that is founded now. */

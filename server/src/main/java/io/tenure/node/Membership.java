@@ -37,6 +37,7 @@ final class Membership implements Member.Owner {
   private final VitalsMeter vitals;
   private Optional<ReplicaRoles> replicas = Optional.empty();
   private Optional<HostRole> host = Optional.empty();
+  private boolean awaitsRestore;
   private volatile String whyNoMap = "";
 
   /** Comes before listening, so that no node of another cluster is ever let in. */
@@ -50,7 +51,9 @@ final class Membership implements Member.Owner {
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
-  CompletableFuture<String> join(Optional<ReplicaRoles> ownReplicas, Optional<HostRole> ownHost) {
+  CompletableFuture<String> join(
+      Optional<ReplicaRoles> ownReplicas, Optional<HostRole> ownHost, boolean awaitsRestore) {
+    this.awaitsRestore = awaitsRestore;
     host = ownHost;
     replicas = ownReplicas;
     use(savedMap);
@@ -108,7 +111,7 @@ final class Membership implements Member.Owner {
 
   @Override
   public boolean awaitsRestore() {
-    return replicas.filter(ReplicaRoles::awaitsRestore).isPresent();
+    return awaitsRestore;
   }
 
   @Override

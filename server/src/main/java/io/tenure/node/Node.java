@@ -120,7 +120,8 @@ final class Node implements NodeControls {
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
-    CompletableFuture<String> refusal = membership.join(replicas, host);
+    CompletableFuture<String> refusal =
+        membership.join(replicas, host, options.coordinator.awaitsRestore);
     host.ifPresent(role -> role.failure().thenAccept(refusal::complete));
     // Peers would refuse the relay's questions from any other node with a certificate.
     if (replicas.isPresent() || options.security.tlsFolder == null) {

@@ -74,10 +74,6 @@ final class ReplicaRoles {
     Gauge.builder(name, () -> replicas.status().stream().mapToLong(each).sum()).register(meters);
   }
 
-  boolean awaitsRestore() {
-    return options.coordinator.awaitsRestore;
-  }
-
   void found(ClusterMap firstMap) {
     follow(firstMap.toBuilder().setGeneration(options.coordinator.generation()).build());
   }

@@ -1,6 +1,7 @@
 package io.tenure.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.loop.ManualLoop;
@@ -192,6 +193,57 @@ class JoiningTest {
     loop.runFor(200);
 
     assertThat(List.of(a, b, c)).extracting(Node::outcome).containsOnly("old");
+  }
+
+  @Test
+  void storeAwaitsARestore_andOneSeedIsAnOldNode_itWaitsForTheNewCluster() {
+    Node store = storeBesideAnOldSeed(true);
+    assertThat(store.outcome()).isEmpty();
+
+    new Node(SEEDS.getFirst(), mapOf("new", "a", "b", "c").toBuilder().setGeneration(1).build());
+    loop.runFor(10_000);
+
+    assertThat(store.outcome()).isEqualTo("new");
+  }
+
+  @Test
+  void storeStillAwaitsARestore_andTwoSeedsServe_itJoinsThem() {
+    Node store = storeBesideAnOldSeed(true);
+
+    new Node(SEEDS.getFirst(), OLD);
+    loop.runFor(10_000);
+
+    assertThat(store.outcome()).isEqualTo("old");
+  }
+
+  /** Expected to fail: see journal/old-node-takes-over-the-new-cluster.md. */
+  @Test
+  void onlyTheCoordinatorsAwaitARestore_aStoreAvoidsTheOldSeed_expectedToFail() {
+    Node store = storeBesideAnOldSeed(false);
+
+    assertThatThrownBy(() -> assertThat(store.outcome()).isEmpty())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/emptied-coordinators-found-a-second-cluster.md. */
+  @Test
+  void storeOfTheirClusterCallsLate_noSecondOneIsFounded_expectedToFail() {
+    List<Node> seeds = emptySeeds();
+    loop.runFor(4_000);
+
+    call(seeds.getLast(), OLD);
+
+    assertThatThrownBy(() -> assertThat(seeds).extracting(Node::outcome).containsOnly("old"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private Node storeBesideAnOldSeed(boolean awaitsRestore) {
+    List.of(empty(0), empty(1)).forEach(seed -> seed.awaitsRestore = true);
+    new Node(SEEDS.getLast(), OLD);
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+    store.awaitsRestore = awaitsRestore;
+    loop.runFor(10_000);
+    return store;
   }
 
   private void call(Node seed, ClusterMap map) {

@@ -102,6 +102,14 @@ class ClusterFilterTest {
   }
 
   @Test
+  void secondHelloIsHuge_itIsNotKept() {
+    Peer peer = new Peer(1).names("").names("x".repeat(1 << 20));
+
+    assertThat(transport.clusters.callers().size()).isZero();
+    assertThat(peer.isHeard()).isFalse();
+  }
+
+  @Test
   void nodeJoinsACluster_itSaysSoBeforeItsNextMessage() {
     Peer peer = new Peer(1).names("");
     peer.received();
