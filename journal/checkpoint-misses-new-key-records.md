@@ -18,4 +18,4 @@ One empty column family in each table that has no key records. The format is unc
 
 ## Tests
 
-`StalledFlushTest` holds a flush back and writes the first expiring row meanwhile. Without the fix its checkpoint had the state and lacked the row. `checks/defects/checkpoint-misses-new-key-records.js` passes.
+`StalledFlushTest` holds a flush back and writes the first expiring row meanwhile. Without the fix its checkpoint had the state and lacked the row. `checks/defects/checkpoint-misses-new-key-records.js` passes. An independent review read how the empty family is dropped and reopened, and found no fault.

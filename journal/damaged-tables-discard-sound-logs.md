@@ -26,3 +26,6 @@ The examination reads the checkpoint and the log once more.
 ## Tests
 
 `DerivedDataTest` damages each kind of file on both replicas that hold the last writes. All its cases failed without the fix. `DamageTest` demanded that a replica be set aside for such damage; it now demands that for the damage that cannot be mended. `checks/defects/damaged-tables-discard-sound-logs.js` passes.
+
+An independent review added a checkpoint that came from a peer, and one whose files are gone as after a crash in its repair. Both passed. It found that [`vouch` stopped replicas with damaged logs](vouch-stops-replicas-with-damaged-logs.md).
+`DerivedDataTest.sharedFilesAreDamaged…` shows the open case on two replicas, and is expected to fail. The group then waits for an operator, and does not elect the replica that is behind.

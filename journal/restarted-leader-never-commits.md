@@ -18,4 +18,4 @@ Such entries are read back from the log.
 
 ## Tests
 
-`LongLogTest` has 104 MiB of log, and failed without the fix. `checks/defects/restarted-leader-never-commits.js` passes.
+`LongLogTest` has 104 MiB of log, and failed without the fix. `checks/defects/restarted-leader-never-commits.js` passes. An independent review read the dropping of copies against truncations and overlapping syncs, and found no fault.

@@ -20,4 +20,4 @@ A second split vote in a row takes one time-out longer to resolve.
 
 ## Tests
 
-`SlowVoteTest`, which failed without the fix. `checks/defects/slow-disk-blocks-elections.js` passed its one run, with a wait of 7.1 s.
+`SlowVoteTest`, which failed without the fix. `checks/defects/slow-disk-blocks-elections.js` passed its one run, with a wait of 7.1 s. An independent review read the back-off, and found no fault.

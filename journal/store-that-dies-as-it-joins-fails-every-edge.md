@@ -23,3 +23,6 @@ None.
 ## Tests
 
 `ReadinessTest`, and cases of `StuckStoreTest` and `OperatorRequestsTest`, which failed without the fix. `checks/defects/store-that-dies-as-it-joins-fails-every-edge.js` passes.
+
+An independent review looked for data in a shard that was never founded, and found no honest way in, since edges and restores choose only founded shards. Stores do not check that choice, so a stolen edge's key could put an object there in the second before the first leader is reported.
+`StuckStoreTest.founderOfAPartitionIsGone_…` shows the open case, and is expected to fail.

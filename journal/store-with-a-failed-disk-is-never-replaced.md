@@ -21,3 +21,6 @@ A replica that has failed three times in a row is ready 8 s later.
 ## Tests
 
 `StuckStoreTest`, which failed without the fix, and `DamageTest.replicaFailsAfterEveryStart_itDoesNotPassForSoundInBetween`. `checks/defects/store-with-a-failed-disk-is-never-replaced.js` passes. In a trial on a disk that was kept full, a replica was replaced 40 s later, with `--repair-after 20s`.
+
+An independent review read whether this can cost the only good copy. It cannot unless an operator's word was false, since two sound peers must have a leader, and a replica that has stopped for lost writes keeps its folder.
+`StuckStoreTest.replicaWorksNowAndThen_…` shows the open case, and is expected to fail.

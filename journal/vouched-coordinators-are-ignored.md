@@ -19,3 +19,6 @@ The list of removed ids is lost with the disks. The log has a new kind of entry,
 ## Tests
 
 `CoordinatorTest`, whose cases failed without the fix. `checks/defects/vouched-coordinators-are-ignored.js` passes.
+
+An independent review read the recovery for deposed leaders, repeated proposals and false reports, and found no fault. A node that was removed before the disks were lost can join again, but its old replicas stay retired, since the map has their numbers.
+`CoordinatorTest.groupIsEmpty_aNodeThatWasRemoved…` shows that, and is expected to fail.

@@ -1,6 +1,7 @@
 package io.tenure.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
@@ -84,6 +85,20 @@ class CoordinatorTest {
     run(2);
 
     assertThat(published).extracting(ClusterMap::getCluster).containsOnly("ours");
+  }
+
+  /** Expected to fail: see journal/vouched-coordinators-are-ignored.md. */
+  @Test
+  void groupIsEmpty_aNodeThatWasRemovedEarlierIsStillRefused_expectedToFail() {
+    List.of("a", "b", "c").forEach(node -> maps.put(node, version(20)));
+    maps.put("d", withNewcomer(version(10)));
+
+    lead(version(20));
+    run(5);
+
+    Layout latest = new Layout(published.getLast());
+    assertThatThrownBy(() -> assertThat(latest.node("d")).isEmpty())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tenure.coordinator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Census;
@@ -93,6 +94,31 @@ class StuckStoreTest {
     run(10);
 
     assertThat(group().getRevision()).isZero();
+  }
+
+  /** Expected to fail: see journal/store-that-dies-as-it-joins-fails-every-edge.md. */
+  @Test
+  void founderOfAPartitionIsGone_itIsReplaced_expectedToFail() {
+    beUnfounded();
+    map = map.toBuilder().setGroups(0, group().toBuilder().setKind(Group.Kind.PARTITION)).build();
+    running.remove("c1");
+
+    run(65, "a1", "b1");
+
+    assertThatThrownBy(() -> assertThat(group().getMembersList()).contains("c2"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/store-with-a-failed-disk-is-never-replaced.md. */
+  @Test
+  void replicaWorksNowAndThen_itIsReplaced_expectedToFail() {
+    for (int round = 0; round < 10; round++) {
+      run(30, "c1");
+      run(2);
+    }
+
+    assertThatThrownBy(() -> assertThat(group().getMembersList()).contains("c2"))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void beUnfounded() {

@@ -48,7 +48,7 @@ class DamageTest extends GroupTestBase {
 
   /** {@link DerivedDataTest} has the damage that a replica mends by itself. */
   @ParameterizedTest
-  @CsvSource({"table, .sst", "checkpoints, __raft_snapshot_meta", "checkpoints, seal"})
+  @CsvSource({"., .sst", "checkpoints, __raft_snapshot_meta", "checkpoints, seal"})
   void checkpointIsBeyondRepair_andTheLogIsCut_theReplicaIsSetAsideAndRebuilt(
       String folder, String ending) throws IOException {
     await()

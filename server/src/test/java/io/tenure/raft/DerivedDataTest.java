@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Only a and b have the last writes, and both suffer the same damage. Nothing may be lost. */
 class DerivedDataTest extends GroupTestBase {
   private static final List<String> HOLDERS = List.of("a", "b");
+  private static final String FIRST_LOG = "log/00000000000000000001.log";
 
   @ParameterizedTest
   @CsvSource({
@@ -102,6 +104,61 @@ class DerivedDataTest extends GroupTestBase {
     Files.move(inside, outside);
     group.write("a", 1);
     group.awaitAllSavedOn("b");
+  }
+
+  /** As after a crash in the middle of making the checkpoint again. */
+  @Test
+  void checkpointsFilesAreGone_theyAreMadeAgainFromTheTable() throws IOException {
+    group.stop("c");
+    group.writePastCheckpoints("a", 4);
+    stopHolders();
+    for (String node : HOLDERS) {
+      for (String name : List.of(".sst", "CURRENT", "MANIFEST")) {
+        for (Path file : files(node, "checkpoints", name)) {
+          Files.delete(file);
+        }
+      }
+    }
+
+    assertNothingIsLost();
+  }
+
+  @Test
+  void checkpointCameFromAPeer_aDamagedTableIsRebuiltFromIt() throws IOException {
+    group.stop("b");
+    group.writePastCheckpoints("a", 4);
+    group.wipe("b");
+    group.start("b");
+    group.awaitAllSavedOn("b");
+    await().until(() -> group.status("b").admitted());
+    group.stop("c");
+    group.write("a", 1);
+    stopHolders();
+    flipABitIn("table", "CURRENT");
+
+    assertNothingIsLost();
+  }
+
+  /** Expected to fail: see journal/damaged-tables-discard-sound-logs.md. */
+  @Test
+  void sharedFilesAreDamagedAfterTheLogsWereCut_theGroupGoesOn_expectedToFail() throws IOException {
+    group.stop("c");
+    while (HOLDERS.stream().anyMatch(node -> Files.exists(group.folder(node).resolve(FIRST_LOG)))) {
+      group.writePastCheckpoints("a", 1);
+    }
+    stopHolders();
+    for (String node : HOLDERS) {
+      for (Path file : files(node, "", ".sst")) {
+        Files.write(file, new byte[] {0});
+      }
+    }
+
+    group.start("a", "b", "c");
+
+    // What does hold is that the replica which is behind is not elected.
+    group.awaitWaitingFor("c", "which started empty");
+    assertThatThrownBy(() -> assertThat(ReplicaFolders.damaged(group.folder("a"))).doesNotExist())
+        .isInstanceOf(AssertionError.class);
   }
 
   private void stopHolders() {
