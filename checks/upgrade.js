@@ -1,0 +1,117 @@
+// Takes a cluster of an older build to this one, with data, idempotency keys, and waiting alarms, messages and effects. Nothing may be lost or applied twice.
+//
+//   node checks/upgrade.js OLD_TREE rolling    one node at a time, under light load
+//   node checks/upgrade.js OLD_TREE refill     the same, but each node comes back with an empty disk
+//   node checks/upgrade.js OLD_TREE stop       all are killed under load, and start on this build
+//   node checks/upgrade.js OLD_TREE restore    this build restores a backup that the old one made
+//
+// With --tls after these, the nodes have certificates. OLD_TREE is a built checkout. The exit status is that of the checks in defects/.
+const assert = require('assert'), path = require('path'), { spawnSync } = require('child_process'), { isDeepStrictEqual } = require('util');
+const { check, defect, tmp, say, sleep, until, together, Cluster, THREE_NODES, jar, write, read, must, newKey, show } = require('./defects/lib');
+const { restore, urlOf } = require('./defects/lib/backups');
+const { certificate } = require('./defects/lib/secured');
+
+const [oldTree, way] = process.argv.slice(2), SHOPS = 6, FLOOD = 100, label = { text: 'é😀', weight: 1.5, tags: [null, true] };
+const flags = build => ['--partitions', '1', '--checkpoint-bytes', '8192', '--config', `build=${build}`];
+const orders = [];
+let longestMs = 0;
+
+const send = (node, { shop, id, waitsForUpgrade, key }, seconds) => write(node, `orders/shop${shop}/place`, { id, waitsForUpgrade, label }, { key, seconds });
+
+/** Tries the nodes in turn, under one key, so that a retry may begin on one build and end on the other. */
+async function place(cluster, waitsForUpgrade) {
+  const n = orders.length, began = Date.now();
+  const order = { shop: n % SHOPS, id: `o${n}`, waitsForUpgrade, key: n % 4 ? newKey() : `opaque-${n}` };
+  orders.push(order);
+  for (let turn = n + Math.floor(n / SHOPS); order.result === undefined; turn++) {
+    const node = cluster.nodes[turn % 3], answer = await send(node, order, 3);
+    if (answer.status === 200) order.result = answer.body;
+    else if (answer.status && !answer.body?.retryable) defect(`${node.id} answered ${order.id} with ${answer.text}`);
+  }
+  longestMs = Math.max(longestMs, Date.now() - began);
+}
+
+async function underLoad(cluster, change) {
+  let isOver = false;
+  longestMs = 0;
+  const load = together(3, async () => { for (; !isOver; await sleep(500)) await place(cluster, false); });
+  await sleep(2000);
+  await change();
+  isOver = true;
+  await load;
+  say(`${orders.length} orders are placed, and the slowest took ${longestMs} ms`);
+}
+
+function useThisBuild(cluster) { Object.assign(cluster, { tree: '.', flags: flags('new') }); }
+
+async function oneAtATime(cluster, whileDown) {
+  useThisBuild(cluster);
+  for (const node of cluster.nodes) {
+    await node.kill('SIGTERM');
+    whileDown(node);
+    if (!await node.start().settled()) defect(`${node.id} ended on this build: ${node.lastWords}`);
+    say(`${node.id} runs this build`);
+    await sleep(6000);
+  }
+}
+
+const ways = {
+  rolling: cluster => underLoad(cluster, () => oneAtATime(cluster, () => {})),
+
+  refill: cluster => underLoad(cluster, () => oneAtATime(cluster, node => node.wipe())),
+
+  stop: cluster => underLoad(cluster, async () => {
+    await Promise.all(cluster.nodes.map(node => node.kill()));
+    useThisBuild(cluster);
+    await Promise.all(cluster.nodes.map(node => node.start().ready()));
+  }),
+
+  async restore(cluster) {
+    const place = path.join(tmp, 'backup');
+    await underLoad(cluster, () => {});
+    const backup = spawnSync(path.join(oldTree, 'tenure'), ['backup', place, '--url', urlOf(cluster.a)], { encoding: 'utf8' });
+    if (backup.status !== 0) throw new Error(`the old build's backup failed: ${backup.stdout} ${backup.stderr}`);
+    useThisBuild(cluster);
+    await restore(cluster, place).catch(error => defect(`the restore failed: ${error.message}`));
+  },
+};
+
+async function requireEachOnce(node, name, expected) {
+  let counts;
+  const missing = () => expected.filter(what => !counts[what]);
+  await until(60, async () => { counts = await must(read(node, `orders/${name}/counts`)); return !missing().length; });
+  if (missing().length) defect(`${missing().length} pieces of saved work were lost, such as ${missing().slice(0, 5)}`);
+  const doubled = expected.filter(what => counts[what] > 1);
+  if (doubled.length) defect(`these were applied twice: ${doubled}`);
+}
+
+async function judge(cluster) {
+  await together(SHOPS, async shop => {
+    const own = orders.filter(order => order.shop === shop), node = cluster.nodes[shop % 3];
+    for (const order of own) {
+      const answer = await send(node, order, 30);
+      if (answer.body !== order.result) defect(`a repeat of ${order.id} got ${show(answer)}, and not ${order.result}`);
+    }
+    const placed = await must(read(node, `orders/shop${shop}/placed`)), parcels = await must(read(node, `orders/shop${shop}/parcels`));
+    if (placed !== own.length) defect(`shop${shop} counts ${placed} orders, and ${own.length} were placed`);
+    if (!isDeepStrictEqual(parcels, Object.fromEntries(own.map(({ id }) => [id, { id, sizes: [1, 2], label }])))) defect(`the parcels of shop${shop} have changed`);
+  });
+  await requireEachOnce(cluster.a, 'archive', orders.flatMap(({ id }) => [`message ${id}`, `alarm ${id}`, `effect ${id}`]));
+  await requireEachOnce(cluster.b, 'slow', Array.from({ length: FLOOD }, (_, i) => `message ${i}`));
+  for (const node of cluster.nodes) if (!node.alive) defect(`${node.id} ended: ${node.lastWords}`);
+}
+
+check(async () => {
+  assert(Object.hasOwn(ways, way), 'usage: node checks/upgrade.js OLD_TREE rolling|refill|stop|restore [--tls]');
+  const cluster = await Cluster.start({}, { tree: oldTree, flags: flags('old'), heap: '512m', apps: [await jar('Orders.java', oldTree)] });
+  for (const [id, roles] of Object.entries(THREE_NODES)) {
+    cluster.add(id, roles).ownFlags = process.argv.includes('--tls') ? ['--tls-dir', await certificate(id, roles)] : [];
+  }
+  await Promise.all(cluster.nodes.map(node => node.start().ready()));
+  await together(2 * SHOPS, () => place(cluster, true));
+  await must(write(cluster.a, 'orders/sender/flood', { messages: FLOOD }));
+  say('the old build has work waiting');
+  await ways[way](cluster);
+  await judge(cluster);
+  return `all ${orders.length} orders, and their alarms, messages and effects, were applied once`;
+});
