@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * One turn for whichever of an object's alarms is due first when that turn starts.
@@ -18,13 +19,20 @@ import java.util.function.LongSupplier;
 public final class AlarmAttempt {
   private final LongSupplier nowMillis;
   private final IntConsumer chosen;
+  private final Predicate<AlarmTable.Entry> mayRing;
   private AlarmTable table;
   private AlarmTable.Entry alarm;
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
   AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
+    this(nowMillis, chosen, _ -> true);
+  }
+
+  /** The turn does nothing unless the first alarm that is due may ring. */
+  AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen, Predicate<AlarmTable.Entry> mayRing) {
     this.nowMillis = nowMillis;
     this.chosen = chosen;
+    this.mayRing = mayRing;
   }
 
   /**
@@ -35,7 +43,7 @@ public final class AlarmAttempt {
   public boolean choose(TurnState state) {
     table = AlarmTable.readFrom(state);
     List<AlarmTable.Entry> due = table.dueAt(nowMillis.getAsLong());
-    if (due.isEmpty()) {
+    if (due.isEmpty() || !mayRing.test(due.getFirst())) {
       return false;
     }
     if (alarm == null) {

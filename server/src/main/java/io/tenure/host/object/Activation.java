@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
+import io.tenure.host.alarms.InterruptedAlarm;
 import io.tenure.host.calls.DeadlockProbe;
 import io.tenure.host.calls.WaitingTurn;
 import io.tenure.host.lease.Tenancy;
@@ -220,6 +221,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = tenancy.shared.context().loop().wallMillis();
     cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
+    if (InterruptedAlarm.isPossibleIn(grant.getLease(), wallMillis)) {
+      Request turn = InterruptedAlarm.turnFor(object, grant.getLease(), tenancy.shared.messaging());
+      runner().waiting.addFirst(turn, tenancy.nanoTime());
+    }
     runner().granted(live);
     if (grant.getLease().getOutboxMillis() != 0) {
       outbox = new OutboxDispatcher(this);

@@ -95,6 +95,12 @@ final class CallQueue {
     waiting.add(request);
   }
 
+  /** Only while no call is running. */
+  void addFirst(Request request, long nowNanos) {
+    request.queuedNanos = nowNanos;
+    waiting.addFirst(request);
+  }
+
   Request first() {
     return waiting.element();
   }
