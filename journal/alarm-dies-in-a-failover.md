@@ -27,3 +27,4 @@ Calls and their key records grow by 8 bytes for each reading, up to 256 of them.
 ## Tests
 
 `SavedWorkTest.turnPassesTheTime...`, `clientsCallPassesTheTime...` and `argumentComesFromState...`, which fail on d105f5d5. The alarms and messages of `TradingStorm` now pass the time too. The script exits with 0.
+An independent review tried two callees, and state that clients change during the failover, and found [one bug](calls-to-two-objects-are-taken-for-one.md) and [another](alarm-is-told-that-other-arguments-were-applied.md), which is partly open.

@@ -15,6 +15,8 @@ The caller releases it once its turn is durable (`AnswerRelease`), and a backup'
 
 A result of more than 2 MiB takes several rows. Nothing can bring back a result that an older version has dropped.
 
+A call from saved work leaves no "unfinished" record. At first it did. If an older host then finished the turn, the kept copy still said "unfinished", and a repeat after the key window applied the turn again.
+
 ## Cost
 
 Each such call of a method that writes costs the callee a row with a second copy of the result, and a second commit that deletes it. If the release is lost, as when the caller's host dies just after its commit, the row stays.
@@ -24,3 +26,4 @@ The rows are a new stored format, under the prefix `f4`, which older versions le
 
 `SavedWorkTest.callerIsAwayInMidCallForLongerThanTheKeyWindow_...` and `oneObjectFailsForLongerThanTheKeyWindow_...`, which fail on d105f5d5. `TradingStorm` no longer excuses `key_expired`.
 On real processes, one backup that caught an alarm in mid-call was restored 45 s later, with a key window of 10 s. The alarm went on, and each period was charged once.
+An independent review read that the rows do not keep a deleted object listed, and that a secured host takes releases. It found the case of the older host, and `SavedWorkTest.olderHostFinishesACall...` counted a second charge without that rule.

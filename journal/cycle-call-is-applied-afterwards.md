@@ -22,3 +22,4 @@ Breaking a cycle takes one commit longer. An older host that finds such a record
 ## Tests
 
 `TrueAnswersTest.callWasRefusedToBreakACycle_aDelayedCopyIsNotApplied`, which fails on d105f5d5, and `earlierCopyOfACall...`, which fails without the second rule. The script exits with 0.
+An independent review read the numbering against resends, unfinished records and moves, and found no fault.

@@ -21,3 +21,4 @@ Repeating a failure to such a turn costs the callee a commit. A rejection is no 
 ## Tests
 
 `SavedWorkTest.oneObjectFailsForLongerThanTheKeyWindow_...`, which fails on d105f5d5, and `turnCaughtARejection...` for the trap. The script exits with 0.
+An independent review tried a fallback that fails too, and found [a bug](calls-to-two-objects-are-taken-for-one.md). It read the rules against delayed copies, moves and restores, and found no other.

@@ -25,3 +25,4 @@ A keyed turn that calls before it writes waits for one more commit, once, before
 ## Tests
 
 `TrueAnswersTest.turnFailsAfterACall_...` and `earlierAttemptMadeACall...`, which fail on d105f5d5, and a new ending in each client's test of calls. The script exits with 0.
+An independent review found that a turn still said "no" when its call was refused because an attempt in the other form of the key had used it. A callee's `key_expired` or `key_reused` now counts as a possible change, and `RetriedKeysTest.turnCalledAnotherAndWasLost_...` fails without that.

@@ -14,10 +14,13 @@ The same happened if the jar lacked the type, or if the repeat came with a token
 If a client or an object gave the call a key, the call goes to its object, and is refused only if that key has no result. The refusal does not use up the key.
 For a name with no home, the host has the directory confirm that, and refuses without creating anything.
 
+A method may also have become read-only. So the key of an object's read is looked up too, if its turn could have made a call that writes. Such a read still records nothing.
+
 ## Cost
 
-A mistaken call with a key now activates its object, and so waits if the shard is down.
+A mistaken call with a key now activates its object, and so waits if the shard is down. An object's read of another may wait for one lookup in the shard, if the turn's key is not a fresh UUIDv7 and the callee has had such keys.
 
 ## Tests
 
 Three cases of `RetriedKeysTest`, which fail without the fix: a missing method, a missing type and a narrower token. The script and its control exit with 0.
+An independent review found that an object's repeat ran as a read if the method had become read-only. `RetriedKeysTest.calleesMethodHasBecomeReadOnly_...` fails without that part of the fix.

@@ -20,3 +20,4 @@ Calls wait for the hold, as their answers already did. If a backup dies, that is
 ## Tests
 
 `SavedWorkTest.callersShardHasTakenItsSnapshot_noCallLeavesUntilTheHoldEnds`, which fails on d105f5d5. The script exits with 0.
+An independent review read the hold against resends, nested calls and releases, and found no fault.

@@ -20,3 +20,4 @@ None. If the clock of the machine that took the backup was behind, results expir
 ## Tests
 
 `KeyClockLagTest`, which fails when the lag is taken as 0, as it was before. The script and its control exit with 0.
+An independent review read the new dates against marks, replaced records and moved objects, and found no fault.

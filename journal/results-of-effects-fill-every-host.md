@@ -23,3 +23,4 @@ Under that pressure an effect may run again with no failover. An object whose ho
 ## Tests
 
 `EffectResultsTest`, whose two cases fail on d105f5d5. The script exits with 0.
+An independent review read the accounting against closing and dropped results, and found no fault.

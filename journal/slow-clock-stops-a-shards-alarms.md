@@ -20,3 +20,4 @@ When such a clock is set right, its host's alarms ring up to 10 s later. `WakeUp
 ## Tests
 
 `AlarmTest.oneOwnersClockIsAnHourBehind_itsManyAlarmsDoNotHoldUpAnotherOwners`, which fails on d105f5d5.
+An independent review read the deferral on both sides, and found no fault.

@@ -15,7 +15,10 @@ which is a hash of the key alone, and that is the rival of a bare call. Callers 
 The refusal never shows the first result. The marker is an ordinary key record with no result, in a commit just before the call's own, so moves and backups carry it as they do any key.
 
 The calls that a turn makes derive their rivals and markers as they derive their keys. So a turn that was lost after it had called another object does not apply that call again either.
-The first form of this fix derived them at each attempt, and threw if the call had timed out before it passed the output gate. `MessagesTest` found that, and they are now derived once.
+The first form of this fix [could end a host](call-timed-out-at-the-gate-ends-a-host.md).
+
+**Still open:** a call that d105f5d5 took with a token is applied again if it is retried after tokens were turned off. Its only trace is a hash of the key and the caller, and an edge without tokens knows no caller.
+So turn tokens off only once such calls are no longer retried.
 
 ## Cost
 
@@ -28,3 +31,4 @@ A key that was used without tokens, or by an operator, is refused for every call
 
 `RetriedKeysTest` tries both directions and both kinds of key, at once, later, after a move and beyond the window, and with a turn that has called another object. Sixteen of
 those cases fail without the fix. The script and its control exit with 0.
+An independent review read markers against unfinished records and replaced failures, and found [a false `applied: "no"`](refused-call-has-charged-another-object.md). `RetriedKeysTest.olderEdgeTookTheCall...` shows the open case, and is expected to fail.

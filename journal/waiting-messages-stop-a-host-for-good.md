@@ -24,3 +24,4 @@ A payload that was let go costs a read from the shard each time that it is sent.
 ## Tests
 
 `WaitingMessagesTest`, whose three cases fail on d105f5d5. The script and its control exit with 0.
+An independent review read the budget against closing, stopped effects and finished items, and found no fault.

@@ -103,7 +103,7 @@ public final class Request {
     this.typeName = typeName;
     this.type = type;
     this.readOnly = call.getMethod().isEmpty() || type.readOnlyMethods().contains(call.getMethod());
-    this.keyMillis = isKeyed() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
+    this.keyMillis = needsKeyCheck() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
     this.replier = replier;
   }
 
@@ -128,6 +128,15 @@ public final class Request {
     boolean readIgnoresKey =
         call.getEdgeKey() || call.hasOrigin() || call.getCaller().getReadOnly();
     return !call.getKey().isEmpty() && !(readOnly && readIgnoresKey);
+  }
+
+  /**
+   * Whether the key is looked up. An object's read records nothing, but under another jar its
+   * method may have written, and a repeat is owed that result.
+   */
+  public boolean needsKeyCheck() {
+    return isKeyed()
+        || (call.hasOrigin() && !call.getOrigin().getReadOnly() && !call.getKey().isEmpty());
   }
 
   /** It runs no code, and only learns the number of the last event. */

@@ -67,6 +67,12 @@ public final class Biller extends DurableObject {
         notes.append(first);
         notes.append(second);
       }
+      case "dated twice" -> {
+        account.call(Biller::charge, now().toString());
+        String second = now().toString();
+        biller("auditor").call(Biller::charge, second);
+        notes.append(second);
+      }
       case "by mood" -> notes.append(account.call(Biller::charge, "mood " + mood.get()));
       case "large" -> notes.append("" + account.call(Biller::chargeAndList).hashCode());
       case "with check" -> {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.api.DurableObject;
+import io.tenure.api.ReadOnly;
 import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
@@ -15,6 +16,7 @@ import io.tenure.runtime.Application;
 import io.tenure.telemetry.Tracing;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
@@ -54,6 +56,21 @@ class RetriedKeysTest {
     }
 
     private OtherJar() {}
+  }
+
+  static final class JarWhoseAddOnlyReads {
+    public static final class Till extends DurableObject {
+      @ReadOnly
+      public long add() {
+        return -1;
+      }
+
+      public long forward(String to) {
+        return object(Till.class, to).call(Till::add);
+      }
+    }
+
+    private JarWhoseAddOnlyReads() {}
   }
 
   private final Workbench bench = new Workbench(1, WINDOW, Till.class);
@@ -104,19 +121,7 @@ class RetriedKeysTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void turnCalledAnotherAndWasLost_itsRetryInTheOtherFormDoesNotCallAgain(boolean turnsOn) {
-    bench.call(X, "add", Map.of());
-    bench.home = "c";
-    bench.call("till/callee", "add", Map.of());
-    bench.cluster.network.loses = message -> commitsIn(message).anyMatch(X::equals);
-    SimNode edge = bench.cluster.edges.getFirst();
-    Lane doomed = bench.cluster.laneOf(edge);
-    doomed.call(new Client(), forward(turnsOn ? NOBODY : ANN), _ -> {});
-    bench.world.runFor(900);
-    edge.kill();
-    restartHosts();
-    bench.cluster.network.loses = _ -> false;
-    bench.world.runFor(10_000);
-    assertThat(totalOf("till/callee")).isEqualTo(2);
+    forwardInATurnThatIsLost(turnsOn ? NOBODY : ANN);
 
     List<Result> results = new ArrayList<>();
     Lane other = bench.cluster.laneOf(bench.cluster.edges.getLast());
@@ -124,6 +129,7 @@ class RetriedKeysTest {
     bench.world.runFor(10_000);
 
     assertThat(results).hasSize(1);
+    assertThat(results.getFirst().mayHaveApplied()).isTrue();
     assertThat(totalOf("till/callee")).isEqualTo(2);
   }
 
@@ -147,6 +153,33 @@ class RetriedKeysTest {
     restartHosts();
     bench.world.runFor(10_000);
     assertThat(call(NOBODY, X, "add", "second").value().toStringUtf8()).isEqualTo("2");
+  }
+
+  @Test
+  void calleesMethodHasBecomeReadOnly_anObjectsRepeatGetsTheFirstResult() {
+    forwardInATurnThatIsLost(NOBODY);
+    bench.cluster.otherTypes = Application.of(JarWhoseAddOnlyReads.Till.class)::type;
+    restartHosts();
+    bench.world.runFor(10_000);
+
+    Map<String, String> to = Map.of("to", "callee");
+    assertThat(bench.await(X, "forward", to, "key").value().toStringUtf8()).isEqualTo("2");
+    assertThat(bench.await(X, "forward", to, "other").value().toStringUtf8()).isEqualTo("-1");
+  }
+
+  /** A known issue. Once it is fixed this fails, and the inner assertion should stand alone. */
+  @Test
+  void olderEdgeTookTheCallWithAToken_aRetryWithoutTokensIsNotApplied_expectedToFail() {
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            message instanceof Call call && call.hasCaller()
+                ? call.toBuilder().clearRivalKey().clearMarkerKey().build()
+                : message;
+    assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.OK);
+    call(NOBODY, X, "add", "key");
+
+    long total = totalOf(X);
+    assertThatThrownBy(() -> assertThat(total).isOne()).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -196,6 +229,22 @@ class RetriedKeysTest {
 
     assertThatThrownBy(() -> assertThat(bench.cluster.regionOf("till/unused")).isEmpty())
         .isInstanceOf(AssertionError.class);
+  }
+
+  private void forwardInATurnThatIsLost(CallerInfo caller) {
+    bench.call(X, "add", Map.of());
+    bench.home = "c";
+    bench.call("till/callee", "add", Map.of());
+    bench.cluster.network.loses = message -> commitsIn(message).anyMatch(X::equals);
+    SimNode edge = bench.cluster.edges.getFirst();
+    Lane doomed = bench.cluster.laneOf(edge);
+    doomed.call(new Client(), forward(caller), _ -> {});
+    bench.world.runFor(900);
+    edge.kill();
+    restartHosts();
+    bench.cluster.network.loses = _ -> false;
+    bench.world.runFor(10_000);
+    assertThat(totalOf("till/callee")).isEqualTo(2);
   }
 
   private void pass(Pause pause) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Question;
 import io.tenure.wire.SnapshotOrder;
@@ -48,6 +49,18 @@ class SavedWorkTest {
 
     assertThat(billing.bill("dated", "key").code()).isEqualTo(Code.OK);
     assertThat(billing.notesOf("payer")).hasSize(2).isEqualTo(billing.notesOf("account"));
+  }
+
+  @Test
+  void alarmPassesTheTimeToOneMethodOfTwoObjects_aFurtherAttemptSeesBothTimes() {
+    var billing = new BillingBench(HOUR);
+    billing.setMood("payer", "throws");
+    billing.begin("alarm", "dated twice");
+    billing.world.runFor(3000);
+    billing.setMood("payer", "");
+    billing.world.runFor(20_000);
+
+    assertThat(billing.notesOf("payer")).hasSize(1).isEqualTo(billing.notesOf("auditor"));
   }
 
   @Test
@@ -137,6 +150,21 @@ class SavedWorkTest {
     assertThat(billing.notesOf("account")).isEmpty();
   }
 
+  @Test
+  void calleeAndFallbackBothRejectAndOnlyTheCalleeRecovers_theTurnTakesEffect() {
+    var billing = new BillingBench(HOUR);
+    billing.setMood("account", "rejects");
+    billing.setMood("fallback", "rejects");
+    billing.begin("alarm", "with fallback");
+    billing.world.runFor(3000);
+    billing.setMood("account", "");
+    billing.world.runFor(60_000);
+
+    assertThat(billing.notesOf("payer")).hasSize(1);
+    assertThat(billing.notesOf("account")).hasSize(1);
+    assertThat(billing.notesOf("fallback")).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"through broker, 2", "large, 3"})
   void turnHasTakenEffect_itsCalleesKeepNoAnswerOfIt(String style, int rows) {
@@ -156,6 +184,32 @@ class SavedWorkTest {
     billing.world.runFor(5000);
 
     assertThat(dropped).hasSize(rows).isEqualTo(kept);
+  }
+
+  @Test
+  void olderHostFinishesACallThatIsRepeatedAfterTheWindow_itAppliesOnce() {
+    var billing = new BillingBench(SHORT_WINDOW);
+    billing.setMood("payer", "throws");
+    billing.network.loses = it -> it instanceof Call call && call.getObject().endsWith("checker");
+    billing.begin("alarm", "with check");
+    billing.world.runFor(2000);
+    // An older host neither sends nor reads this field.
+    billing.network.forger =
+        (_, _, message) ->
+            message instanceof Call call && call.hasOrigin()
+                ? call.toBuilder()
+                    .setOrigin(call.getOrigin().toBuilder().clearIsSavedWork())
+                    .build()
+                : message;
+    billing.bench.cluster.hosts.forEach(SimNode::kill);
+    billing.bench.cluster.hosts.forEach(SimNode::start);
+    billing.mendNetwork();
+    billing.world.runFor(40_000);
+    assertThat(billing.notesOf("account")).hasSize(1);
+    billing.network.forger = (_, _, message) -> message;
+    billing.world.runFor(90_000);
+
+    assertThat(billing.notesOf("account")).hasSize(1);
   }
 
   @Test

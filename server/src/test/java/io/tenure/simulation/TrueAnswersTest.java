@@ -76,6 +76,24 @@ class TrueAnswersTest {
   }
 
   @Test
+  void keyedTurnsCallTimesOutAtTheOutputGate_itNeverLeavesAndTheRetryAppliesOnce() {
+    SimNode owner = billing.ownerOf("payer");
+    long epoch = billing.bench.await(PAYER, "notes", Map.of(), "").epoch();
+    billing.bench.cluster.stores.forEach(SimNode::freeze);
+    billing.bench.send(PAYER, "bill", Map.of("style", "plain"), "key", _ -> {});
+    billing.world.runFor(6000);
+    billing.bench.cluster.stores.forEach(SimNode::thaw);
+    billing.world.runFor(10_000);
+
+    Result read = billing.bench.await(PAYER, "notes", Map.of(), "");
+    assertThat(read.owner()).isEqualTo(owner.id());
+    assertThat(read.epoch()).as("the same activation has seen the gate open").isEqualTo(epoch);
+    assertThat(billing.notesOf("account")).isEmpty();
+    assertThat(billing.bill("plain", "key").code()).isEqualTo(Code.OK);
+    assertThat(billing.notesOf("account")).containsExactly("plain");
+  }
+
+  @Test
   void turnLeavesOutItsCallWhenItRunsAgain_itFails() {
     var bench = new Workbench(1, Fickle.class, Dialer.class);
     Fickle.CALLS.set(true);

@@ -23,18 +23,21 @@ import java.util.Set;
  * it <em>insist</em>: see {@code CallRecords}.
  */
 final class CallHistory {
+  /** Calls of one method of different objects have the same key. */
+  private record Id(String callee, String key) {}
+
   /** A leftover is a failure that this attempt did not cause. */
-  private record Made(String key, boolean hasFailed, boolean isLeftover, boolean mayHaveChanged) {}
+  private record Made(Id id, boolean hasFailed, boolean isLeftover, boolean mayHaveChanged) {}
 
   private final CallJournal journal;
 
   /** One for each answer in the journal. */
   private final List<Made> made = new ArrayList<>(1);
 
-  /** Each key leads to at most one further run of each kind, so an attempt comes to an end. */
-  private final Set<String> insistedKeys = new HashSet<>(0);
+  /** Each call leads to at most one further run of each kind, so an attempt comes to an end. */
+  private final Set<Id> insisted = new HashSet<>(0);
 
-  private final Set<String> keysThatSetTheClock = new HashSet<>(0);
+  private final Set<Id> haveSetTheClock = new HashSet<>(0);
   private boolean mayHaveChangedOthers;
 
   CallHistory(CallJournal journal) {
@@ -45,22 +48,23 @@ final class CallHistory {
     return mayHaveChangedOthers;
   }
 
-  boolean insistsOn(String key) {
-    return insistedKeys.contains(key);
+  boolean insistsOn(String callee, String key) {
+    return insisted.contains(new Id(callee, key));
   }
 
   /** Takes the answer to the wanted call. The reply is empty if the callee gave none. */
   void add(String key, CallAnswer answer, Reply reply) {
+    var id = new Id(journal.wanted().callee(), key);
     boolean mayHaveChanged = mayHaveChanged(journal.wanted(), answer, reply);
     mayHaveChangedOthers |= mayHaveChanged;
     List<Long> readings = reply.getFirstClockReadingsList();
     if (!readings.isEmpty()
         && !readings.equals(journal.clockReadings())
-        && keysThatSetTheClock.add(key)) {
+        && haveSetTheClock.add(id)) {
       made.subList(journal.replaceClockReadings(readings), made.size()).clear();
     } else {
       boolean hasFailed = !(answer instanceof CallAnswer.Returned);
-      made.add(new Made(key, hasFailed, hasFailed && reply.getIsRepeat(), mayHaveChanged));
+      made.add(new Made(id, hasFailed, hasFailed && reply.getIsRepeat(), mayHaveChanged));
       journal.answer(answer);
     }
   }
@@ -69,25 +73,39 @@ final class CallHistory {
     if (!call.mayWrite() || reply.getIsReadOnly()) {
       return false;
     }
+    // A key that has been used may have been used by an earlier attempt at this turn.
     return reply.getMayHaveChangedOthers()
         || reply.getStatus() == Status.OK
+        || reply.getStatus() == Status.KEY_EXPIRED
+        || reply.getStatus() == Status.KEY_REUSED
         || (answer instanceof CallAnswer.Failed(var code, _) && code.equals(CallAnswer.TIMEOUT));
   }
 
   /** For a turn that has failed. Returns whether it is to run again, and insist on a call. */
   boolean insistOnLeftover() {
-    int index = journal.fatalCall() >= 0 ? journal.fatalCall() : lastFailureWithoutSequel();
-    if (index < 0 || !made.get(index).isLeftover || !insistedKeys.add(made.get(index).key)) {
+    int index =
+        journal.fatalCall() >= 0 ? journal.fatalCall() : lastFailureWithoutSequel(made.size());
+    while (index >= 0 && !mayInsistOn(made.get(index))) {
+      // The call may have been the fallback for an earlier one, whose callee has recovered since.
+      int earlier = made.get(index).mayHaveChanged ? -1 : lastFailureWithoutSequel(index);
+      index = earlier >= 0 && made.get(earlier).mayHaveChanged ? -1 : earlier;
+    }
+    if (index < 0) {
       return false;
     }
+    insisted.add(made.get(index).id);
     made.subList(index, made.size()).clear();
     journal.keepAnswers(index);
     return true;
   }
 
+  private boolean mayInsistOn(Made call) {
+    return call.isLeftover && !insisted.contains(call.id);
+  }
+
   /** A turn that caught a failure and changed another object instead must not end up with both. */
-  private int lastFailureWithoutSequel() {
-    for (int index = made.size() - 1; index >= 0; index--) {
+  private int lastFailureWithoutSequel(int end) {
+    for (int index = end - 1; index >= 0; index--) {
       if (made.get(index).hasFailed) {
         return index;
       } else if (made.get(index).mayHaveChanged) {

@@ -175,8 +175,11 @@ public final class WaitingTurn {
 
     @Override
     public void send() {
-      hasPassedGate = true;
-      attempt();
+      // If the call has timed out at the gate, the journal may be in use by the turn's next run.
+      if (isCurrent()) {
+        hasPassedGate = true;
+        attempt();
+      }
     }
 
     @Override
@@ -208,7 +211,7 @@ public final class WaitingTurn {
               .setReadOnly(!call.mayWrite())
               .setCallNumber(number)
               .setIsSavedWork(isSavedWork)
-              .setInsists(history.insistsOn(key))
+              .setInsists(history.insistsOn(call.callee(), key))
               .addAllClockReadings(journal.clockReadings());
       Call.Builder attempt =
           Call.newBuilder()

@@ -72,6 +72,16 @@ public final class CallRecords {
   }
 
   /**
+   * Whether the turn has yet to save the record below. Saved work has no client to tell, and its
+   * kept copy would still say "unfinished" after an older host had finished the turn.
+   */
+  public static boolean needsUnfinished(Request request) {
+    return request.isKeyed()
+        && !request.isRecordedAsUnfinished
+        && !request.call.getOrigin().getIsSavedWork();
+  }
+
+  /**
    * Makes the record that a turn saves before its first call that may write. Should the turn be cut
    * short, a further attempt learns from it that other objects may have been changed.
    */

@@ -101,7 +101,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         dropExpired();
         continue;
       }
-      boolean needsCheck = request.isKeyed() && request.waitingTurn == null;
+      boolean needsCheck = request.needsKeyCheck() && request.waitingTurn == null;
       FoundKey seen = needsCheck ? checkKey(request) : FoundKey.getDefaultInstance();
       if (seen == null) {
         if (!live.keys.hasFreshLookup(request)) {
@@ -110,7 +110,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         }
         break;
       }
-      if (seen.getExpired() && KeptAnswers.areKeptFor(request.call)) {
+      if (seen.getExpired() && !request.isKeyed() && request.keyMillis != Keys.NO_TIME) {
+        // The age of a key does not show that it was used, and a read can do no harm.
+        request.releaseLookupPermit();
+        seen = FoundKey.getDefaultInstance();
+      } else if (seen.getExpired() && KeptAnswers.areKeptFor(request.call)) {
         seen = findKeptAnswer(request);
         if (seen == null) {
           continue;
@@ -276,7 +280,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** Results may be large, so a call that is not yet first is looked up only if there is room. */
   void lookUpKeyIfNeeded(Request request) {
-    if (!request.isKeyed() || live.keys.hasFreshLookup(request) || checkKey(request) != null) {
+    if (!request.needsKeyCheck()
+        || live.keys.hasFreshLookup(request)
+        || checkKey(request) != null) {
       return;
     }
     int mostBytes = live.keys.largestResultBytes();
@@ -524,7 +530,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       request.waitingTurn =
           new WaitingTurn(activation, request, turn.callJournal(), callKeyOf(request), leftNanos);
     }
-    if (request.isKeyed() && turn.wantedCall().mayWrite() && !request.isRecordedAsUnfinished) {
+    if (turn.wantedCall().mayWrite() && CallRecords.needsUnfinished(request)) {
       request.isRecordedAsUnfinished = true;
       Reply.Builder cutShort = Replies.error(Status.CALLEE_TIMED_OUT, "the turn was cut short");
       save(request, live.nextCommit().setKey(CallRecords.unfinished(recordOf(request, cutShort))));
