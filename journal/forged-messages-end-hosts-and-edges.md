@@ -23,3 +23,4 @@ A host whose map does not have a new shard yet turns its calls away, and the edg
 ## Tests
 
 `ForgedMessagesTest`, which fails without the fix. It runs 60 seeds, and `-Dforgeries=N` runs more. `ForgedCallTest`, `ForgedBatchTest` and `YjsPayloadsTest`, and `YjsSocketTest.hostForges…`, have the rarer cases. The two clamps in presence have no test of their own, and the fuzzing does not reach the HTTP layer.
+An independent review met a seed in which a message with an empty method reached a turn, which threw outside the object's code. Such a message is now refused with `unknown_method`, as `MessagesTest.forgedMessageNamesNoMethod...` shows.

@@ -304,6 +304,9 @@ public final class Host implements Receiver {
     if (type == null) {
       return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
     }
+    if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
+      return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");
+    }
     if (Methods.isOperators(method) || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
       // The edge has decided who may do these. A token that only reads may still open a socket.
       return null;

@@ -111,6 +111,15 @@ class MessagesTest {
   }
 
   @Test
+  void forgedMessageNamesNoMethodOfTheObjects_itIsRefusedAndRunsNothing() {
+    bench.call("trader/to", "post", Map.of("to", "to", "tokens", List.of()));
+
+    assertThat(deliver(envelope(1, 1, id(0, 0), true), "", "ok")).isEqualTo(Status.UNKNOWN_METHOD);
+    assertThat(deliver(envelope(1, 2, id(1, 1), true), "delete()", "ok"))
+        .isEqualTo(Status.UNKNOWN_METHOD);
+  }
+
+  @Test
   void senderHasForgottenWhatItSent_itsNewMessagesAreAppliedAndTheGapIsCounted() {
     bench.call("trader/to", "post", Map.of("to", "to", "tokens", List.of()));
     assertThat(deliver(envelope(1, 1, id(0, 0), true), "refuse1")).isEqualTo(Status.REJECTED);
@@ -226,6 +235,10 @@ class MessagesTest {
 
   /** Plays the sender's host, towards the host that owns the receiver. */
   private Status deliver(Envelope envelope, String token) {
+    return deliver(envelope, "take", token);
+  }
+
+  private Status deliver(Envelope envelope, String method, String token) {
     String owner = bench.await("trader/to", "diary", Map.of(), "").owner();
     List<Status> statuses = new ArrayList<>();
     bench.cluster.network.tap =
@@ -239,7 +252,7 @@ class MessagesTest {
             .setId(-1)
             .setShard(2)
             .setObject("trader/to")
-            .setMethod("take")
+            .setMethod(method)
             .setArguments(ByteString.copyFromUtf8("{\"token\":\"" + token + "\"}"))
             .setOrigin(ObjectOrigin.newBuilder().setObject("trader/from").setEnvelope(envelope))
             .build();
