@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`TrueAnswersTest.keyedTurnsCallTimesOutAtTheOutputGate_...`, which fails with that exception without the fix. So do seed 108 of `TradingStorm` and a seed with moves. No test shows the race between the threads.
+`TrueAnswersTest.keyedTurnsCallTimesOutAtTheOutputGate_...`, which fails with that exception without the fix. So does seed 108 of `TradingStorm`. No test shows the race between the threads.
