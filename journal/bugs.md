@@ -3,7 +3,7 @@
 Every bug that got as far as running code, outside those told in [the engine](engine.md),
 [old and empty disks](old-and-empty-disks.md), [running object code](running-object-code.md), [overload](overload.md),
 [big rooms](big-rooms.md) and [memory](memory-and-quarantine.md).
-None that we found lost an acknowledged write or applied one twice.
+None of these lost an acknowledged write or applied one twice. Those that were found at d105f5d5 or later have [a file each](README.md), and some of them did.
 
 ## Wrong answers
 
