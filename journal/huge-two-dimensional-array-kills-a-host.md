@@ -15,10 +15,12 @@ Making an array cannot be stopped, so its size is checked first. The weaver did 
 - `AllocationChecks` covers `multianewarray`, `Array.newInstance`, `Arrays.copyOf`, `String.repeat`, and the capacities of the JDK's
   lists, maps, builders and buffers. The headers of the inner arrays count too. The JDK's methods throw `OutOfMemoryError` instead of
   trying, so that their objects still earn a strike.
+- A method reference to one of those methods is pointed at a new method that makes the check first (`SizedReferences`).
 - The running turns of a process share a quarter of the heap for arrays of over 16 MiB (`LargeArrays`). A turn that finds no room gets a retryable 429.
 
 Other methods of the JDK can still fill the heap from inside, as `docs/objects.md` says. So can the listed ones if they are reached by
-reflection or a method reference.
+reflection or a serializable method reference. That is open: weaving cannot see the target of a reflective call, and redirecting a
+serializable reference would keep it from being read back.
 
 ## Cost
 
@@ -27,3 +29,4 @@ A comparison before each such call. Turns that need very large arrays at the sam
 ## Tests
 
 `LargeAllocationTest`, which fails without the fix. The script passed five times in five.
+An independent review added the method references, and `hugeSizeByReflection_isCheckedToo_expectedToFail` for what is open.

@@ -1,6 +1,7 @@
 package io.tenure.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.runtime.sandbox.StopCheck;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -34,6 +35,20 @@ class LargeAllocationTest {
         public Object builder(int n) { return tried(() -> new StringBuilder(n)); }
         public Object buffer(int n) { return tried(() -> java.nio.ByteBuffer.allocate(n)); }
         public Object repeat(int n) { return tried(() -> "x".repeat(n)); }
+        public Object staticReference(int n) { return told(java.nio.ByteBuffer::allocate, n); }
+        public Object constructorReference(int n) { return told(Makers.lists(), n); }
+        public Object boundReference(int n) { return told("x"::repeat, n); }
+        public Object inheritedReference(int n) {
+          java.util.function.IntConsumer grow = new Names()::ensureCapacity;
+          return tried(() -> grow.accept(n));
+        }
+        public Object byReflection(int n) throws Exception {
+          try { return ArrayList.class.getConstructor(int.class).newInstance(n).size(); }
+          catch (java.lang.reflect.InvocationTargetException e) { return e.getCause().getMessage(); }
+        }
+        static class Names extends ArrayList<String> {}
+        interface Makers { static java.util.function.IntFunction<Object> lists() { return ArrayList::new; } }
+        static String told(java.util.function.IntFunction<Object> maker, int n) { return tried(() -> maker.apply(n)); }
         static String tried(Runnable code) {
           try { code.run(); return "made"; } catch (OutOfMemoryError e) { throw new Rejected(e.getMessage()); }
         }
@@ -64,7 +79,11 @@ class LargeAllocationTest {
         "list",
         "builder",
         "buffer",
-        "repeat"
+        "repeat",
+        "staticReference",
+        "constructorReference",
+        "boundReference",
+        "inheritedReference"
       })
   void hugeSize_failsBeforeAnythingIsAllocated(String method) {
     var object = new TestObject(type);
@@ -72,6 +91,18 @@ class LargeAllocationTest {
     assertThat(object.run(method, "{'n':" + Integer.MAX_VALUE + "}"))
         .asString()
         .contains("an array may not be larger");
+  }
+
+  /**
+   * Expected to fail: see journal/huge-two-dimensional-array-kills-a-host.md. The JVM refuses this
+   * one size by itself, so the test fills no heap.
+   */
+  @Test
+  void hugeSizeByReflection_isCheckedToo_expectedToFail() {
+    String answer = new TestObject(type).call("byReflection", "{'n':" + Integer.MAX_VALUE + "}");
+
+    assertThatThrownBy(() -> assertThat(answer).contains("an array may not be larger"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

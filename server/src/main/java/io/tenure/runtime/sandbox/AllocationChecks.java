@@ -1,5 +1,6 @@
 package io.tenure.runtime.sandbox;
 
+import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
@@ -13,6 +14,8 @@ import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -53,31 +56,43 @@ final class AllocationChecks {
       case NewReferenceArrayInstruction _ ->
           checkLength(code, "checkArray", bytesOf(TypeKind.REFERENCE));
       case NewMultiArrayInstruction array -> checkLengths(code, array);
-      case InvokeInstruction call when call.owner().asInternalName().startsWith("java/") ->
-          checkCall(code, call);
+      case InvokeInstruction call -> checkOf(call).ifPresent(check -> check.accept(code));
       default -> {}
     }
   }
 
-  private static void checkCall(CodeBuilder code, InvokeInstruction call) {
+  static boolean isChecked(InvokeInstruction call) {
+    return checkOf(call).isPresent();
+  }
+
+  private static Optional<Consumer<CodeBuilder>> checkOf(InvokeInstruction call) {
     String method = call.owner().asInternalName() + "." + call.name().stringValue();
+    if (!method.startsWith("java/")) {
+      return Optional.empty();
+    }
     MethodTypeDesc type = call.typeSymbol();
     if (method.equals("java/lang/reflect/Array.newInstance")) {
-      code.dup2().invokestatic(STOP_CHECK, "checkNewInstance", type.changeReturnType(CD_void));
+      return checkOfBoth("checkNewInstance", type.changeReturnType(CD_void));
     } else if (method.equals("java/lang/String.repeat")) {
-      code.dup2()
-          .invokestatic(
-              STOP_CHECK,
-              "checkRepeat",
-              MethodTypeDesc.of(CD_void, call.owner().asSymbol(), CD_int));
+      return checkOfBoth("checkRepeat", MethodTypeDesc.of(CD_void, CD_String, CD_int));
     } else if (method.equals("java/util/Arrays.copyOf") && type.parameterCount() == 2) {
-      checkLength(code, "checkCapacity", bytesOf(TypeKind.from(type.returnType().componentType())));
+      return checkOfCapacity(bytesOf(TypeKind.from(type.returnType().componentType())));
     } else if (type.parameterCount() == 1 && type.parameterType(0).equals(CD_int)) {
-      SIZED_METHODS.entrySet().stream()
+      return SIZED_METHODS.entrySet().stream()
           .filter(sized -> sized.getKey().matcher(method).matches())
           .findAny()
-          .ifPresent(sized -> checkLength(code, "checkCapacity", sized.getValue()));
+          .flatMap(sized -> checkOfCapacity(sized.getValue()));
     }
+    return Optional.empty();
+  }
+
+  /** The check is shown both of the call's operands. */
+  private static Optional<Consumer<CodeBuilder>> checkOfBoth(String check, MethodTypeDesc type) {
+    return Optional.of(code -> code.dup2().invokestatic(STOP_CHECK, check, type));
+  }
+
+  private static Optional<Consumer<CodeBuilder>> checkOfCapacity(int elementBytes) {
+    return Optional.of(code -> checkLength(code, "checkCapacity", elementBytes));
   }
 
   private static void checkLength(CodeBuilder code, String check, int elementBytes) {

@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -42,23 +43,28 @@ public final class Weaver implements CodeTransform {
           ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
 
   private final CodeModel original;
+  private final SizedReferences references;
   private final Set<Label> passed = new HashSet<>();
 
-  private Weaver(CodeModel original) {
+  private Weaver(CodeModel original, SizedReferences references) {
     this.original = original;
+    this.references = references;
   }
 
   public static byte[] weave(byte[] classFile) {
+    ClassModel type = CLASS_FILE.parse(classFile);
+    var references = new SizedReferences(type);
     return CLASS_FILE.transformClass(
-        CLASS_FILE.parse(classFile),
+        type,
         ClassTransform.transformingMethods(
-            (method, element) -> {
-              if (element instanceof CodeModel code) {
-                method.transformCode(code, new Weaver(code));
-              } else {
-                method.with(element);
-              }
-            }));
+                (method, element) -> {
+                  if (element instanceof CodeModel code) {
+                    method.transformCode(code, new Weaver(code, references));
+                  } else {
+                    method.with(element);
+                  }
+                })
+            .andThen(ClassTransform.endHandler(references::addMethodsTo)));
   }
 
   @Override
@@ -74,7 +80,9 @@ public final class Weaver implements CodeTransform {
       code.invokestatic(STOP_CHECK, "checkLoop", MTD_void);
     }
     AllocationChecks.emitBefore(code, element);
-    ForbiddenCalls.emit(code, element);
+    if (!references.emitStandIn(code, element)) {
+      ForbiddenCalls.emit(code, element);
+    }
   }
 
   @Override
