@@ -14,6 +14,7 @@ method ran beside the loop, whatever the size of the heap, and all made their re
 
 - A loop runs one slow turn for each 64 MiB of its share of the heap (`SideLimits`). No turn starts while the output gate is full, so
   the running turns are all that can exceed its budget.
+- A thread that comes free goes to the waiting method that has the fewest.
 - A large result is encoded in pieces of 1 MiB, so that its encoded copy is no larger than it is.
 
 Reserving bytes as a result is encoded would not have been enough. The object's code makes the result first, often in one call of the JDK,
@@ -27,3 +28,6 @@ assured to each method, instead of eight. The others queue. The old limits retur
 ## Tests
 
 `SideLanesTest.smallHeap_runsOnlyAsManyTurnsAsItHasRoomForTheResultsOf`. The old limits would start 128 turns there. The script passes.
+An independent review found that one busy method kept all the shared threads, and left any other slow method one or two. They now share evenly
+(`twoBusyMethods_comeToShareTheThreadsEvenly`). It measured the cost with a heap of 512 MiB and one call to each of 100 objects at once. Calls that wait for
+100 ms all ended within 1.5 s, and those that wait for 500 ms within 6.6 s. Of those that wait for a second, 28 got 503. Other methods were not held up.

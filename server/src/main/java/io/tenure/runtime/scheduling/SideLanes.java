@@ -4,6 +4,7 @@ import io.tenure.loop.Loop;
 import io.tenure.runtime.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,7 +32,7 @@ final class SideLanes {
   static final int MAX_LANE_THREADS = 64;
   static final int MAX_SHARED_THREADS = 256;
 
-  /** With so many threads lost to turns that would not stop, only a restart helps. */
+  /** With so many threads lost to turns that would not stop, their kinds get no more. */
   static final int MAX_ABANDONED_TURNS = 256;
 
   /**
@@ -125,7 +126,7 @@ final class SideLanes {
     if (lane.quickRun.isCompletedBy(turn.ranAsideNanos(), loop.nanoTime()) && !hasSlowTurns) {
       forgive(lane);
     }
-    advance(lane);
+    offerFreedThread(lane);
   }
 
   private void forgive(Lane lane) {
@@ -150,7 +151,16 @@ final class SideLanes {
     lane.threads--;
     threads--;
     turn.abandon();
-    advance(lane);
+    offerFreedThread(lane);
+  }
+
+  /** A lane with fewer threads comes first, or one busy method could keep all that are shared. */
+  private void offerFreedThread(Lane freed) {
+    lanes.values().stream()
+        .filter(lane -> !lane.waiting.isEmpty() && lane.threads < freed.threads)
+        .min(Comparator.comparingInt(lane -> lane.threads))
+        .ifPresent(this::advance);
+    advance(freed);
   }
 
   /** Whether too many turns are stuck to start more of their kinds. Any thread may ask. */

@@ -219,6 +219,18 @@ class SideLanesTest {
   }
 
   @Test
+  void twoBusyMethods_comeToShareTheThreadsEvenly() {
+    lanes = new SideLanes(loop, SideLimits.ofHeap(1L << 30), running::add, backOnLoop::add);
+    flood("first");
+    flood("second");
+    for (int i = 0; i < 32; i++) {
+      lanes.ended(running.removeFirst(), DONE);
+      List.copyOf(running).forEach(lanes::foundSlow);
+    }
+    assertThat(running).filteredOn(turn -> turn.kind().equals("second")).hasSizeBetween(7, 9);
+  }
+
+  @Test
   void laneOfAbandonedTurns_goesOnRunningOthers() {
     flood("stuck");
     List.copyOf(running).forEach(lanes::abandon);
