@@ -13,13 +13,14 @@ Shared classes were initialised by the first turn that used them, on whatever st
 
 - A host initialises all classes of the API and of its runtime as it starts.
 - A turn that meets a class which was broken in this way gets a retryable error. If the class is the jar's, the jars are loaded afresh. If it is the
-  JDK's or a library's of the server, the node hands its work over as on SIGTERM, and exits with 1 to be started again (`CodeRepair`).
+  JDK's or a library's of the server, the host [stands aside](stuck-reads-end-node-after-node.md) for others until its node is restarted (`CodeRepair`).
 
 ## Cost
 
-A host loads about 250 classes sooner. A node with a broken shared class restarts, with all its roles.
+A host loads about 250 classes sooner. A node with a broken shared class is not ready until an operator restarts it.
 
 ## Tests
 
 `AftermathTest.classThatAnOverflowBroke_isLoadedAfresh_andCallsMayBeRetriedMeanwhile`, which fails without the fix,
 `brokenClassThatIsNotTheJars_isReported`, and `CodeRepairTest`. The script passes.
+An independent review replaced the node's exit, which a caller could have brought about on one node after another.

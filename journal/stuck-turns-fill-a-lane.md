@@ -12,13 +12,14 @@ An abandoned turn kept its place among the threads of its method's lane. Once al
 ## Fix
 
 Abandoned turns no longer count against the lane. Once a loop has lost 256 threads to them, further turns of those methods get a
-retryable error, and the node hands its work over and exits with 1, since only a new process gets the threads back (`CodeRepair`).
+retryable error, and the host [stands aside](stuck-reads-end-node-after-node.md) for others (`CodeRepair`).
 
 ## Cost
 
-Up to 256 stuck threads for each loop, at the lowest priority. A caller who can make turns stick in that many objects can make a node restart.
+Up to 256 stuck threads for each loop, at the lowest priority. A caller who can make turns stick in that many objects can still shut others out of that method, host by host.
 
 ## Tests
 
-`SideLanesTest.laneOfAbandonedTurns_goesOnRunningOthers` and `CodeRepairTest.tooManyStuckTurns_endTheHost`. The earlier test of that lane demanded
+`SideLanesTest.laneOfAbandonedTurns_goesOnRunningOthers` and `CodeRepairTest.tooManyStuckTurns_impairTheHostUntilTheyEnd`. The earlier test of that lane demanded
 the final failure at 64 turns. It now demands a retryable one at 256, and still that each turn is answered once. The script passes.
+An independent review found that the first form of this fix let a reader end every node, and changed that. It found the replaced test as strict as before.

@@ -46,6 +46,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -141,7 +142,7 @@ public final class Host implements Receiver {
    * handed no objects meanwhile. Call it on the host's loop.
    */
   public void setNodeIsCatchingUp(boolean isCatchingUp) {
-    shared.nodeIsCatchingUp().set(isCatchingUp);
+    shared.nodeIsCatchingUp().set(isCatchingUp || admission.standsAside());
   }
 
   /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
@@ -153,6 +154,37 @@ public final class Host implements Receiver {
   public void leave() {
     admission.announceStop();
     residences.values().forEach(ShardClient::leave);
+  }
+
+  /**
+   * While a host stands aside, edges choose it only if they have no other. It gives up its objects
+   * at the start, and later any for which it refuses a call. Call it on the host's loop.
+   */
+  public void standAside(boolean standsAside) {
+    if (standsAside != admission.standsAside()) {
+      admission.standAside(standsAside);
+      if (standsAside) {
+        shared.nodeIsCatchingUp().set(true);
+        releaseObjects();
+      }
+    }
+  }
+
+  private void finish(Address edge, Call call, Reply.Builder reply) {
+    if (admission.standsAside() && reply.getStatus() == Status.OVERLOADED) {
+      // Not at once, since the object is in the middle of answering.
+      context.loop().execute(() -> release(call.getObject()));
+    }
+    admission.finish(edge, call, reply);
+  }
+
+  private void release(String object) {
+    residences.values().stream()
+        .map(ShardClient::activations)
+        .map(activations -> activations == null ? null : activations.get(object))
+        .filter(Objects::nonNull)
+        .toList()
+        .forEach(Host::retire);
   }
 
   /** Whether the process could now end without keeping anybody waiting. Any thread may ask. */
@@ -251,8 +283,7 @@ public final class Host implements Receiver {
     } else {
       type = type != null ? type : new UnknownType();
       var request =
-          new Request(
-              edge, call, typeName, type, admission::finish, admission.deadlineOf(edge, call));
+          new Request(edge, call, typeName, type, this::finish, admission.deadlineOf(edge, call));
       request.mistake = mistake;
       request.plan = plan;
       observe(request);

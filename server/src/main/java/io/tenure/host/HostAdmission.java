@@ -15,7 +15,9 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntSupplier;
 
 /**
@@ -48,6 +50,10 @@ final class HostAdmission {
 
   private long delayNanos;
   private boolean isStopping;
+  private boolean standsAside;
+
+  /** The edges that have heard that this host stands aside. */
+  private final Set<Address> warnedEdges = new LinkedHashSet<>();
 
   HostAdmission(HostContext shared) {
     this.subscriptions = shared.subscriptions();
@@ -83,6 +89,7 @@ final class HostAdmission {
 
   void linkLost(String node) {
     edgeClocks.keySet().removeIf(clock -> clock.node().equals(node));
+    warnedEdges.removeIf(edge -> edge.node().equals(node));
   }
 
   /** Every reply from now on says so. */
@@ -92,6 +99,19 @@ final class HostAdmission {
 
   boolean isStopping() {
     return isStopping;
+  }
+
+  /** Edges hear of this as they do of a stop. They then send no calls, so its end is announced. */
+  void standAside(boolean standsAside) {
+    this.standsAside = standsAside;
+    Reply toNoCall =
+        Reply.newBuilder().setStatus(Status.NOT_HERE).setHostIsStopping(isStopping).build();
+    warnedEdges.forEach(edge -> context.outbox().send(edge, toNoCall));
+    warnedEdges.clear();
+  }
+
+  boolean standsAside() {
+    return standsAside;
   }
 
   boolean admit(Call call) {
@@ -108,7 +128,11 @@ final class HostAdmission {
 
   /** For a call that was never admitted. */
   void send(Address edge, Call call, Reply.Builder reply) {
-    reply.setId(call.getId()).setHostPressure(pressure()).setHostIsStopping(isStopping);
+    reply.setId(call.getId()).setHostPressure(pressure());
+    reply.setHostIsStopping(isStopping || standsAside);
+    if (standsAside) {
+      warnedEdges.add(edge);
+    }
     context.outbox().send(edge, reply.build());
     if (reply.getStatus() == Status.OVERLOADED || reply.getStatus() == Status.EXPIRED) {
       (reply.getStatus() == Status.EXPIRED ? expiries : refusals).increment();

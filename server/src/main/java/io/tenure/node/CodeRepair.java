@@ -3,7 +3,6 @@ package io.tenure.node;
 import io.tenure.runtime.Application;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -11,7 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Mends what a failed turn has left broken for other objects. The jars' own classes are loaded
- * afresh. Anything else takes a new process, so the node then hands its work over and exits.
+ * afresh. Anything else it can only report, so that the host stands aside. The node must not exit:
+ * a caller who can do such damage on one host can do it on all of them.
  */
 final class CodeRepair {
   private static final Logger log = LoggerFactory.getLogger(CodeRepair.class);
@@ -20,13 +20,14 @@ final class CodeRepair {
   /** A caller may be able to do the damage at will, and fresh classes are slow for a while. */
   private static final Duration RELOAD_INTERVAL = Duration.ofMinutes(1);
 
-  /** Completes, with the reason, if only a new process would help. */
-  final CompletableFuture<String> failure = new CompletableFuture<>();
+  private static final String STUCK =
+      "too many turns would not stop. Restart this node, unless they end by themselves";
 
   private final Application types;
   private final Runnable afterReload;
   private final BooleanSupplier hasTooManyStuckTurns;
   private long nextReloadNanos;
+  private volatile Optional<String> impairment = Optional.empty();
 
   CodeRepair(
       Application types,
@@ -45,20 +46,29 @@ final class CodeRepair {
         .daemon()
         .start(
             () -> {
-              while (!failure.isDone()) {
+              while (true) {
                 LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
                 look(System.nanoTime());
               }
             });
   }
 
+  /** The damage that this cannot mend, and what to do about it. Any thread may ask. */
+  Optional<String> impairment() {
+    return impairment;
+  }
+
   void look(long nowNanos) {
-    Optional<String> brokenClass = types.brokenSharedClass();
-    if (brokenClass.isPresent()) {
-      failure.complete("a turn has left " + brokenClass.get() + " unusable. Start this node again");
-    } else if (hasTooManyStuckTurns.getAsBoolean()) {
-      failure.complete("too many turns would not stop. Start this node again");
-    } else if (types.isDamaged() && nowNanos - nextReloadNanos >= 0) {
+    Optional<String> found =
+        types
+            .brokenSharedClass()
+            .map(name -> "a turn has left " + name + " unusable. Restart this node")
+            .or(() -> Optional.of(STUCK).filter(_ -> hasTooManyStuckTurns.getAsBoolean()));
+    if (found.isPresent() && !found.equals(impairment)) {
+      log.error("This host stands aside for others, because {}", found.get());
+    }
+    impairment = found;
+    if (types.isDamaged() && nowNanos - nextReloadNanos >= 0) {
       log.warn("A turn may have left static state broken. Reloading the object code");
       nextReloadNanos = nowNanos + RELOAD_INTERVAL.toNanos();
       types.reloadSparingEffects();

@@ -115,6 +115,11 @@ final class HostRole {
             () -> running.stream().anyMatch(it -> it.loop().isExhausted()),
             System.nanoTime());
     repair.start();
+    for (Running it : running) {
+      it.loop()
+          .every(
+              Duration.ofMillis(250), () -> it.host().standAside(repair.impairment().isPresent()));
+    }
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
   }
@@ -125,12 +130,9 @@ final class HostRole {
   }
 
   Optional<String> obstacle() {
-    return running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst();
-  }
-
-  /** Completes, with the reason, if object code has done damage that only a restart mends. */
-  CompletableFuture<String> failure() {
-    return repair.failure;
+    return repair
+        .impairment()
+        .or(() -> running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst());
   }
 
   /** Begins to give up every object. The result says whether that is done. */

@@ -103,9 +103,7 @@ final class Node implements NodeControls {
                 () -> application.map(Application::digest).orElse("")));
   }
 
-  /**
-   * The result comes only if the cluster refuses this node or its host fails, and is the reason.
-   */
+  /** The result comes only if the cluster refuses this node, and is the reason. */
   CompletableFuture<String> start() {
     HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     new JvmMemoryMetrics().bindTo(meters);
@@ -121,7 +119,6 @@ final class Node implements NodeControls {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
     CompletableFuture<String> refusal = membership.join(replicas, host);
-    host.ifPresent(role -> role.failure().thenAccept(refusal::complete));
     // Peers would refuse the relay's questions from any other node with a certificate.
     if (replicas.isPresent() || options.security.tlsFolder == null) {
       backupRelay = Optional.of(membership.startBackupRelay());

@@ -47,6 +47,9 @@ public final class Application {
   /** Loaders that have been replaced, and whose threads have not been stopped yet. */
   private final List<JarLoader> spared = new ArrayList<>();
 
+  /** It is kept here, because it outlasts the loader that met it. */
+  private Optional<String> brokenSharedClass = Optional.empty();
+
   private volatile String digest = "";
 
   private Application(List<Class<?>> classes, JarLoader loader, Environment environment) {
@@ -154,7 +157,10 @@ public final class Application {
 
   /** A class that a turn has left unusable, and that no reload would mend. */
   public synchronized Optional<String> brokenSharedClass() {
-    return Optional.ofNullable(loader).flatMap(JarLoader::brokenSharedClass);
+    if (brokenSharedClass.isEmpty() && loader != null) {
+      brokenSharedClass = loader.brokenSharedClass();
+    }
+    return brokenSharedClass;
   }
 
   private void loadAfresh() {

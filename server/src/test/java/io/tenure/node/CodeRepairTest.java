@@ -45,21 +45,27 @@ class CodeRepairTest {
     repair.look(Duration.ofMinutes(1).toNanos());
     repair.look(Duration.ofMinutes(2).toNanos());
     assertThat(reloads).isEqualTo(2);
-    assertThat(repair.failure).isNotDone();
+    assertThat(repair.impairment()).isEmpty();
   }
 
   @Test
-  void brokenSharedClass_endsTheHost() {
+  void brokenSharedClass_impairsTheHostThroughAReload() {
     run("shared");
+    run("own");
     repair.look(0);
-    assertThat(repair.failure.getNow("")).contains("java.util.Formatter");
+    repair.look(1);
+    assertThat(reloads).isEqualTo(1);
+    assertThat(repair.impairment().orElseThrow()).contains("java.util.Formatter");
   }
 
   @Test
-  void tooManyStuckTurns_endTheHost() {
+  void tooManyStuckTurns_impairTheHostUntilTheyEnd() {
     hasTooManyStuckTurns = true;
     repair.look(0);
-    assertThat(repair.failure.getNow("")).contains("would not stop");
+    assertThat(repair.impairment().orElseThrow()).contains("would not stop");
+    hasTooManyStuckTurns = false;
+    repair.look(1);
+    assertThat(repair.impairment()).isEmpty();
   }
 
   private void run(String method) {

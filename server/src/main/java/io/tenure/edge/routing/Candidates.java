@@ -1,6 +1,7 @@
 package io.tenure.edge.routing;
 
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Crew;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,18 +30,17 @@ final class Candidates {
     shunnedSinceNanos.put(new Shunned(shard, host), context.nanoTime());
   }
 
+  /** A host that says that it is stopping may only stand aside, so it is better than none. */
   Optional<String> choose(String object, int shard) {
-    return context
-        .layout()
-        .crew(shard)
-        .choose(object, host -> isUsable(shard, host))
+    Crew crew = context.layout().crew(shard);
+    return crew.choose(object, host -> isUsable(shard, host) && !hosts.isStopping(host))
+        .or(() -> crew.choose(object, host -> isUsable(shard, host)))
         .filter(host -> !hosts.isDown(host));
   }
 
   private boolean isUsable(int shard, String host) {
     Long sinceNanos = shunnedSinceNanos.get(new Shunned(shard, host));
     return (sinceNanos == null || context.nanoTime() - sinceNanos > SHUN_NANOS)
-        && !hosts.isStopping(host)
         && !hosts.isGivenUp(host);
   }
 }

@@ -107,7 +107,7 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     }
   }
 
-  /** Whether so many turns would not stop that only a restart helps. Any thread may ask. */
+  /** Whether so many turns would not stop that their methods are refused. Any thread may ask. */
   public boolean isExhausted() {
     return lanes.isExhausted();
   }

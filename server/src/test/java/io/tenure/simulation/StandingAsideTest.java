@@ -1,0 +1,77 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.host.Host;
+import io.tenure.host.HostDispatcher;
+import io.tenure.wire.Address;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A host that object code has impaired gives way to others, but serves if there are none. */
+class StandingAsideTest {
+  private static final Weather CALM =
+      new Weather(true, Duration.ofMinutes(1), Duration.ofHours(1), 8, 60, 0, false);
+
+  private World world;
+  private SimCluster cluster;
+  private Clients clients;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void hostsStandAsideAndComeBack_everyWriteSucceedsOnTheBestHosts(long seed) {
+    world = new World(seed);
+    cluster = new SimCluster(world, CALM, 2);
+    clients = new Clients(world, cluster, CALM);
+    world.runFor(5000);
+    Set<SimNode> usual = hostsThatServe("usual");
+    SimNode first = cluster.hosts.getFirst();
+    assertThat(usual).contains(first);
+
+    standAside(List.of(first), true);
+    // Each edge learns of it from its next answer.
+    hostsThatServe("learning");
+    assertThat(hostsThatServe("others")).doesNotContain(first);
+
+    standAside(cluster.hosts, true);
+    hostsThatServe("usual");
+    assertThat(hostsThatServe("none")).isNotEmpty();
+
+    standAside(cluster.hosts, false);
+    assertThat(hostsThatServe("again")).isEqualTo(usual);
+    assertThat(clients.attempts).allMatch(Attempt::succeeded);
+  }
+
+  private void standAside(List<SimNode> nodes, boolean standsAside) {
+    nodes.forEach(node -> loopsOf(node).forEach(host -> host.standAside(standsAside)));
+    world.runFor(1000);
+  }
+
+  /** Writes to some objects through every edge, and sees whose traffic shows it. */
+  private Set<SimNode> hostsThatServe(String prefix) {
+    world.runFor(11_000);
+    for (int i = 0; i < 40; i++) {
+      for (SimNode edge : cluster.edges) {
+        clients.call(clients.write("tape/" + prefix + i, "", 0, false), edge);
+        world.runFor(20);
+      }
+    }
+    Set<SimNode> serving = new HashSet<>();
+    for (int second = 0; second < 6; second++) {
+      world.runFor(1000);
+      cluster.hosts.stream()
+          .filter(node -> loopsOf(node).stream().anyMatch(host -> !host.traffic().isEmpty()))
+          .forEach(serving::add);
+    }
+    return serving;
+  }
+
+  private static List<Host> loopsOf(SimNode node) {
+    var dispatcher = (HostDispatcher) node.mailboxes.get(Address.host(node.id()).mailbox());
+    return dispatcher.hosts().stream().map(Host.class::cast).toList();
+  }
+}
