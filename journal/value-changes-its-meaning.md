@@ -19,8 +19,6 @@ shared came back as two lists, and a `JsonNode` with a long or a double was not 
   `entrySet()`, `reversed()` or a sub-map, or an array and its `Arrays.asList`, is refused (`Views`).
 - A tree that its text would not restore is stored as maps, lists and numbers (`JsonTrees`).
 
-A `subList` does not tell which list it shows, so it still comes back as a list of its own, as `docs/values.md` says of views.
-
 ## Cost
 
 Format: version d105f5d5 refuses to read a tree in the new form, so calls that need one fail on old hosts during an upgrade.
@@ -29,3 +27,4 @@ Values that hold a collection and such a view of it used to be accepted.
 ## Tests
 
 `WrappedValuesTest`, which fails without the fix. The script passes.
+An independent review found [more views, and shared nodes of trees](shared-parts-come-back-unconnected.md), and fixed those.

@@ -25,3 +25,4 @@ subclass, used to be accepted and is now refused. A comparator that earlier vers
 
 `WrappedValuesTest`, and `GeneratedValuesTest` with wrappers among its types. Both fail without the fix. The script passes.
 `ValueCodecTest` still demands that a set made from an `IdentityHashMap` is refused, but now for that reason and not for its size.
+An independent review tried wrappers around views and sorted sets, found no other loss of a comparator, and found that changed case as strict as before.

@@ -4,9 +4,13 @@ import io.tenure.api.spi.JsonMapping;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.BigIntegerNode;
@@ -37,6 +41,35 @@ final class JsonTrees {
       throw new UnfitValue("this JsonNode holds something that is not JSON");
     }
     return tree.equals(JsonTrees::compareExactly, parsed) ? text : List.of(plainOf(tree));
+  }
+
+  /** As {@link #simplify}, but for one object or array only. Its members stay trees. */
+  static Object split(JsonNode container) {
+    if (container.isArray()) {
+      return List.of(new ArrayList<>(container.values()));
+    }
+    var members = new LinkedHashMap<String, JsonNode>();
+    container.forEachEntry(members::put);
+    return List.of(members);
+  }
+
+  /** Whether an object or an array has two places in the trees among these distinct values. */
+  static boolean shareANode(Collection<Object> values) {
+    Set<JsonNode> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    return values.stream().anyMatch(value -> value instanceof JsonNode tree && repeats(tree, seen));
+  }
+
+  @SuppressWarnings("CollectionUndefinedEquality") // The set goes by identity.
+  private static boolean repeats(JsonNode tree, Set<JsonNode> seen) {
+    if (tree.isContainer() && !seen.add(tree)) {
+      return true;
+    }
+    for (JsonNode member : tree) {
+      if (repeats(member, seen)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static JsonNode restore(Object simple) {
@@ -76,6 +109,7 @@ final class JsonTrees {
   private static JsonNode treeOf(Object plain) {
     return switch (plain) {
       case null -> NullNode.getInstance();
+      case JsonNode tree -> tree;
       case Map<?, ?> members -> {
         ObjectNode object = JsonMapping.VALUES.createObjectNode();
         members.forEach((name, member) -> object.set((String) name, treeOf(member)));

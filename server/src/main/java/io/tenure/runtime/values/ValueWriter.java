@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Writes one value, going by the class that each part of it really has.
@@ -45,6 +46,11 @@ final class ValueWriter {
 
   /** The parts for which a read-only wrapper is written as the part itself, and not as a copy. */
   private Set<Object> wrappedParts = Set.of();
+
+  private boolean hasTrees;
+
+  /** Whether JSON trees are written node by node, so that a node can be pointed to. */
+  private boolean splitsTrees;
 
   private int depth;
   private boolean needsReadBack;
@@ -82,11 +88,12 @@ final class ValueWriter {
     write(value, declared);
     if (views != null && offsets != null) {
       wrappedParts = views.wrappedAmong(offsets.keySet());
-      if (!wrappedParts.isEmpty()) {
-        out.truncate(start);
-        offsets = null;
-        write(value, declared);
-      }
+    }
+    splitsTrees = hasTrees && JsonTrees.shareANode(offsets.keySet());
+    if (splitsTrees || !wrappedParts.isEmpty()) {
+      out.truncate(start);
+      offsets = null;
+      write(value, declared);
     }
   }
 
@@ -117,8 +124,7 @@ final class ValueWriter {
   }
 
   private void writeView(Wrapped view, DeclaredType declared) {
-    views = views != null ? views : new Views();
-    views.add(view);
+    views().add(view);
     Object collection = view.collection();
     ClassLayout layout = ClassLayout.of(collection.getClass());
     if (view.isReadOnly() && (wrappedParts.isEmpty() || !wrappedParts.contains(collection))) {
@@ -126,6 +132,11 @@ final class ValueWriter {
     } else {
       writeOnce(collection, layout, declared);
     }
+  }
+
+  private Views views() {
+    views = views != null ? views : new Views();
+    return views;
   }
 
   /** A mutable object that has been written before is only pointed to. */
@@ -172,7 +183,7 @@ final class ValueWriter {
       case Converted(Conversion<?, ?> conversion) -> {
         out.writeByte(Tag.CONVERTED);
         out.writeByte(conversion.id());
-        write(conversion.toSimple(value), declared.any());
+        write(simplified(value, conversion), declared.any());
       }
       case Constants(Class<?> enumClass) -> {
         nameSubtype(enumClass, declared);
@@ -183,6 +194,16 @@ final class ValueWriter {
       case Unstorable(String reason) -> throw new UnfitValue(reason);
       case ClassLayout.Scalar _ -> throw new AssertionError("scalars are written already");
     }
+  }
+
+  private Object simplified(Object value, Conversion<?, ?> conversion) {
+    if (value instanceof JsonNode tree && tree.isContainer()) {
+      hasTrees = true;
+      if (splitsTrees) {
+        return JsonTrees.split(tree);
+      }
+    }
+    return conversion.toSimple(value);
   }
 
   /** Names the value's class unless it is the declared one, and returns it as a type. */
@@ -234,6 +255,9 @@ final class ValueWriter {
     if (contentsOnly) {
       writeContents(elements, container, declared);
       return;
+    }
+    if (Backing.isSetOnMap(value)) {
+      views().addSortedSet(value);
     }
     DeclaredType type =
         layout.subclass() == null ? declared : nameSubtype(value.getClass(), declared);

@@ -7,21 +7,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.api.spi.JsonMapping;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,10 +35,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.LongNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Values whose class does not show all that they mean: wrappers, views, patterns and trees. */
-@SuppressWarnings("unchecked")
+@SuppressWarnings({"unchecked", "JdkObsolete"})
 class WrappedValuesTest {
   record Pair(Object one, Object other) {}
 
@@ -115,7 +123,25 @@ class WrappedValuesTest {
     var concurrent = new ConcurrentHashMap<>(map);
     var list = new ArrayList<>(List.of(1));
     String[] array = {"a"};
+    var linked = new LinkedList<>(list);
+    var copied = new CopyOnWriteArrayList<>(list);
+    var sorted = new TreeSet<>(list);
+    var skipping = new ConcurrentSkipListSet<>(list);
+    var ordered = new LinkedHashSet<>(list);
     return Stream.of(
+        new Pair(list, list.subList(0, 1)),
+        new Pair(list.subList(0, 0), list),
+        new Pair(list, Collections.unmodifiableList(list).subList(0, 1).reversed()),
+        new Pair(linked, linked.subList(0, 1)),
+        new Pair(linked, linked.reversed()),
+        new Pair(copied, copied.subList(0, 1)),
+        new Pair(array, Arrays.asList(array).subList(0, 1)),
+        new Pair(sorted, sorted.headSet(5)),
+        new Pair(sorted.descendingSet(), sorted),
+        new Pair(skipping, skipping.tailSet(0)),
+        new Pair(ordered, ordered.reversed()),
+        new Pair(map, map.descendingKeySet()),
+        new Pair(map, map.headMap("b").values()),
         new Pair(map, map.keySet()),
         new Pair(Collections.unmodifiableCollection(map.values()), map),
         new Pair(map, map.headMap("b")),
@@ -150,6 +176,37 @@ class WrappedValuesTest {
             map.keySet())) {
       assertThat(copy(new Pair(view, new ArrayList<>())).one).isEqualTo(view);
     }
+  }
+
+  @Test
+  void viewsOfWhatTheValueDoesNotHold_areAccepted() {
+    var list = new ArrayList<>(List.of(1, 1));
+    var sorted = new TreeSet<>(Set.of(1, 2));
+    for (Pair pair :
+        List.of(
+            new Pair(new ArrayList<>(list), list.subList(0, 1)),
+            new Pair(list.subList(0, 1), list.subList(1, 2)),
+            new Pair(sorted.headSet(2), sorted.tailSet(2)),
+            new Pair(sorted, new TreeSet<>(sorted)),
+            new Pair(EnumSet.allOf(DayOfWeek.class), ConcurrentHashMap.newKeySet()),
+            new Pair(sorted, Collections.unmodifiableSet(sorted)))) {
+      assertThat(copy(pair)).isEqualTo(pair);
+    }
+  }
+
+  @Test
+  void nodeThatTwoPlacesShare_isStillShared() {
+    ObjectNode tree = JsonMapping.VALUES.createObjectNode().put("count", 5L);
+    ArrayNode items = tree.putObject("order").putArray("items").add(1.5).addNull();
+    for (Pair pair : List.of(new Pair(tree, items), new Pair(items, tree))) {
+      Pair copy = copy(pair);
+      assertThat(copy).isEqualTo(pair);
+      var whole = (JsonNode) (copy.one instanceof ObjectNode ? copy.one : copy.other);
+      assertThat((Object) whole.at("/order/items"))
+          .isSameAs(whole.equals(copy.one) ? copy.other : copy.one);
+    }
+    JsonNode twice = copy(tree.set("again", items));
+    assertThat((Object) twice.get("again")).isSameAs(twice.at("/order/items"));
   }
 
   @Test
