@@ -29,3 +29,4 @@ is written with its zone, which version d105f5d5 refuses to read.
 ## Tests
 
 `ExactTextsTest`, and `GeneratedValuesTest` with type members and keys of all kinds. Both fail without the fix. The script passes.
+An independent review found that a `JsonNode` turned -0.0 into 0.0, because its fractions are `BigDecimal`s. That one number is now a double (`ExactTextsTest`).

@@ -28,3 +28,4 @@ An effect's result needed no change. It reaches its hook as `Json`, which is who
 ## Tests
 
 `OutgoingValuesTest`, and `GeneratedValuesTest.effect_runsWithWhatItWasGiven_orItsTurnFails`. Both fail without the fix. The script passes.
+An independent review found [false refusals](whole-values-are-refused.md), and that [arguments by name](argument-sent-by-name-arrives-changed.md) and [`Json.as`](json-as-drops-members.md) had no check.

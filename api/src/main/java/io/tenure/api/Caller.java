@@ -15,11 +15,12 @@ public record Caller(String subject, Json claims) {
   }
 
   /**
-   * One claim, as in {@code claim("email", String.class)}.
+   * One claim, as in {@code claim("email", String.class)}. Members that the type lacks are left
+   * out, since the token's issuer may add some at any time.
    *
    * @throws IllegalArgumentException if it does not fit the type
    */
   public <T> Optional<T> claim(String name, Class<T> type) {
-    return Optional.ofNullable(claims.as(ByName.class).get(name)).map(value -> value.as(type));
+    return Optional.ofNullable(claims.as(ByName.class).get(name)).map(value -> value.partAs(type));
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.api;
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.SurrogateEscapes;
+import io.tenure.api.spi.WholeReading;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -39,11 +40,24 @@ public final class Json {
   }
 
   /**
-   * Reads this as a Java value.
+   * Reads the whole of this as a Java value. To read only some members, annotate the type with
+   * {@code @JsonIgnoreProperties(ignoreUnknown = true)}.
    *
-   * @throws IllegalArgumentException if it does not fit the type
+   * @throws IllegalArgumentException if it does not fit the type, or has a member that the type
+   *     lacks
    */
+  @SuppressWarnings("unchecked") // Class.cast would refuse the wrapper of a primitive type.
   public <T> T as(Class<T> type) {
+    try {
+      return (T)
+          WholeReading.read(SurrogateEscapes.resolve(text), type, /* mayRoundFractions= */ true);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(e.getOriginalMessage(), e);
+    }
+  }
+
+  /** As {@link #as}, but leaves out the members that the type lacks. */
+  <T> T partAs(Class<T> type) {
     return read(text, type);
   }
 

@@ -3,6 +3,8 @@ package io.tenure.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +53,18 @@ class JsonTest {
   @ValueSource(strings = {"", "{", "[1,]", "1 2", "NaN"})
   void textThatIsNotOneValue_isRefused(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> Json.parse(text));
+  }
+
+  @Test
+  void memberThatTheTypeLacks_isRefused_unlessTheTypeAsksForAPart() {
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Part(String text) {}
+    Json json = Json.parse("{\"text\":\"hi\",\"colour\":\"red\"}");
+    assertThatIllegalArgumentException().isThrownBy(() -> json.as(Label.class));
+    assertThat(json.as(Part.class)).isEqualTo(new Part("hi"));
+    assertThat(new Caller("ann", Json.of(Map.of("label", json))).claim("label", Label.class))
+        .contains(new Label("hi", null));
+    assertThat(Json.parse("5").as(long.class)).isEqualTo(5);
   }
 
   @Test

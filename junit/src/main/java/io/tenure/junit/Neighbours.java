@@ -6,6 +6,7 @@ import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.EffectInputs;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.function.Function;
 /** What an object under test can reach: the test's other objects, and its stand-ins for effects. */
 final class Neighbours {
   /** By the name of the effect's class. */
-  final Map<String, Function<Json, ?>> replacements = new ConcurrentHashMap<>();
+  final Map<String, Function<ByteString, ?>> replacements = new ConcurrentHashMap<>();
 
   private final Function<String, Optional<SimulatedOwner>> owners;
 
@@ -47,18 +48,20 @@ final class Neighbours {
   }
 
   <E extends Effect> void replace(Class<E> type, Function<? super E, ?> replacement) {
-    replacements.put(type.getName(), members -> replacement.apply(members.as(type)));
+    var inputs = new EffectInputs(type.getClassLoader());
+    replacements.put(
+        type.getName(), input -> replacement.apply(type.cast(inputs.read(input, type))));
   }
 
   /** The outcome of the test's stand-in for this effect, if there is one. */
   Optional<CallAnswer> replacementOf(Outgoing.Effect effect) {
     return Optional.ofNullable(replacements.get(effect.className()))
-        .map(replacement -> run(replacement, Json.parse(effect.json().toStringUtf8())));
+        .map(replacement -> run(replacement, effect.json()));
   }
 
-  private static CallAnswer run(Function<Json, ?> replacement, Json members) {
+  private static CallAnswer run(Function<ByteString, ?> replacement, ByteString input) {
     try {
-      Json value = Json.of(replacement.apply(members));
+      Json value = Json.of(replacement.apply(input));
       return new CallAnswer.Returned(ByteString.copyFromUtf8(String.valueOf(value)));
     } catch (Rejected rejected) {
       return new CallAnswer.Rejected(

@@ -2,6 +2,7 @@ package io.tenure.junit;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Effect;
@@ -57,7 +58,7 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
       Instant now,
       int runsPerTurn,
       Caller caller,
-      Map<String, Function<Json, ?>> replacements) {}
+      Map<String, Function<ByteString, ?>> replacements) {}
 
   private record Id(Class<?> type, String name) {}
 

@@ -84,6 +84,17 @@ class BetweenObjectsTest {
       return startEffect(new Ping(fails));
     }
 
+    record Show(Object content) implements Effect {
+      @Override
+      public Object run(Context context) {
+        return null;
+      }
+    }
+
+    public void showALong() {
+      startEffect(new Show(5L));
+    }
+
     public void startALambda() {
       startEffect(_ -> null);
     }
@@ -185,6 +196,15 @@ class BetweenObjectsTest {
 
     assertThat(OUTSIDE).isEmpty();
     assertThat(front.call(Front::heard)).endsWith(" true Optional.empty");
+  }
+
+  @Test
+  void replacedEffectIsSavedAsAStoredValue_theStandInGetsIt() {
+    tenure.replaceEffect(Front.Show.class, show -> show.content().getClass().getSimpleName());
+    front.call(Front::showALong);
+    tenure.settle();
+
+    assertThat(front.call(Front::heard)).endsWith(" \"Long\" Optional.empty");
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -199,6 +200,11 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   @Override
   public Invocation invocationOf(Class<?> callee, Serializable methodReference, List<?> arguments) {
     return type.invocations().of(callee, methodReference, arguments);
+  }
+
+  @Override
+  public Invocation invocationByName(Class<?> callee, String method, Map<String, ?> arguments) {
+    return type.invocations().byName(callee, method, arguments);
   }
 
   @Override

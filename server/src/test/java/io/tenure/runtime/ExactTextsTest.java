@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** Buffered members, the keys of maps, and the JDK's values that are text in JSON. */
 class ExactTextsTest {
@@ -64,6 +65,7 @@ class ExactTextsTest {
     Duration duration;
     LocalTime localTime;
     Path path;
+    JsonNode tree;
   }
 
   public static final class Echo extends DurableObject {
@@ -98,6 +100,8 @@ class ExactTextsTest {
       zone      | 'GMT'
       locale    | 'zh-Hant-TW'
       path      | 'a/b'
+      tree      | -0.0
+      tree      | {'a':[-0.0,0.0,-0.10]}
       """)
   void argument_comesBackInTheResult(String member, String json) {
     String choice = "{'" + member + "':" + json + "}";

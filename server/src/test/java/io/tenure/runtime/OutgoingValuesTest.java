@@ -3,18 +3,28 @@ package io.tenure.runtime;
 import static io.tenure.runtime.TestObject.body;
 import static io.tenure.runtime.TestObject.returned;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Effect;
+import io.tenure.api.Json;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Outgoing;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** What objects give to effects and to each other arrives whole, or is refused. */
 @SuppressWarnings("UnusedVariable")
@@ -43,6 +53,45 @@ class OutgoingValuesTest {
     }
   }
 
+  record Bundle(Letter top) {}
+
+  @JsonIgnoreProperties("byName")
+  static final class Folder {
+    Map<String, Integer> byName;
+    Letter draft;
+
+    @JsonIgnore
+    public Letter getDraft() {
+      return draft;
+    }
+  }
+
+  /** An address cannot be stored, and an array is equal to no copy of it. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Upload(InetAddress server, byte[] content, @JsonIgnore Random dice) implements Effect {
+    @Override
+    public Object run(Context context) {
+      return content.length;
+    }
+  }
+
+  @JsonSerialize(using = PriceWriter.class)
+  record Price(long cents) {}
+
+  static final class PriceWriter extends ValueSerializer<Price> {
+    @Override
+    public void serialize(Price price, JsonGenerator out, SerializationContext context) {
+      out.writePOJO(Map.of("cents", price.cents, "shown", price.cents + " cents"));
+    }
+  }
+
+  record Charge(Price price) implements Effect {
+    @Override
+    public Object run(Context context) {
+      return price.cents;
+    }
+  }
+
   public static final class Office extends DurableObject {
     static Object next;
 
@@ -65,6 +114,23 @@ class OutgoingValuesTest {
     @SuppressWarnings("unchecked")
     public void sendIndex() {
       object(Office.class, "other").send(Office::index, (Map<String, Integer>) next);
+    }
+
+    public void sendByName(String method, String parameter) {
+      object(Office.class, "other").send(method, Map.of(parameter, next));
+    }
+
+    public void sendToAnyType() {
+      object("office", "other").send("accept", Map.of("letters", next));
+    }
+
+    public void file(Folder folder) {}
+
+    public void sendFolder() {
+      var folder = new Folder();
+      folder.byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      folder.draft = new Urgent();
+      object(Office.class, "other").send(Office::file, folder);
     }
 
     public String fetch() {
@@ -114,6 +180,61 @@ class OutgoingValuesTest {
   }
 
   @Test
+  void messageByNameThatWouldArriveAsSomethingElse_failsItsTurn() {
+    Office.next = List.of(new Urgent());
+    assertThat(office.run("sendByName", "{'method':'accept','parameter':'letters'}"))
+        .asString()
+        .contains("a Urgent in place of a Letter");
+    for (Object value :
+        List.of(new TreeMap<>(String.CASE_INSENSITIVE_ORDER), List.of(new Bundle(new Urgent())))) {
+      Office.next = value;
+      assertThat(office.run("sendToAnyType")).asString().contains("'letters' would arrive changed");
+    }
+    assertThat(office.state.outbox).isEmpty();
+  }
+
+  /** Expected to fail: see journal/argument-sent-by-name-arrives-changed.md. */
+  @Test
+  void subclassWithoutMembersForATypeThatIsOnlyNamed_failsItsTurn_expectedToFail() {
+    Office.next = List.of(new Urgent());
+    Outcome outcome = office.run("sendToAnyType");
+
+    assertThatThrownBy(() -> assertThat(outcome).isInstanceOf(Outcome.Failed.class))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void messageByNameWithStandInsForItsTypes_isSent() {
+    for (Object value :
+        List.of(List.of(Map.of("to", "bob")), new Letter[] {new Letter()}, Json.parse("[]"), 5)) {
+      Office.next = value;
+      office.call("sendByName", "{'method':'accept','parameter':'letters'}");
+      office.call("sendToAnyType");
+    }
+    assertThat(office.state.outbox).hasSize(8);
+  }
+
+  @Test
+  void membersThatJsonIsToldToIgnore_areNotHeldAgainstAMessage() {
+    office.call("sendFolder");
+    assertThat(office.state.outbox).hasSize(1);
+  }
+
+  @Test
+  void effectThatOnlyJsonCanCarry_isJudgedMemberByMember() {
+    var upload = new Upload(InetAddress.ofLiteral("127.0.0.1"), new byte[3], new Random(1));
+    assertThat(run(start(upload))).isEqualTo(returned("3"));
+  }
+
+  @Test
+  void pendingEffectWithAMemberThatItsOwnSerializerAdds_runs() {
+    assertThat(run(pendingCharge("{'price':{'cents':5,'shown':'5 cents'}}")))
+        .isEqualTo(returned("5"));
+    assertThat(run(pendingCharge("{'price':{'cents':5,'shown':'5 yen'}}")))
+        .isInstanceOf(Outcome.Unavailable.class);
+  }
+
+  @Test
   void resultOfACall_withAMemberThatItsTypeLacks_failsTheCaller() {
     assertThat(fetch("{'to':'ann','amount':500}")).asString().contains("does not fit its type");
     assertThat(fetch("{'to':'bob'}")).isEqualTo(returned("'bob'"));
@@ -135,6 +256,10 @@ class OutgoingValuesTest {
 
   private static Outgoing.Effect pendingReminder(String json) {
     return new Outgoing.Effect("key", Remind.class.getName(), body(json).json());
+  }
+
+  private static Outgoing.Effect pendingCharge(String json) {
+    return new Outgoing.Effect("key", Charge.class.getName(), body(json).json());
   }
 
   private Outcome run(Outgoing.Effect effect) {

@@ -1,6 +1,7 @@
 package io.tenure.api.spi;
 
 import java.math.BigDecimal;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.InputCoercionException;
@@ -12,6 +13,8 @@ import tools.jackson.core.util.JsonParserDelegate;
  * fraction that no double prints as becomes a BigDecimal.
  */
 public final class ExactNumberParser extends JsonParserDelegate {
+  private static final Pattern NEGATIVE_ZERO = Pattern.compile("-0(\\.0+)?([eE].*)?");
+
   private final boolean mayRoundFractions;
 
   /**
@@ -73,6 +76,16 @@ public final class ExactNumberParser extends JsonParserDelegate {
   @Override
   public Number getNumberValue() {
     return needsDecimal() ? getDecimalValue() : super.getNumberValue();
+  }
+
+  /**
+   * Jackson asks this before it puts a fraction into a tree as a BigDecimal, and takes a double if
+   * the answer is yes. A BigDecimal can no more hold -0.0 than it can NaN.
+   */
+  @Override
+  public boolean isNaN() {
+    return super.isNaN()
+        || (hasToken(JsonToken.VALUE_NUMBER_FLOAT) && NEGATIVE_ZERO.matcher(getString()).matches());
   }
 
   private boolean needsDecimal() {

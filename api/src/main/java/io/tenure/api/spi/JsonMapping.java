@@ -49,7 +49,7 @@ public final class JsonMapping {
   /**
    * For results, events and {@link io.tenure.api.Json}. Its limits lie well beyond the arguments',
    * so that what was let in can be sent out again inside a larger value. When it reads, members may
-   * be absent or unknown.
+   * be absent or unknown; {@link WholeReading} refuses unknown ones.
    */
   public static final JsonMapper VALUES =
       mapper(

@@ -5,11 +5,16 @@ import io.tenure.api.Effect;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.values.DeclaredTypes;
+import io.tenure.runtime.values.IgnoredMembers;
 import io.tenure.runtime.values.SentValues;
 import io.tenure.runtime.values.UnfitValue;
 import io.tenure.runtime.values.ValueCodec;
+import java.lang.reflect.Field;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -17,14 +22,14 @@ import java.util.concurrent.ConcurrentHashMap;
  * again. Otherwise they take the format of stored values, inside the JSON array {@code ["@stored",
  * BASE64]}. Earlier versions cannot read an array as a record, and so leave such an effect waiting.
  */
-final class EffectInputs {
+public final class EffectInputs {
   private static final String MARKER = "@stored";
   private static final ByteString STORED_PREFIX = ByteString.copyFromUtf8("[\"" + MARKER + "\",");
 
   private final DeclaredTypes types;
   private final Map<Class<?>, ValueCodec> codecs = new ConcurrentHashMap<>();
 
-  EffectInputs(ClassLoader loader) {
+  public EffectInputs(ClassLoader loader) {
     this.types = new DeclaredTypes(loader);
   }
 
@@ -35,8 +40,7 @@ final class EffectInputs {
     try {
       stored = encode(effect);
     } catch (UnfitValue unstorable) {
-      // JSON knows a few classes that cannot be stored, and then their own equals has to judge.
-      if (effect.equals(readOrNull(text, effect.getClass()))) {
+      if (isSame(effect, readOrNull(text, effect.getClass()))) {
         return text;
       }
       throw unstorable;
@@ -47,7 +51,7 @@ final class EffectInputs {
   }
 
   /** Throws {@link UnfitValue} if the class would change or lose any part of what was written. */
-  Effect read(ByteString written, Class<? extends Effect> type) {
+  public Effect read(ByteString written, Class<? extends Effect> type) {
     if (!written.startsWith(STORED_PREFIX)) {
       return (Effect) SentValues.read(written, type);
     }
@@ -60,6 +64,37 @@ final class EffectInputs {
       return text.startsWith(STORED_PREFIX) ? null : read(text, type);
     } catch (UnfitValue _) {
       return null;
+    }
+  }
+
+  /**
+   * For a value that JSON can carry, though it cannot be stored. Each member is judged by itself,
+   * since a record's {@code equals} says no to any copy of an array or of a plain class.
+   */
+  private boolean isSame(Object given, Object copy) {
+    if (given == null || copy == null) {
+      return given == null && copy == null;
+    } else if (given instanceof Record && given.getClass() == copy.getClass()) {
+      return Arrays.stream(given.getClass().getRecordComponents())
+          .filter(member -> !IgnoredMembers.has(given.getClass(), member.getName()))
+          .allMatch(member -> isSame(valueOf(member, given), valueOf(member, copy)));
+    }
+    try {
+      ValueCodec any = codecOf(Object.class);
+      return any.encode(given, ValueCodec.FIRST_VERSION)
+          .equals(any.encode(copy, ValueCodec.FIRST_VERSION));
+    } catch (UnfitValue _) {
+      return Objects.deepEquals(given, copy);
+    }
+  }
+
+  private static Object valueOf(RecordComponent member, Object record) {
+    try {
+      Field field = record.getClass().getDeclaredField(member.getName());
+      field.setAccessible(true);
+      return field.get(record);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("a record has a field for each member", e);
     }
   }
 

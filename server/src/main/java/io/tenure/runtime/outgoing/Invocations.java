@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.CallFailed;
+import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
 import io.tenure.api.Undelivered;
-import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
 import io.tenure.api.spi.ObjectContext.Invocation;
@@ -25,6 +25,7 @@ import java.io.Serializable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.type.TypeBindings;
 import tools.jackson.databind.type.TypeFactory;
@@ -50,6 +50,8 @@ public final class Invocations {
   private record Target(Method method, List<String> parameters, List<JavaType> types) {}
 
   private final Map<Reference, Target> targets = new ConcurrentHashMap<>();
+
+  private final Map<Class<?>, Map<String, Target>> targetsByName = new ConcurrentHashMap<>();
 
   private final SentValues sent = new SentValues();
 
@@ -76,9 +78,38 @@ public final class Invocations {
     return new Invocation(target.method.getName(), arguments, target.types.getLast());
   }
 
+  /** An argument whose parameter is not known here is checked as if that had its own class. */
+  public Invocation byName(Class<?> type, String method, Map<String, ?> arguments) {
+    Target target =
+        type == DurableObject.class
+            ? null
+            : targetsByName.computeIfAbsent(type, Invocations::targetsIn).get(method);
+    arguments.forEach(
+        (name, value) -> {
+          int index = target == null ? -1 : target.parameters.indexOf(name);
+          checkArrival(value, index < 0 ? null : target.types.get(index), name);
+        });
+    return new Invocation(method, arguments, Json.class);
+  }
+
+  private static Map<String, Target> targetsIn(Class<?> type) {
+    Map<String, Target> found = new HashMap<>();
+    for (Method method : Signatures.callableMethods(type)) {
+      found.put(
+          method.getName(),
+          new Target(method, Signatures.parameterNames(method), typesOf(method, type)));
+    }
+    return found;
+  }
+
+  /** The type is null if it is not known. */
   private void checkArrival(Object value, Type type, String parameter) {
     try {
-      sent.checkArrival(value, type, () -> JsonEncoder.ARGUMENTS.encode(value));
+      if (type == null) {
+        sent.checkArrivalAsItself(value, JsonEncoder.ARGUMENTS::encode);
+      } else {
+        sent.checkArrival(value, type, () -> JsonEncoder.ARGUMENTS.encode(value));
+      }
     } catch (UnfitValue e) {
       throw new Violation(
           Limits.shorten("argument '" + parameter + "' would arrive changed: " + e.getMessage()));
@@ -163,14 +194,6 @@ public final class Invocations {
       return SentValues.read(json, type);
     } catch (UnfitValue e) {
       throw new Violation(Limits.shorten("the result of " + call + " does not fit its type"), e);
-    }
-  }
-
-  static Object read(ByteString json, Type type) {
-    try (JsonParser in =
-        new ExactNumberParser(
-            JsonMapping.VALUES.createParser(json.toByteArray()), /* mayRoundFractions= */ true)) {
-      return JsonMapping.VALUES.readValue(in, JsonMapping.VALUES.constructType(type));
     }
   }
 

@@ -2,7 +2,6 @@ package io.tenure.runtime.values;
 
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.protobuf.ByteString;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -17,6 +16,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -60,6 +60,32 @@ public final class SentValues {
     }
   }
 
+  /** Checks a value whose reader's type is not known, as if each element had its own class. */
+  public void checkArrivalAsItself(Object value, Function<Object, ByteString> encoder) {
+    // Encoding comes first, because it refuses a value that contains itself.
+    if (value != null && !Scalars.CLASSES.contains(value.getClass())) {
+      var _ = encoder.apply(value);
+      checkElements(value, encoder);
+    }
+  }
+
+  private void checkElements(Object value, Function<Object, ByteString> encoder) {
+    switch (value) {
+      case null -> {}
+      case Object[] elements -> checkElements(Arrays.asList(elements), encoder);
+      case Optional<?> optional -> checkElements(optional.orElse(null), encoder);
+      case Collection<?> elements -> {
+        checkArrival(value, Collection.class, () -> encoder.apply(value));
+        elements.forEach(element -> checkElements(element, encoder));
+      }
+      case Map<?, ?> map -> {
+        checkArrival(value, Map.class, () -> encoder.apply(value));
+        map.values().forEach(element -> checkElements(element, encoder));
+      }
+      default -> checkArrival(value, value.getClass(), () -> encoder.apply(value));
+    }
+  }
+
   /** What a value has that its declared type does not imply. */
   private static final class Traits {
     final Set<String> found = new LinkedHashSet<>();
@@ -71,7 +97,8 @@ public final class SentValues {
 
     /** A place of type Object asks for JSON's own kinds of value, and gets them. */
     private void visit(Object value, DeclaredType declared) {
-      if (value == null || declared.boxed == Object.class) {
+      // A method that is called by its name may be given a stand-in, such as a map for a record.
+      if (declared.boxed == Object.class || !declared.boxed.isInstance(value)) {
         return;
       }
       switch (value) {
@@ -81,13 +108,11 @@ public final class SentValues {
         }
         case Map<?, ?> map -> {
           noteOrder(value, declared);
-          map.entrySet().forEach(entry -> visit(entry, declared));
+          map.entrySet().forEach(entry -> visitEntry(entry, declared));
         }
-        case Map.Entry<?, ?> entry -> {
-          visit(entry.getKey(), declared.element(0));
-          visit(entry.getValue(), declared.element(1));
-        }
-        case Object[] elements -> visit(Arrays.asList(elements), declared);
+        case Map.Entry<?, ?> entry -> visitEntry(entry, declared);
+        case Object[] elements ->
+            Arrays.stream(elements).forEach(element -> visit(element, declared.element(0)));
         case Optional<?> optional -> visit(optional.orElse(null), declared.element(0));
         case Enum<?> _ -> {}
         default -> {
@@ -96,6 +121,11 @@ public final class SentValues {
           }
         }
       }
+    }
+
+    private void visitEntry(Map.Entry<?, ?> entry, DeclaredType declared) {
+      visit(entry.getKey(), declared.element(0));
+      visit(entry.getValue(), declared.element(1));
     }
 
     private void visitUserClass(Object value, DeclaredType declared) {
@@ -109,7 +139,7 @@ public final class SentValues {
         DeclaredType[] members =
             (isSubclass ? declared.narrowedTo(actual) : declared).members(struct);
         for (int i = 0; i < members.length; i++) {
-          if (!struct.members[i].field.isAnnotationPresent(JsonIgnore.class)) {
+          if (!IgnoredMembers.has(actual, struct.members[i].name)) {
             visit(struct.members[i].get(value), members[i]);
           }
         }

@@ -1,0 +1,86 @@
+package io.tenure.api.spi;
+
+import io.tenure.api.Json;
+import java.lang.reflect.Type;
+import java.util.Objects;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.deser.BeanDeserializerBuilder;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+
+/** Reads JSON as a type that must have a place for every member of it. Members may be absent. */
+public final class WholeReading {
+  private static final JsonMapper MAPPER =
+      JsonMapping.VALUES
+          .rebuild()
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .addModule(
+              new SimpleModule("whole").setDeserializerModifier(new SkipComputedProperties()))
+          .build();
+
+  private WholeReading() {}
+
+  /**
+   * Returns the value. The type's own serializer may write members that only follow from others, so
+   * unknown ones are let through if writing the value gives the same JSON again.
+   *
+   * @throws JacksonException if the type would change or lose a part of it
+   */
+  public static Object read(String json, Type type, boolean mayRoundFractions) {
+    try {
+      return read(MAPPER, json, type, mayRoundFractions);
+    } catch (JacksonException refusal) {
+      try {
+        Object value = read(JsonMapping.VALUES, json, type, /* mayRoundFractions= */ true);
+        if (Objects.equals(Json.parse(json), Json.of(value))) {
+          return value;
+        }
+      } catch (JacksonException | IllegalArgumentException _) {
+        // The first refusal says more.
+      }
+      throw refusal;
+    }
+  }
+
+  /** Drops the classes that Jackson remembers. */
+  public static void clearCaches() {
+    MAPPER.clearCaches();
+  }
+
+  private static Object read(JsonMapper mapper, String json, Type type, boolean mayRoundFractions) {
+    try (JsonParser in = new ExactNumberParser(mapper.createParser(json), mayRoundFractions)) {
+      return mapper.readValue(in, mapper.constructType(type));
+    }
+  }
+
+  /** The result of every getter is written, even where it only follows from the fields. */
+  private static final class SkipComputedProperties extends ValueDeserializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public BeanDeserializerBuilder updateBuilder(
+        DeserializationConfig config,
+        BeanDescription.Supplier description,
+        BeanDeserializerBuilder builder) {
+      SerializationConfig writing = MAPPER.serializationConfig();
+      for (BeanPropertyDefinition property :
+          writing
+              .classIntrospectorInstance()
+              .forOperation(writing)
+              .introspectForSerialization(description.getType(), description.getClassInfo())
+              .findProperties()) {
+        if (property.hasGetter() && builder.findProperty(property.getFullName()) == null) {
+          builder.addIgnorable(property.getName());
+        }
+      }
+      return builder;
+    }
+  }
+}
