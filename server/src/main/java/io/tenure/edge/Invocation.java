@@ -65,6 +65,11 @@ public record Invocation(
     return new Invocation(object, Methods.END_QUARANTINE, ByteString.EMPTY, false, key, "", false);
   }
 
+  /** The same call, with its key counted as this caller's. */
+  public Invocation by(CallerInfo who) {
+    return new Invocation(object, method, arguments, fromQuery, key, home, quorum, who, span);
+  }
+
   public boolean mayWrite() {
     return !fromQuery && !method.isEmpty();
   }

@@ -21,6 +21,13 @@ import java.util.UUID;
  * <p>Results are stored under these keys, so every edge and every version must agree on them.
  */
 public final class CallerKeys {
+  /**
+   * Whose keys an operator's are at an edge that asks for tokens. A bare key would be every
+   * caller's rival. No token can have so long a subject.
+   */
+  public static final CallerInfo OPERATOR =
+      CallerInfo.newBuilder().setSubject("operator".repeat(33)).build();
+
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(CallerKeys::newDigest);
 

@@ -18,6 +18,8 @@ import io.tenure.testkit.Keys;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.CallerKeys;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -165,6 +168,18 @@ class RetriedKeysTest {
     Map<String, String> to = Map.of("to", "callee");
     assertThat(bench.await(X, "forward", to, "key").value().toStringUtf8()).isEqualTo("2");
     assertThat(bench.await(X, "forward", to, "other").value().toStringUtf8()).isEqualTo("-1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Pause.class)
+  void operatorHasUsedAKey_itIsStillNewToACaller(Pause pause) {
+    assertThat(call(CallerKeys.OPERATOR, X, Methods.DELETE, "key").code()).isEqualTo(Code.OK);
+    pass(pause);
+
+    assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.OK);
+    call(CallerKeys.OPERATOR, X, Methods.DELETE, "key");
+    call(NOBODY, X, Methods.DELETE, "key");
+    assertThat(totalOf(X)).isOne();
   }
 
   /** A known issue. Once it is fixed this fails, and the inner assertion should stand alone. */

@@ -16,6 +16,7 @@ import io.tenure.security.tokens.InvalidTokenException;
 import io.tenure.security.tokens.Scopes.Access;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.CallerKeys;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +59,11 @@ public final class AccessControl {
     this.rates = rate == ClientLimits.UNLIMITED ? null : new RateLimiter(rate, System::nanoTime);
     int most = limits.socketsPerCaller();
     this.sockets = most == ClientLimits.UNLIMITED ? null : new Quota(most);
+  }
+
+  /** Whom an operator's idempotency keys belong to. */
+  CallerInfo operator() {
+    return tokens == null ? CallerInfo.getDefaultInstance() : CallerKeys.OPERATOR;
   }
 
   boolean asksForTokens() {

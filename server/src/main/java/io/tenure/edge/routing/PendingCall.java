@@ -49,10 +49,10 @@ public abstract class PendingCall {
   public Call.Builder toCall(int shard, Priority priority) {
     long nowNanos = calls.nanoTime();
     Call.Builder call = Call.newBuilder().setSentNanos(nowNanos).setClockId(calls.clockId);
-    if (!invocation.caller().getSubject().isEmpty()) {
+    if (!invocation.caller().getSubject().isEmpty() && !Methods.isOperators(invocation.method())) {
       call.setCaller(invocation.caller());
     }
-    if (isEdgeKey || key.isEmpty() || Methods.isOperators(invocation.method())) {
+    if (isEdgeKey || key.isEmpty()) {
       call.setKey(key);
     } else {
       CallerKeys.assign(call, invocation.caller().getSubject(), key);
