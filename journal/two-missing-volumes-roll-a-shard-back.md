@@ -24,3 +24,4 @@ The format gains one empty file, which the earlier version ignores.
 ## Tests
 
 `models/moves.pml` loses an entry with `MISSING_VOLUMES COUNT_EMPTY_DISKS`, and holds with the rule. In `ForgetfulQuorumTest`, `twoStartWithoutTheirVolumes_…` and `oneIsHalfRefilled…` fail without the fix. The script and its control exit with 0.
+An independent review tried new groups, and found that [founders were taken for emptied](founders-wait-for-an-operator.md).

@@ -307,7 +307,8 @@ final class RunningReplica {
       throw Divergence.recordIn(context.folder());
     }
     if (gate.isAdmitted()) {
-      refillMarker.update(gate.mayStand() || gate.wasOpenedByOperator());
+      refillMarker.update(
+          gate.mayStand() || gate.wasOpenedByOperator(), standing().log(), committedIndex());
     }
     if (voter == null && gate.isAdmitted()) {
       context.incarnations().gateOpened();

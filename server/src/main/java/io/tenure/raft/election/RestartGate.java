@@ -234,7 +234,7 @@ public final class RestartGate {
               + " all be old. Bring it back. If it is"
               + orVouch;
       case EMPTIED_QUORUM ->
-          round.highest().log.equals(Position.EMPTY)
+          areAllLogsEmpty()
               ? "The group has held data, but every replica's disk is empty. Restore them, or run"
                   + " ./tenure vouch to start again with nothing."
               : "Waiting for the disks of %s, which started empty and may have had the only copies of"
@@ -329,7 +329,7 @@ public final class RestartGate {
       return Obstacle.SILENT_MEMBERS;
     } else if (vouched) {
       return Obstacle.NONE;
-    } else if (hasHeldData() && !round.emptiedQuorum().isEmpty()) {
+    } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum().isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
     } else if (round.highestAmongVoters().index < committedIndex) {
       return Obstacle.COMMITTED_ENTRIES_MISSING;
@@ -340,7 +340,11 @@ public final class RestartGate {
   }
 
   private boolean hasHeldData() {
-    return placement.founded() || !round.highest().log.equals(Position.EMPTY);
+    return placement.founded() || !areAllLogsEmpty();
+  }
+
+  private boolean areAllLogsEmpty() {
+    return round.highest().log.equals(Position.EMPTY);
   }
 
   /** The unheard voters of each set in which they, with this replica, could have been a quorum. */

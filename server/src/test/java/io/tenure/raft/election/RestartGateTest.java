@@ -212,6 +212,15 @@ class RestartGateTest {
   }
 
   @Test
+  void twoDisksAreFromBeforeTheFirstEntry_aFoundedGroupDoesNotStartAgainWithNothing() {
+    gate = start("b", FOUNDED, EMPTY);
+    hear("a", new Testimony(EMPTY, Memory.UNPROVEN, 0, Map.of()));
+    hear("c", new Testimony(EMPTY, Memory.UNPROVEN, 0, Map.of()));
+
+    assertThat(gate.waitingFor().orElseThrow()).contains("every replica's disk is empty");
+  }
+
+  @Test
   void aPeerHasRestartedToo_itWaitsForAConfirmedMap() {
     hear("a", restarted(standing(2, 2, 10, "abc", "")));
     assertThat(gate.askForMap()).isFalse();
