@@ -16,12 +16,21 @@ A follower trusted its leader to have every committed entry, as Raft may. And th
 - Either way it stops that group, marks its folder with the file `diverged`, and says in its log, `/readyz` and `status` what happened and what to do. It stays stopped through restarts. If the map retires it, the folder is renamed to `diverged-GROUP` and not deleted.
 - A gate that is vouched for skips a million terms or more, so that terms tell the two histories apart.
 
-Two cases are not noticed, and in both the replicas end up the same. A replica that has restarted does not know that the entries of its last second were committed, and replaces them. And one that is so far behind that it is sent a checkpoint cannot compare that with its own entries.
+In two cases a replica cannot prove a loss. One that has restarted does not know whether the entries of its last second were committed. And one that is sent a checkpoint cannot compare that with its own entries.
+Both also happen after a true `vouch`, when the group needs that replica, so it must not stop. Instead it sees from the skipped terms that an operator has vouched, and first copies its log and its checkpoint to `before-vouch-GROUP-term-TERM`, beside its folder (`BeforeVouchCopy`).
+It says so in its log, though not in `status`, and then follows the leader.
+
+## What is open
+
+- If the map has given its seat to another store by the time it returns, a replica is deleted before it hears from any leader. Copy the folder of a store that was given up on before starting it again.
+- If an operator has vouched on both sides of a partition, their terms may be too close to show it, and no copy is made. A replica still stops if it can prove a loss.
 
 ## Cost
 
 An append costs one more look at a term, and a busy replica writes 20 bytes a second to the new file `meta/committed`, without a sync. The earlier version ignores that file. Terms are large after a `vouch`, which shows in the metric `tenure_store_terms`. A replica that stops needs an operator.
+A replica that was behind at a `vouch` may keep a copy that nobody needs. It answers no peer while it copies its log, and the copy can take as much space as the replica until an operator deletes it.
 
 ## Tests
 
-`FalseVouchTest`, whose five cases fail without the checks.
+`FalseVouchTest`. Five cases fail without the checks, and two without the copy; those two start the group again from the copy alone. `theHolderIsRetiredBeforeItMeetsTheNewLeader_…` is expected to fail.
+An independent review added the copy, and looked by reading for a false stop after a power cut, a salvage, a refill or a rollback. It found one that is left, and did not run it: a table that is newer than the file `meta/vote`, as on a disk that was copied file by file during an election, stops its replica though nothing was lost.

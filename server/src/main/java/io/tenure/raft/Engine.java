@@ -110,6 +110,19 @@ public final class Engine implements AutoCloseable {
     return context.folder().resolve("checkpoints");
   }
 
+  /** Does the work while no checkpoint can be made. Returns false instead if one is under way. */
+  boolean betweenCheckpoints(Runnable work) {
+    if (!schedule.tryToSuspend()) {
+      return false;
+    }
+    try {
+      work.run();
+      return true;
+    } finally {
+      schedule.ended();
+    }
+  }
+
   void tick(long nowNanos) {
     calls.expire(nowNanos);
     calls.replaceStalledReplicators(nowNanos);

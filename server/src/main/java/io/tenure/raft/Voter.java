@@ -37,10 +37,13 @@ final class Voter {
   /** Nobody waits for a follower to apply, and much of the cost is in waking up to cold caches. */
   private static final long APPLY_EVERY_NANOS = Duration.ofMillis(40).toNanos();
 
+  private static final String COPY_FIRST = "the replica has yet to copy what this would replace";
+
   private final Engine engine;
   private final RaftServerService raft;
   private final RestartGate gate;
   private final CommittedEntries committed;
+  private final BeforeVouchCopy copy;
   private final Supplier<Placement> placement;
   private final String self;
   private final ElectionTimer electionTimer;
@@ -53,6 +56,7 @@ final class Voter {
     this.raft = engine.raft.requests();
     this.gate = gate;
     this.committed = committed;
+    this.copy = new BeforeVouchCopy(engine);
     this.placement = placement;
     this.self = engine.context.shared().node();
     this.electionTimer = new ElectionTimer(engine.electionNanos, rank(self) == 0, now());
@@ -151,7 +155,11 @@ final class Voter {
           upTo ->
               committed.areContradictedBy(
                   last.getLastIncludedIndex(), last.getLastIncludedTerm(), upTo));
-      engine.transfers.offered(request, engine.term(), responder);
+      if (copy.isReadyFor(request)) {
+        engine.transfers.offered(request, engine.term(), responder);
+      } else {
+        responder.sendResponse(Responder.refusal(COPY_FIRST));
+      }
     }
   }
 
@@ -160,6 +168,10 @@ final class Voter {
       return;
     }
     stopIfContradicted(request.getTerm(), upTo -> committed.areContradictedBy(request, upTo));
+    if (!copy.isReadyFor(request)) {
+      responder.sendResponse(Responder.refusal(COPY_FIRST));
+      return;
+    }
     long arrivedNanos = now();
     RpcRequestClosure onceSynced =
         new RpcRequestClosure(responder) {

@@ -2,11 +2,14 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -90,6 +93,74 @@ class FalseVouchTest extends GroupTestBase {
     group.awaitWaitingFor("b", STOPPED);
   }
 
+  @Test
+  void theHolderDoesNotKnowThatItsLastWritesWereCommitted_itKeepsACopyOfThem() throws IOException {
+    writeWithoutC();
+    List<String> lost = List.copyOf(group.saved);
+    group.stop("a");
+    Folders.delete(group.folder("a").resolve("meta").resolve("committed"));
+    Folders.delete(group.folder("a").resolve("table"));
+    goOnWithoutA();
+
+    group.start("a");
+
+    group.awaitAllSavedOn("a");
+    assertCopyHas(lost);
+  }
+
+  @Test
+  void theHolderIsSentACheckpoint_itKeepsACopyOfItsOwnWithItsLog() throws IOException {
+    group.writePastCheckpoints("a", 2);
+    writeWithoutC();
+    List<String> lost = List.copyOf(group.saved);
+    group.stop("a");
+    goOnWithoutA();
+    group.writePastCheckpoints("b", 6);
+
+    group.start("a");
+
+    group.awaitAllSavedOn("a");
+    assertCopyHas(lost);
+  }
+
+  /** Expected to fail: see journal/replicas-differ-after-a-false-vouch.md. */
+  @Test
+  void theHolderIsRetiredBeforeItMeetsTheNewLeader_itsFilesAreKept_expectedToFail()
+      throws IOException {
+    writeWithoutC();
+    group.network.isolate("a");
+    goOnWithoutA();
+    Path disk = group.folder("a").getParent();
+
+    group.retire("a");
+    group.stop("a");
+
+    try (Stream<Path> files = Files.walk(disk)) {
+      boolean hasLog = files.anyMatch(file -> file.endsWith("log"));
+      assertThatThrownBy(() -> assertThat(hasLog).isTrue()).isInstanceOf(AssertionError.class);
+    }
+  }
+
+  /** Starts the group again from the copy alone. */
+  private void assertCopyHas(List<String> lines) throws IOException {
+    group.stop("a", "b", "c");
+    List<Path> copies =
+        Folders.list(group.folder("a").getParent()).stream()
+            .filter(it -> it.getFileName().toString().startsWith("before-vouch-" + group.id))
+            .toList();
+    assertThat(copies).hasSize(1);
+    Folders.delete(group.folder("a"));
+    Folders.rename(copies.getFirst(), group.folder("a"));
+    group.wipe("b");
+    group.wipe("c");
+    group.start("a", "b", "c");
+    group.awaitWaitingFor("b", "disks of b and c");
+    group.node("b").vouch();
+    group.saved.clear();
+    group.saved.addAll(lines);
+    group.awaitAllSavedOn("a", "b", "c");
+  }
+
   private long appliedOnA() {
     return group.status("a").appliedIndex();
   }
@@ -109,7 +180,7 @@ class FalseVouchTest extends GroupTestBase {
     group.start("b");
     group.awaitWaitingFor("b", "from a,");
     group.node("b").vouch();
-    group.saved.retainAll(List.of(group.saved.getFirst()));
+    group.saved.subList(group.saved.size() - 3, group.saved.size()).clear();
     group.write(group.awaitLeader("b"), 6);
   }
 }

@@ -38,6 +38,13 @@ public final class CheckpointSchedule {
     return due;
   }
 
+  /** Keeps checkpoints from beginning, unless one has. If true, {@link #ended} must follow. */
+  public synchronized boolean tryToSuspend() {
+    boolean wasIdle = !underWay;
+    underWay = true;
+    return wasIdle;
+  }
+
   public synchronized void ended() {
     underWay = false;
   }

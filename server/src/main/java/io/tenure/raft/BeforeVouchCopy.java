@@ -1,0 +1,136 @@
+package io.tenure.raft;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import io.tenure.raft.election.RestartGate;
+import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.store.kv.DiskException;
+import io.tenure.store.kv.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a replica's log and checkpoint before a leader that goes by an operator's word replaces
+ * any of them.
+ *
+ * <p>If that word was false, they may be the only copy of acknowledged writes. A replica that can
+ * prove so stops, with a {@link Divergence}. But a checkpoint cannot be compared with its entries,
+ * and after a restart it does not know whether its last ones were committed. Both also happen after
+ * a true word, when the group needs this replica, so it keeps a copy and goes on.
+ *
+ * <p>Only the raft loop calls this.
+ */
+final class BeforeVouchCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(BeforeVouchCopy.class);
+
+  private final Engine engine;
+
+  /** Nothing more needs copying for the leaders of this term or below. */
+  private long settledTerm;
+
+  BeforeVouchCopy(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** Makes the copy if it is needed. If this returns false, the request must be refused for now. */
+  boolean isReadyFor(AppendEntriesRequest request) {
+    return isReadyFor(request.getTerm(), _ -> replacesEntries(request));
+  }
+
+  /** Likewise. Of two logs that end in the same term, one is the start of the other. */
+  boolean isReadyFor(InstallSnapshotRequest offer) {
+    return isReadyFor(
+        offer.getTerm(), last -> last.term() != offer.getMeta().getLastIncludedTerm());
+  }
+
+  private boolean isReadyFor(long leaderTerm, Predicate<Position> mayLoseEntries) {
+    if (leaderTerm <= settledTerm
+        || leaderTerm < engine.term()
+        || engine.transfers.isInstalling()) {
+      return true;
+    }
+    Position last = engine.raft.standing(engine.term(), List.of()).log();
+    if (last.index() > 0 && RestartGate.wasVouchedForBetween(last.term(), leaderTerm)) {
+      if (!mayLoseEntries.test(last)) {
+        return true;
+      } else if (!engine.betweenCheckpoints(() -> copy(last))) {
+        return false;
+      }
+    }
+    settledTerm = leaderTerm;
+    return true;
+  }
+
+  private boolean replacesEntries(AppendEntriesRequest request) {
+    long index = request.getPrevLogIndex();
+    for (EntryMeta entry : request.getEntriesList()) {
+      long ownTerm = engine.raft.termAt(++index);
+      if (ownTerm > 0 && ownTerm != entry.getTerm()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void copy(Position last) {
+    Path folder = engine.context.folder();
+    Path copy =
+        folder.resolveSibling(
+            "before-vouch-%s-term-%s".formatted(folder.getFileName(), last.term()));
+    if (Files.exists(copy)) {
+      return;
+    }
+    Path partial = folder.resolve("before-vouch");
+    try {
+      Folders.delete(partial);
+      copyLog(folder.resolve("log"), partial.resolve("log"));
+      linkCheckpoint(partial.resolve("checkpoints"));
+      Folders.rename(partial, copy);
+    } catch (IOException e) {
+      throw DiskException.of(e);
+    }
+    LOG.warn(
+        "Group {}: it has gone on at an operator's word, and this replica cannot tell whether that"
+            + " lost writes. What it had, up to index {}, is kept in {}. Delete that folder if no"
+            + " write is missing.",
+        engine.context.group(),
+        last.index(),
+        copy);
+  }
+
+  /** Links would not do, since a log's files are cut short in place. */
+  private static void copyLog(Path from, Path to) throws IOException {
+    Folders.create(to);
+    for (Path file : Folders.list(from).reversed()) {
+      try {
+        Folders.sync(Files.copy(file, to.resolve(file.getFileName())));
+      } catch (NoSuchFileException _) {
+        // The checkpoint covers this file and the older ones, which are being deleted.
+        break;
+      }
+    }
+    Folders.sync(to);
+  }
+
+  private void linkCheckpoint(Path checkpoints) throws IOException {
+    try (SnapshotReader reader = engine.raft.openCheckpoint()) {
+      if (reader != null) {
+        Path from = Path.of(reader.getPath());
+        Path to = checkpoints.resolve(from.getFileName());
+        Folders.create(to);
+        for (Path file : Folders.list(from)) {
+          Files.createLink(to.resolve(file.getFileName()), file);
+        }
+        Folders.sync(to);
+      }
+    }
+  }
+}
