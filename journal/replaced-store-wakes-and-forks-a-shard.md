@@ -29,3 +29,4 @@ Likewise, if both peers restart on disks that lack a write, and both hear the re
 ## Tests
 
 `models/incarnations.pml` forks with `HEED_ANY_PROCESS`, and with each rule taken out. `ReplacedProcessTest` fails without the fix, and `IncarnationsTest` has each rule. The script exited with 0 five times in a row, and so did its control once.
+An independent review read the rules against moves and restarts, which the model lacks or bounds, and found no fork. It showed the dismissal of a successor, which is open, in `IncarnationGuardTest.replacedProcessWakesWhileItsSuccessorIsCutOff_…`, which is expected to fail.

@@ -26,3 +26,4 @@ If two coordinators are rolled back as well, or two that were retired come back 
 ## Tests
 
 `models/moves.pml` loses an entry with `NO_RETURNS DISK_FAULTS=2 TRUST_SAVED_MAP`. `ForgetfulQuorumTest.twoRetiredReplicasComeBack…` fails without the fix, and `RestartGateTest` has the order of hearing and asking. The script and its control exit with 0.
+An independent review looked by reading for a wait of the coordinators and a shard for each other, also with certificates, and found none.

@@ -1,6 +1,7 @@
 package io.tenure.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
@@ -161,6 +162,20 @@ class IncarnationGuardTest {
 
     assertThat(delayed.greet(FIRST).isHeard()).isFalse();
     assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
+  }
+
+  /**
+   * Expected to fail: see journal/replaced-store-wakes-and-forks-a-shard.md. This node has started
+   * since the first process was replaced, so only its peers know to dismiss that one.
+   */
+  @Test
+  void replacedProcessWakesWhileItsSuccessorIsCutOff_theSuccessorStays_expectedToFail() {
+    established(SECOND).channel.close();
+    established(FIRST).channel.close();
+
+    boolean isDismissed = isDismissed(SECOND);
+
+    assertThatThrownBy(() -> assertThat(isDismissed).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test
