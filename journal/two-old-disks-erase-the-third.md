@@ -41,3 +41,4 @@ In `TwoVotersTest`, `bothDisksAreFromTheTimeOfTwoVoters_…` and `bothSurvivorsR
 
 The [schedules](../docs/testing.md#schedules) now let any disk forget while a good copy is left, and have a round of *amnesia*. With `--rounds amnesia,amnesia` on the server of d105f5d5, 11 of the seeds 1 to 16 lost a write:
 through two missing volumes, two old disks, or an old and an empty one. We did not see them reach the fork of two retired replicas, and they never replace a running process.
+An independent review found the replaced tests as strict as before, and narrowed two excuses of the schedules: two disks that are old, and not empty, no longer excuse a group from making progress, and the operator vouches for a draining node only if it votes in a group that may have been emptied.

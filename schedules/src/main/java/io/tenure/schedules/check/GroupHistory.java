@@ -40,8 +40,8 @@ public final class GroupHistory {
   /** The nodes whose disks hold a replica, whether or not they run. */
   final Set<String> holders = new LinkedHashSet<>();
 
-  /** The replicas that have caught up at some time since their disks were last replaced. */
-  final Set<PeerId> filled = new LinkedHashSet<>();
+  /** When each replica first caught up on the disk that it has now, or of which that is a copy. */
+  final Map<PeerId, Long> filledNanos = new LinkedHashMap<>();
 
   /** When a leader last asked a peer to take over. */
   long handOverNanos;
@@ -133,7 +133,7 @@ public final class GroupHistory {
    * started empty, and P6 then lets the group wait for an operator.
    */
   public boolean mayWaitForAnOperator() {
-    return !voters.areInEveryQuorum(filled);
+    return !voters.areInEveryQuorum(filledNanos.keySet());
   }
 
   /** How many changes of voters have been committed that some present voter has not been sent. */
@@ -222,7 +222,7 @@ public final class GroupHistory {
    */
   void caughtUp(Replica replica) {
     letInNanos.putIfAbsent(replica.peer, Clock.nowNanos());
-    filled.add(replica.peer);
+    filledNanos.putIfAbsent(replica.peer, Clock.nowNanos());
   }
 
   void becomesLeader(Replica replica) {

@@ -1,12 +1,16 @@
 package io.tenure.schedules.check;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +19,9 @@ import java.util.TreeMap;
 
 /** Knows every replica that runs, and keeps a history for each group. */
 public final class Observer {
+  /** A replica that has caught up says so on its disk within this time, even on a slow one. */
+  private static final Duration TIME_TO_NOTE_A_REFILL = Duration.ofSeconds(2);
+
   final Trace trace;
   final Workload workload;
   final MapHistory map;
@@ -55,8 +62,24 @@ public final class Observer {
   public void diskReplaced(Node node) {
     for (GroupHistory group : groups.values()) {
       group.holders.remove(node.id());
-      group.filled.removeIf(peer -> peer.getIp().equals(node.id()));
+      group.filledNanos.keySet().removeIf(peer -> peer.getIp().equals(node.id()));
     }
+  }
+
+  /**
+   * The node's disk has been copied. Run the result after {@link #diskReplaced} by that copy: a
+   * replica that had caught up by now is then old, but not empty.
+   */
+  public Runnable diskCopied(Node node) {
+    long latestNanos = Clock.nowNanos() - TIME_TO_NOTE_A_REFILL.toNanos();
+    Map<GroupHistory, Map<PeerId, Long>> filled = new HashMap<>();
+    for (GroupHistory group : groups.values()) {
+      Map<PeerId, Long> own = new HashMap<>(group.filledNanos);
+      own.entrySet()
+          .removeIf(it -> !it.getKey().getIp().equals(node.id()) || it.getValue() > latestNanos);
+      filled.put(group, own);
+    }
+    return () -> filled.forEach((group, own) -> group.filledNanos.putAll(own));
   }
 
   GroupHistory group(int id) {

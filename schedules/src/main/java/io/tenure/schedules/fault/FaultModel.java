@@ -46,6 +46,7 @@ public final class FaultModel {
   private final DiskRule rule;
   private final Map<GroupHistory, Map<Node, Amnesia>> amnesias = new HashMap<>();
   private final Map<Backup, List<GroupHistory>> groupsInBackups = new HashMap<>();
+  private final Map<Backup, Runnable> onRollback = new HashMap<>();
   private final Map<Node, Long> removalAskedNanos = new HashMap<>();
 
   public FaultModel(Cluster cluster, Observer observer, DiskRule rule) {
@@ -56,6 +57,7 @@ public final class FaultModel {
 
   void backedUp(Node node, Backup backup) {
     groupsInBackups.put(backup, observer.groupsKnownTo(node));
+    onRollback.put(backup, observer.diskCopied(node));
   }
 
   /**
@@ -102,6 +104,7 @@ public final class FaultModel {
     groupsOn(node).forEach(it -> amnesiasOf(it).put(node, new Amnesia(node, nowNanos, false)));
     groupsIn(backup).forEach(it -> amnesiasOf(it).put(node, new Amnesia(node, nowNanos, true)));
     observer.diskReplaced(node);
+    backup.map(onRollback::get).ifPresent(Runnable::run);
   }
 
   boolean mayRestart(Node node) {

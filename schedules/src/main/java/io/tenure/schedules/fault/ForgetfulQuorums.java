@@ -94,6 +94,7 @@ final class ForgetfulQuorums {
             stage.cluster.nodes(
                 node -> groups.stream().anyMatch(it -> it.nodesInvolved().contains(node.id()))));
     List<Backup> volumes = pair.stream().map(node -> node.disk().backUp()).toList();
+    List<Runnable> onReturn = pair.stream().map(stage.observer::diskCopied).toList();
     stage.trace.fault("%s start without their volumes", pair);
     stage.trace.count(RarePath.TWO_VOLUMES_MISSING);
     pair.forEach(stage.observer::diskReplaced);
@@ -109,6 +110,7 @@ final class ForgetfulQuorums {
       stage.cluster.kill(node);
       node.disk().restore(volumes.get(i));
       node.disk().discard(volumes.get(i));
+      onReturn.get(i).run();
     }
     start(pair);
     start(killed);

@@ -49,13 +49,19 @@ record OperatorActions(Stage stage) {
         AdminClient admin = stage.cluster.adminOf(node);
         String obstacles = admin.request("GET", "/readyz").body();
         // A node that drains says nothing else.
-        if (obstacles.contains("which started empty") || obstacles.contains("draining")) {
+        if (obstacles.contains("which started empty")
+            || (obstacles.contains("draining") && votesInAnEmptiedGroup(node))) {
           stage.trace.fault(
               "%s is vouched for: %s", node, admin.request("POST", "/v1/admin/vouch"));
           stage.trace.count(RarePath.OPERATOR_VOUCHED);
         }
       }
     }
+  }
+
+  private boolean votesInAnEmptiedGroup(Node node) {
+    return stage.observer.groups().stream()
+        .anyMatch(group -> group.mayWaitForAnOperator() && group.votingNodes().contains(node.id()));
   }
 
   private boolean mayNeedAWord() {
