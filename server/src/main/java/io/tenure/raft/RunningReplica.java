@@ -317,7 +317,8 @@ final class RunningReplica {
       markedIndex = 0;
     }
     if (gate.isAdmitted()) {
-      refillMarker.update(gate.mayStand() || gate.wasOpenedByOperator());
+      refillMarker.update(
+          gate.mayStand() || gate.wasOpenedByOperator(), standing().log(), committedIndex());
     }
     if (voter == null && gate.isAdmitted()) {
       context.incarnations().gateOpened();
