@@ -27,6 +27,11 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   }
 
   @Override
+  public int generatedHome(String object) {
+    return layout.get().generatedHome(object);
+  }
+
+  @Override
   public int partitionOf(String object) {
     return layout.get().partitionOf(object);
   }

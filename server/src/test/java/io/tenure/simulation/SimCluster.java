@@ -85,6 +85,9 @@ final class SimCluster {
   /** A test whose nodes lie to each other turns this off. */
   boolean checksLeases = true;
 
+  /** As with certificates, from each host's next start on. */
+  boolean hostsDoubtPeers;
+
   private final World world;
   private final Weather weather;
   private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
@@ -199,6 +202,9 @@ final class SimCluster {
     Address address = Address.host(node.id());
     List<Host> loops =
         IntStream.range(0, loopsPerHost).mapToObj(i -> newHost(node, address, i)).toList();
+    if (hostsDoubtPeers) {
+      loops.forEach(Host::doubtPeers);
+    }
     node.mailboxes.put(address.mailbox(), new HostDispatcher(loops));
     if (node.id().equals(LEARNER)) {
       groups.getFirst().boot(node);

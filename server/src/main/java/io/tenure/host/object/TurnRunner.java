@@ -94,6 +94,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   void runWaiting() {
     while (!busy
         && !waiting.isEmpty()
+        && activation.mayRunHere()
         && tenancy.mayRun(activation, expectedBytes())
         && keepsTempo()) {
       Request request = waiting.first();

@@ -31,6 +31,11 @@ public interface GroupLocator {
 
   int partitionOf(String object);
 
+  /** The shard in which a generated name begins, or 0 for any other name. */
+  default int generatedHome(String object) {
+    return 0;
+  }
+
   /** The shards that may have objects. */
   default List<Integer> openShards() {
     return List.of();

@@ -48,6 +48,9 @@ final class Moves {
   /** The latest moves that were given up because their objects wrote too fast. */
   private final SequencedSet<MoveRules.Id> tooBusy = new LinkedHashSet<>();
 
+  /** The names that the directory is being asked about. */
+  private final Set<String> unproved = new LinkedHashSet<>();
+
   private long commitBytes;
 
   /** While a backup's snapshots are taken, shards tell each other nothing, so that those agree. */
@@ -86,11 +89,37 @@ final class Moves {
     } else if (question.hasMoveVerdict()) {
       propose(command.setVerdict(question.getMoveVerdict()));
     } else if (question.getMove().hasMoves() && mayBegin(question.getMove())) {
-      propose(command.setRequest(question.getMove()));
+      proposeIfAtHome(command.setRequest(question.getMove()));
     }
     // The question may be large, and the log slow.
     Question brief = question.hasMove() ? question : question.toBuilder().clearKind().build();
     batcher.afterNextEntry(() -> answer(asker, brief));
+  }
+
+  /**
+   * A forged request may name a shard that is not the home. The move would then put an empty object
+   * in the place of the real one. So the directory is asked about a name that has no commit here.
+   */
+  private void proposeIfAtHome(MoveCommand.Builder request) {
+    String object = request.getObject();
+    if (ledger.lease(object).getSequence() > 0 || groups.generatedHome(object) == shard()) {
+      propose(request);
+    } else if (unproved.size() < MOST_OUTGOING && unproved.add(object)) {
+      Question.Builder question =
+          Question.newBuilder()
+              .setObject(object)
+              .setConfirmHome(Question.Plain.getDefaultInstance());
+      peers.ask(
+          groups.partitionOf(object),
+          question,
+          answer -> {
+            unproved.remove(object);
+            if (answer.getHome() == shard() && mayBegin(request.getRequest())) {
+              propose(request);
+            }
+            return true;
+          });
+    }
   }
 
   private boolean mayBegin(MoveRequest request) {
@@ -170,6 +199,7 @@ final class Moves {
   void leaderChanged() {
     outgoing.values().forEach(OutgoingMove::stopCopying);
     outgoing.clear();
+    unproved.clear();
     peers.startTerm(leadership.term());
     if (leadership.leads()) {
       for (MoveRecord record : ledger.moves.outgoing()) {
