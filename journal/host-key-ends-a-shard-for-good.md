@@ -25,3 +25,5 @@ Each write is looked at once more on every replica, and twice more on the leader
 ## Tests
 
 `ForgedBatchTest`, which fails without the fix, and `PartitionTest`. The script exits 0. `LoneShard` now puts its tenancy of an hour straight into the log, since no host may ask for one so long.
+
+An independent review found that strikes and a tenancy's terms were stored at any size. Both are now bounded.

@@ -14,7 +14,7 @@ Frames were bounded in bytes only, and handshakes in time only.
 
 `PendingHandshakes` bounds the connections that have not yet shown a certificate. Beyond the bound it closes the oldest of the address that has the most, so a stranger's flood pushes out the stranger's own.
 
-This does not bound what a peer with a valid certificate can make a node hold with many large frames, or with unfinished frames on many connections.
+What a peer with a valid certificate can make a node hold is [another bug](peer-fills-a-node-through-its-links.md).
 
 ## Cost
 
@@ -23,3 +23,5 @@ A frame of more than 512 KiB is skimmed once before it is decoded. When more tha
 ## Tests
 
 `LinkMemoryTest`. Its test of a frame fails without the fix. Its test of handshakes is of the new class alone.
+
+An independent review flooded a real node with dense and with unfinished frames. The first only slowed it, and the second exhausted its memory, which is now fixed.

@@ -25,6 +25,7 @@ import java.util.function.IntSupplier;
  */
 final class HostAdmission {
   private static final int MAX_CALLS = 200_000;
+  private static final int TEXT_OVERHEAD_BYTES = 48;
 
   /** For the wait in the loop's mailbox. */
   static final Duration TARGET = Duration.ofMillis(50);
@@ -97,11 +98,17 @@ final class HostAdmission {
   boolean admit(Call call) {
     // Refusing a socket's call ends its room's subscription, which costs more than serving it.
     boolean isRefused = !call.hasOrder() && overload.refuses(call.getPriority(), delayNanos);
-    return !isRefused && limiter.tryAcquire(call.getArguments().size());
+    return !isRefused && limiter.tryAcquire(bytesOf(call));
+  }
+
+  /** An honest call is little more than its arguments, but a forged one may be large anywhere. */
+  private static long bytesOf(Call call) {
+    int texts = call.getOrigin().getWaitingCount() + call.getOrigin().getReleasedAnswersCount();
+    return call.getSerializedSize() + (long) texts * TEXT_OVERHEAD_BYTES;
   }
 
   void finish(Address edge, Call call, Reply.Builder reply) {
-    limiter.release(call.getArguments().size());
+    limiter.release(bytesOf(call));
     overload.served();
     send(edge, call, reply);
   }

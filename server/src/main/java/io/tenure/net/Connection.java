@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -33,11 +34,17 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
 
   private static final long TICK_NANOS = 1_000_000_000;
 
+  /** A connection sends about one of its own a second. More wait only if the peer reads none. */
+  static final int MOST_UNSENT_OWN_FRAMES = 1024;
+
   private final Transport transport;
   private final Consumer<NodeInfo> met;
   private final long sinceNanos = System.nanoTime();
   private final Silence silence;
   private Channel channel;
+  private FrameDecoder decoder;
+  private int heldBytes;
+  private int unsentOwnFrames;
   private TrafficClass trafficClass;
   private Link link;
   private String peer;
@@ -134,6 +141,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    decoder = context.pipeline().get(FrameDecoder.class);
     transport.tally.connections.incrementAndGet();
     Sockets.avoidProbingPauses(channel);
     if (met != null) {
@@ -166,6 +174,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   public void channelReadComplete(ChannelHandlerContext context) {
     if (link != null && !saidFarewell) {
       silence.heard();
+    }
+    if (link != null && decoder != null && decoder.heldBytes() != heldBytes) {
+      heldBytes = decoder.heldBytes();
+      transport.quotas.hold(peer, channel, heldBytes);
     }
     context.fireChannelReadComplete();
   }
@@ -205,7 +217,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
 
   private void keptAlive(KeepAlive keepAlive) {
     if (!keepAlive.getAnswer()) {
-      send(Frame.of(keepAlive.toBuilder().setAnswer(true).build()));
+      send(Frame.of(KeepAlive.newBuilder().setAnswer(true).setRival(keepAlive.getRival()).build()));
     } else if (keepAlive.getRival() != 0) {
       transport.incumbencyOf(peer).dismiss(keepAlive.getRival());
     }
@@ -246,6 +258,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
           link = transport.admit(hello, trafficClass);
           measureRoundTrip();
           link.connections.connected(this, hello.getNode().getRegion());
+          transport.quotas.add(peer, channel);
         }
         case DISMISSED -> {
           log.warn(
@@ -277,10 +290,18 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   }
 
   private void send(Frame frame) {
+    if (unsentOwnFrames == MOST_UNSENT_OWN_FRAMES) {
+      PeerQuotas.abort(channel);
+      return;
+    }
+    unsentOwnFrames++;
     ByteBuf out = channel.alloc().buffer();
     frame.writeTo(out);
     transport.tally.wrote(1, out.readableBytes());
-    channel.writeAndFlush(out, channel.voidPromise());
+    channel
+        .writeAndFlush(out)
+        .addListener(_ -> unsentOwnFrames--)
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   private void tick() {

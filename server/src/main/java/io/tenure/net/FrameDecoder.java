@@ -11,6 +11,11 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   private int maxBodyBytes = MAX_HELLO_BYTES;
 
+  /** The size of the buffer that it keeps for a frame which has not fully arrived. */
+  int heldBytes() {
+    return internalBuffer().capacity();
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     Frame frame = Frame.readFrom(in, maxBodyBytes);

@@ -6,6 +6,7 @@ import io.tenure.flow.Limiter;
 import io.tenure.loop.Drain;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
+import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,10 +26,10 @@ public final class Mailbox implements Receiver {
   private static final int LETTERS_PER_TASK = 256;
   private static final int LETTERS_PER_BUNCH = 32;
   private static final long RESERVED_BYTES = 1 << 20;
-  private static final int NOT_COUNTED = -1;
+  private static final long RESERVED_URGENT_BYTES = 4 << 20;
 
   /** With no message, news of a lost link, which has to keep its place among the messages. */
-  private record Letter(Address from, Message message, int countedBytes) {}
+  private record Letter(Address from, Message message, Limiter countedIn, int bytes) {}
 
   private final Drain drain;
   private final Drain urgentDrain;
@@ -41,8 +42,10 @@ public final class Mailbox implements Receiver {
 
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
 
-  /** Urgent letters are bounded only by their number. */
   private final Limiter limiter;
+
+  /** Raft's letters, which only trusted nodes send, are bounded by their number alone. */
+  private final Limiter urgentLimiter;
 
   /** What all of a process's mailboxes may hold. */
   public static ByteBudget newBudget() {
@@ -53,6 +56,7 @@ public final class Mailbox implements Receiver {
 
   public Mailbox(Loop loop, Receiver receiver, ByteBudget budget) {
     this.limiter = budget.newLimiter(CAPACITY);
+    this.urgentLimiter = budget.newLimiter(CAPACITY);
     this.drain = new Drain(loop, this::deliverSome);
     this.urgentDrain = new Drain(loop::executeFirst, () -> deliverSome(urgent));
     this.receiver = receiver;
@@ -62,7 +66,7 @@ public final class Mailbox implements Receiver {
   public void receive(Address from, Message message) {
     if (!Traffic.isUrgent(message)) {
       offer(from, message);
-    } else if (urgent.offer(new Letter(from, message, NOT_COUNTED))) {
+    } else if (offerUrgent(from, message)) {
       urgentDrain.schedule();
       return;
     } else {
@@ -83,8 +87,25 @@ public final class Mailbox implements Receiver {
       droppedFrom.add(from.node());
     } else {
       limiter.acquire(bytes);
-      letters.add(new Letter(from, message, bytes));
+      letters.add(new Letter(from, message, limiter, bytes));
     }
+  }
+
+  private boolean offerUrgent(Address from, Message message) {
+    if (message instanceof RaftMessage) {
+      return urgent.offer(new Letter(from, message, null, 0));
+    }
+    // A flood of calls fills the process's budget, and must not cost a renewal its place.
+    if (urgentLimiter.bytes() > RESERVED_URGENT_BYTES && urgentLimiter.isFull()) {
+      return false;
+    }
+    int bytes = message.getSerializedSize();
+    urgentLimiter.acquire(bytes);
+    boolean isQueued = urgent.offer(new Letter(from, message, urgentLimiter, bytes));
+    if (!isQueued) {
+      urgentLimiter.release(bytes);
+    }
+    return isQueued;
   }
 
   /** Whether a sender in this process should hold back large messages. */
@@ -141,8 +162,8 @@ public final class Mailbox implements Receiver {
   }
 
   private void deliver(Letter letter) {
-    if (letter.countedBytes() != NOT_COUNTED) {
-      limiter.release(letter.countedBytes());
+    if (letter.countedIn() != null) {
+      letter.countedIn().release(letter.bytes());
     }
     if (letter.message() == null) {
       receiver.linkLost(letter.from().node());

@@ -61,6 +61,7 @@ public final class Transport {
 
   final NodeInfo self;
   final Detours detours;
+  final PeerQuotas quotas = new PeerQuotas();
 
   private final EventLoop loop;
   private final Handshakes handshakes;

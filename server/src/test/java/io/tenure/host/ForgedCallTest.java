@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Order;
 import io.tenure.wire.Rejection;
 import io.tenure.wire.Rejections;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +27,26 @@ class ForgedCallTest {
     Call call = Call.newBuilder().setObject("a/b").setOrder(Order.getDefaultInstance()).build();
 
     assertThat(CallCheck.refusalOf(call, Layout.NONE).getStatus()).isEqualTo(Status.NOT_HERE);
+  }
+
+  @Test
+  void callsAreLargeOutsideTheirArguments_theHostHoldsOnlyItsBudgetOfThem() {
+    List<Reply> replies = new ArrayList<>();
+    var host =
+        new StubbedHost(
+            new ManualLoop(),
+            (_, _, _, _) -> {},
+            IdleRelease.after(Duration.ofMinutes(1)),
+            1 << 20,
+            replies::add);
+    Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true);
+    call.setMethod("get").getCallerBuilder().setClaims(ByteString.copyFrom(new byte[1 << 20]));
+
+    for (int i = 0; i < 200; i++) {
+      host.take(call.setObject("counter/" + i).build());
+    }
+
+    assertThat(replies).hasSizeGreaterThan(70).allMatch(it -> it.getStatus() == Status.OVERLOADED);
   }
 
   static Stream<ByteString> malformedRejections() {

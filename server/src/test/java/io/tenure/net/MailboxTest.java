@@ -14,6 +14,8 @@ import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Page;
+import io.tenure.wire.Question;
+import io.tenure.wire.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +92,23 @@ class MailboxTest {
     loop.runFor(1);
 
     assertThat(taken).hasSize(2).first().isInstanceOf(BatchResult.class);
+  }
+
+  @Test
+  void withMoreUrgentBytesThanFit_theRestIsDroppedButRaftIsHeard() {
+    var loop = new ManualLoop();
+    var inbox = new Inbox();
+    var mailbox = new Mailbox(loop, inbox, new ByteBudget(0, 64 << 20, 64 << 20));
+    Question large = Question.newBuilder().setObject("x".repeat(1 << 20)).build();
+
+    for (int i = 0; i < 128; i++) {
+      mailbox.receive(Address.host("forger"), large);
+    }
+    mailbox.receive(Address.raft("store"), RaftMessage.getDefaultInstance());
+    loop.runFor(1);
+
+    assertThat(inbox.messages.size()).isEqualTo(64 + 1);
+    assertThat(inbox.lostLinks).containsExactly("forger");
   }
 
   @Test

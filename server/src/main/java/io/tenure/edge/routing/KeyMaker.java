@@ -7,6 +7,9 @@ import java.util.UUID;
 
 /** Makes UUIDv7 keys for calls that came without one, so that the edge may safely resend them. */
 final class KeyMaker {
+  /** Half of what a UUIDv7 can carry. Past its end, all our keys would look ancient for good. */
+  private static final long LATEST_CREDIBLE_MILLIS = 1L << 47;
+
   private final Context context;
   private final long startNanos;
 
@@ -30,7 +33,9 @@ final class KeyMaker {
 
   /** A shard has refused one of our keys as too old, and has said what time it has. */
   void catchUpWith(long shardMillis) {
-    startMillis += Math.max(0, shardMillis - nowMillis());
+    if (shardMillis > nowMillis() && shardMillis <= LATEST_CREDIBLE_MILLIS) {
+      startMillis += shardMillis - nowMillis();
+    }
   }
 
   private long nowMillis() {

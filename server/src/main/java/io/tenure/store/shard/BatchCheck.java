@@ -32,6 +32,9 @@ final class BatchCheck {
   /** The answer, which describes each claimed lease, has to fit into a frame too. */
   private static final int MOST_OPERATIONS = 8 << 10;
 
+  /** They stay in the lease, and so are part of the answer to each claim. */
+  private static final int LARGEST_STRIKES_BYTES = 4 << 10;
+
   /** As in a UUIDv7. */
   private static final long LATEST_MILLIS = 1L << 48;
 
@@ -80,6 +83,7 @@ final class BatchCheck {
     Commit commit = operation.getCommit();
     return canBeApplied(operation)
         && Lengths.fits(operation.getObject())
+        && commit.getStrikes().getSerializedSize() <= LARGEST_STRIKES_BYTES
         && all(commit.getWritesList(), BatchCheck::mayBeLogged)
         && all(commit.getClearsList(), it -> Lengths.fits(it.getFrom()) && Lengths.fits(it.getTo()))
         && mayBeLogged(commit.getKey());

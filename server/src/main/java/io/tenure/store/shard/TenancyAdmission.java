@@ -19,6 +19,9 @@ final class TenancyAdmission {
   /** Epochs stay exact in JSON, and far from overflowing. */
   private static final long HIGHEST_EPOCH_FLOOR = 1L << 53;
 
+  /** The fields of a later version are kept too. */
+  private static final int LARGEST_TERMS_BYTES = 64;
+
   private static final long COUNT_AFRESH_NANOS = SECONDS.toNanos(1);
 
   private final Tenancies tenancies;
@@ -46,7 +49,8 @@ final class TenancyAdmission {
 
   /** With a longer tenancy, a host would keep its objects long after it had been shut out. */
   private static boolean areSound(OpenTenancy terms) {
-    return terms.getLengthMillis() > 0
+    return terms.getSerializedSize() <= LARGEST_TERMS_BYTES
+        && terms.getLengthMillis() > 0
         && terms.getLengthMillis() <= Timeouts.LONGEST_SETTING.toMillis()
         && terms.getEpochFloor() >= 0
         && terms.getEpochFloor() < HIGHEST_EPOCH_FLOOR;

@@ -30,6 +30,13 @@ class KeyMakerTest implements Loop {
     assertThat(Keys.timeOf(keys.next())).isEqualTo(START_MILLIS);
   }
 
+  @Test
+  void whenAHostNamesATimeThatNoKeyCanCarry_keysStayFresh() {
+    keys.catchUpWith(1L << 48);
+
+    assertThat(Keys.timeOf(keys.next())).isEqualTo(START_MILLIS);
+  }
+
   @Override
   public long wallMillis() {
     return wallMillis;

@@ -25,6 +25,7 @@ import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Question;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.Strikes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -87,6 +88,8 @@ class ForgedBatchTest {
             write(ByteString.copyFrom(new byte[] {StateKeys.OUTBOX_ITEM}), GARBAGE),
             write(ByteString.copyFrom(new byte[] {StateKeys.LAST_RECEIVED}), GARBAGE),
             write(ByteString.copyFrom(new byte[] {StateKeys.KEPT_ANSWER}), GARBAGE),
+            commit(
+                Commit.newBuilder().setStrikes(Strikes.newBuilder().setReason("x".repeat(5000)))),
             commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setStatusValue(77))),
             commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setRecordedMillis(-1)))));
   }
@@ -145,6 +148,18 @@ class ForgedBatchTest {
     }
 
     assertThat(sent).hasSize(3);
+  }
+
+  @Test
+  void aHostPadsTheTermsOfATenancy_itIsDeclined() {
+    var padding =
+        UnknownFieldSet.Field.newBuilder().addLengthDelimited(ByteString.copyFrom(new byte[100]));
+    UnknownFieldSet unknown = UnknownFieldSet.newBuilder().addField(999, padding.build()).build();
+    sent.clear();
+
+    askToOpen("host", OpenTenancy.newBuilder().setLengthMillis(2500).setUnknownFields(unknown));
+
+    assertThat(sent).hasSize(1).allMatch(answer -> ((Answer) answer).hasDeclined());
   }
 
   private void askToOpen(String host, OpenTenancy.Builder terms) {
