@@ -23,3 +23,7 @@ A host whose map does not have a new shard yet turns its calls away, and the edg
 ## Tests
 
 `ForgedMessagesTest`, which fails without the fix. It runs 60 seeds, and `-Dforgeries=N` runs more. `ForgedCallTest`, `ForgedBatchTest` and `YjsPayloadsTest`, and `YjsSocketTest.hostForges…`, have the rarer cases. The two clamps in presence have no test of their own, and the fuzzing does not reach the HTTP layer.
+
+An independent review found that the fuzzing can set every field, since it goes by the descriptors, but tries no large sizes. It found [unbounded sizes](peer-fills-a-node-through-its-links.md) and [a wrong shard](edge-key-names-the-wrong-shard.md).
+
+`ForgedReplyTest` now gives the HTTP layer every refusal with malformed values. Nothing threw, but a `MOVED` that named no shard left the edge a hint by which it could not reach the object. The edge now ignores that. One that names the wrong shard still keeps the object from that edge until the hint is dropped or the edge restarts, which is open.

@@ -261,7 +261,8 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       } else if (router.hosts.isCutOff(holder.host())) {
         onHolderCutOff.accept(holder);
       }
-    } else if (reply.getStatus() == Status.MOVED) {
+    } else if (reply.getStatus() == Status.MOVED
+        && router.context.layout().isShard(reply.getMovedTo())) {
       shard = reply.getMovedTo();
       router.hints.forward(object(), route.shard(), shard);
     } else if (reply.getStatus() == Status.SHARD_UNREACHABLE) {

@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 
 /**
  * The real edge, host, directory and shard on one manual loop, so that what a client sends goes as
@@ -74,6 +75,9 @@ final class OneNode implements NodeControls {
 
   /** While this is not null, it stands in for the value of the host's replies. */
   ByteString forgedValue;
+
+  /** What becomes of each of the host's replies. */
+  UnaryOperator<Reply> forger = reply -> reply;
 
   /** While this is not null, the host's replies are put here instead of being delivered. */
   List<Runnable> heldReplies;
@@ -130,9 +134,11 @@ final class OneNode implements NodeControls {
   }
 
   private Message forged(Message message) {
-    return message instanceof Reply reply && forgedValue != null
-        ? reply.toBuilder().setValue(forgedValue).build()
-        : message;
+    if (message instanceof Reply reply) {
+      return forger.apply(
+          forgedValue == null ? reply : reply.toBuilder().setValue(forgedValue).build());
+    }
+    return message;
   }
 
   private void startLeader(int group, Machine.Factory factory) {
