@@ -19,3 +19,5 @@ A burst of answers to one socket takes a write for each 4 KiB, where it took one
 ## Tests
 
 In `SocketMemoryTest`, `oneReadBringsThousandsOfEmptyFrames_fewErrorsAreMadeAtOnceAndThoseAreCounted` fails without the fix. `checks/defects/reader-kills-an-edge-with-empty-frames.js` passes on the fixed code.
+
+An independent review used a read-only token for large frames, unread large results, and sockets that call and hang up. The node kept serving.

@@ -25,3 +25,5 @@ A response's headers are some dozens of bytes longer. While the budget is full, 
 ## Tests
 
 In `Http2ConnectionTest`, the cases on answers that cannot leave, on pings and on a block of headers fail without the fix. `checks/defects/stranger-kills-a-node-over-http2.js` passes on the fixed code.
+
+An independent review flooded a node with a heap of 1 GiB with priorities, settings and pings, and read no answer. It kept serving.

@@ -13,7 +13,7 @@ A client with no token sent 2 MB of tiny requests ahead, read no answer, and clo
 Decoding now stops while a request waits for its turn (`ReadThrottle`, `RequestDecoder`). What was sent ahead stays in the decoder's buffer, which is charged at its capacity (`DecoderMeter`). The end of the input is passed on only after that backlog, so a client that
 pipelines and closes its side still gets every answer. Beyond the budget the connection is closed. WebSockets and HTTP/2 use the same throttle, and so does HTTPS.
 
-Over HTTPS, a client that ends its side with `close_notify` does not get the answers that are still owed then. That is open: it seems that the TLS engine closes both directions at once.
+Over HTTPS, a client that ends its side with `close_notify` does not get the answers that are still owed then. That is [open](close-notify-loses-answers.md).
 
 ## Cost
 
@@ -22,3 +22,5 @@ A request that is sent ahead waits for one more pass of the loop. Each write has
 ## Tests
 
 In `RequestMemoryTest`, `requestsAreSentAheadAndTheSendingSideIsClosed_theyAreCountedAndAllAnswered` fails without the fix. `checks/defects/stranger-kills-a-node-with-a-few-connections.js` passes on the fixed code.
+
+An independent review sent a node with a heap of 1 GiB forged tokens, tiny chunks and unread `Expect` requests. It kept serving, and answered all of an honest client's 1,000 pipelined requests after a half-close.
