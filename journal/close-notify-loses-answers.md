@@ -8,7 +8,7 @@ A client sends a request over TLS, ends its own side with `close_notify`, and go
 
 ## Cause
 
-It seems that Netty's engine for BoringSSL closes both directions when it reads that alert, as TLS 1.2 demands. The choice of that engine has not changed since d105f5d5.
+It seems that Netty's engine for BoringSSL closes both directions when it reads that alert, as TLS 1.2 demands. It is not new: a node of d105f5d5 applied such a call and gave no answer.
 
 ## Fix
 

@@ -35,9 +35,4 @@ public interface GroupLocator {
   default int generatedHome(String object) {
     return 0;
   }
-
-  /** The shards that may have objects. */
-  default List<Integer> openShards() {
-    return List.of();
-  }
 }
