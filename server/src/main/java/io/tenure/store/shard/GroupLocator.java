@@ -30,4 +30,9 @@ public interface GroupLocator {
   boolean isShard(int group);
 
   int partitionOf(String object);
+
+  /** The shard in which a generated name begins, or 0 for any other name. */
+  default int generatedHome(String object) {
+    return 0;
+  }
 }
