@@ -10,7 +10,7 @@ Any shard grants a lease on any name, and takes a move of any name. Only the edg
 
 ## Fix
 
-A lease under which nothing was ever committed proves nothing, so the directory's leader is asked. A host does so before the first turn under such a lease (`HomeProof`), and a shard before it logs a move of it. A generated name needs no question in the shard that it names. A host asks only if its node has `--tls-dir`, since without certificates any peer may do anything.
+A lease under which nothing was ever committed proves nothing, so the directory is asked. A host does so before the first turn under such a lease (`HomeProof`), and a shard before it logs a move of it. A generated name needs no question in the shard that it names. A host asks only if its node has `--tls-dir`, since without certificates any peer may do anything.
 
 A host's key can still write under any name in any shard, as `docs/security.md` says, and so can make such a lease look used.
 

@@ -18,6 +18,9 @@ No node exits for this. Its host stands aside instead (`Host.standAside`):
 - Its replies tell edges to choose other hosts, as those of a stopping host do. An edge that has no other host now chooses such a one, which
   goes on serving every method but the stuck ones. Leaving for good would have let the same caller take all hosts out of service.
 - If enough of the stuck turns end, it tells the edges so and is ready again.
+- It takes no object back on an edge's old hint. An independent review found that it did, so that the object kept failing there beside sound hosts.
+
+That review also found, by reading, that a shard may still send an object's alarm to such a host, which then takes the object. That is open.
 
 ## Cost
 

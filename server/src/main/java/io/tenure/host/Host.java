@@ -186,6 +186,11 @@ public final class Host implements Receiver {
     admission.finish(edge, call, reply);
   }
 
+  private boolean holdsObjectOf(Call call) {
+    Activations activations = activationsIn(call.getShard());
+    return activations != null && activations.get(call.getObject()) != null;
+  }
+
   private void release(String object) {
     residences.values().stream()
         .map(ShardClient::activations)
@@ -299,6 +304,9 @@ public final class Host implements Receiver {
         guesses.takeAsNew(request);
       } else if (call.getGuessed()) {
         guesses.take(request);
+      } else if (admission.standsAside() && !call.getChosen() && !holdsObjectOf(call)) {
+        // The edge has followed an old hint, and will now choose another host if there is one.
+        request.reply(Status.NOT_HERE);
       } else {
         residenceOf(call.getShard()).offer(request);
       }

@@ -36,6 +36,9 @@ class StandingAsideTest {
     // Each edge learns of it from its next answer.
     hostsThatServe("learning");
     assertThat(hostsThatServe("others")).doesNotContain(first);
+    // The edges' hints for these still name it.
+    hostsThatServe("usual");
+    assertThat(hostsThatServe("usual")).doesNotContain(first);
 
     standAside(cluster.hosts, true);
     hostsThatServe("usual");
