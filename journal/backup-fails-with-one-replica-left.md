@@ -18,4 +18,10 @@ Two more small messages for each group every ten seconds of a backup.
 
 ## Tests
 
-`ExportImportTest.groupHasLostItsQuorum_aReplicaStillKeepsItsSnapshotWhileItIsAskedTo`, which fails without the fix. The script and its control exit with 0.
+`ExportImportTest.groupHasLostItsQuorum_aReplicaStillKeepsItsSnapshotWhileItIsAskedTo`, which fails without the fix. The script and its control exited with 0 when the fix was made.
+
+## Still open
+
+At 8ab6703c, on a busy machine, the script failed again: "group 1 has not answered for 15 s". It is therefore an expected failure.
+
+The cause has not been traced. The likely one is that the command reports its snapshots as soon as a quorum has the entry, so the replica that survives may not have applied it yet. If so, the fix is to wait until every replica that answers has the snapshot.
