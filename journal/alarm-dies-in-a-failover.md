@@ -14,11 +14,7 @@ The key was durable, but the clock's readings lived in memory only.
 A call carries its turn's readings, and the callee stores them with the key's record. If a further attempt passes other arguments, the callee returns those readings, and the turn runs again with them (`CallHistory`).
 So the caller saves the same time that the callee was given. This serves every kind of turn, and needs no commit by the caller.
 
-An argument can also differ because state changed between attempts, or an effect's second run gave another value. The turn is then given `key_reused`, as before. If an alarm, a hook or a message fails on that,
-it runs once more and is given the first call's result, and the callee's host logs a warning.
-
-That last step is a choice. The first call cannot be undone and a second must not be applied, so no answer matches the new arguments. To keep the state from changing, the object would have to serve nobody until the callee had answered.
-A turn that assumes that its new arguments were applied is then wrong, so [the guide](../docs/messages.md#calls) says to go by the result. Before, such a turn never took effect.
+An argument can also differ because state changed between attempts, or an effect's second run gave another value. At first such a turn was given the first call's result, which [was a wrong answer](alarm-is-told-that-other-arguments-were-applied.md). That file has the fix.
 
 ## Cost
 
@@ -26,5 +22,5 @@ Calls and their key records grow by 8 bytes for each reading, up to 256 of them.
 
 ## Tests
 
-`SavedWorkTest.turnPassesTheTime...`, `clientsCallPassesTheTime...` and `argumentComesFromState...`, which fail on d105f5d5. The alarms and messages of `TradingStorm` now pass the time too. The script exits with 0.
-An independent review tried two callees, and state that clients change during the failover, and found [one bug](calls-to-two-objects-are-taken-for-one.md) and [another](alarm-is-told-that-other-arguments-were-applied.md), which is partly open.
+`SavedWorkTest.turnPassesTheTime...` and `clientsCallPassesTheTime...`, which fail on d105f5d5. The alarms and messages of `TradingStorm` now pass the time too. The script exits with 0.
+An independent review tried two callees, and state that clients change during the failover, and found [one bug](calls-to-two-objects-are-taken-for-one.md) and [another](alarm-is-told-that-other-arguments-were-applied.md).

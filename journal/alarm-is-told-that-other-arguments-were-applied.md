@@ -1,28 +1,39 @@
 # An alarm was told that a call had succeeded, although other arguments had been applied
 
-This bug is fixed for an alarm whose owner is lost, and open otherwise.
-
 ## How it showed
 
-Found by a review of [another fix](alarm-dies-in-a-failover.md), and then shown in the simulation. An alarm passes a sum to another object, and sets it to 0. Its owner crashed after `add(5)` was applied.
-A client added 3 at the next owner, the alarm then called `add(8)`, and was given the result of `add(5)`. The 3 was in neither object, and only the callee's log told of it. On d105f5d5 the alarm got `key_reused` for ever instead.
+Found by a review of [another fix](alarm-dies-in-a-failover.md), and then shown in the simulation. An alarm passes a sum to another object, and sets it to 0. `add(5)` was applied, but the answer was lost.
+A client added 3, the alarm then called `add(8)`, and was given the result of `add(5)`. The 3 was in neither object. On d105f5d5 the alarm got `key_reused` for ever instead. Hooks and messages did the same.
 
 ## Cause
 
-The first call cannot be undone, and a second must not be applied. So once the state has changed between two attempts, no answer is both true and of use. After a failover it nearly always changes, because clients are already waiting when the shard's wake-up comes.
+The first call cannot be undone, and a second must not be applied. So once a turn's inputs have changed between two attempts, no answer is both true and of use. Its inputs are its object's state,
+the clock, what it reads from other objects, and its effect's result. Only the clock was kept the same.
 
 ## Fix
 
-A host that activates an object first rings its due alarm, if that has begun to make calls (`InterruptedAlarm`). The turn finds the state that it had before, and passes the same arguments.
+A call with other arguments is never given the first result. It gets `key_reused`, with a text that says what happened.
 
-**Still open:** the state can change between attempts if the alarm threw or its call timed out, or if the turn is for a hook or a message. To prevent that, the object would have to serve nobody for as long as the callee is down or the code throws.
-To apply the new arguments too would apply the 5 twice, and to refuse them stops the alarm for good. The turn is still given the first result.
-[The guide](../docs/messages.md#calls) says how to avoid it: send a message, go by the call's result, or catch `key_reused`.
+To keep that from happening, an alarm, a hook, a message or a turn that one of them has called saves a row before it calls a method that writes (`UnfinishedTurns`). The row has the results of its reads, and all that is needed to
+run it again without its sender or its effect. While the row exists, a turn that may write has the unfinished one run first, and is refused if that still cannot finish (`WriteBarrier`). Reads go on.
+
+- If a call got no answer, writes are refused until it has one. The callee may have applied it, and nothing that a write could do would bring the answer sooner.
+- If a callee failed after another object was changed, or an outbox is full, writes are refused for 30 s. That has to end, because two objects could otherwise wait for each other for ever.
+- If the turn's own code threw, it runs once more, and then the write goes ahead.
+
+A client's call has no such row, since its client may never retry. It was never given the first result either: it fails with `applied: "unknown"`.
+
+**What cannot be fixed.** Take a turn that calls `add(5)`, and then throws for as long as its object is in that state. Unless a write is let through, neither it nor its object ever gets on. After the write it calls `add(8)`.
+To apply that breaks "at most once", to report success is false, and to call `add(5)` in its place runs code that nobody wrote. What is left is to say so. The code can catch `key_reused`, and if it does not, every attempt fails and is logged.
+The 30 s are a choice of when to take a callee's failure for one of this kind.
 
 ## Cost
 
-An object that is activated with an alarm due reads its alarms first. If that alarm has made a call, the object's other calls wait for its turn, which is at most 10 s when the callee is down.
+- Availability: an object takes no writes while a callee of its alarm, hook or message is down, even if the call never arrived. Its reads wait for each attempt, which takes up to 10 s. Deleting the object ends this.
+- Speed: such a turn waits for one more commit before its first call that writes. An object that has ever sent or received a message may read one more row after each activation.
+- Format: the row is new, under the key `f5`. Older hosts leave it alone and do not keep the rule, and a row whose turn they have finished is removed by the next write.
 
 ## Tests
 
-`ChangedArgumentsTest.ownerCrashesInMidCall...`, one of whose two cases fails without the fix. `callTimesOutAndAClientWrites...` shows what is open, and is expected to fail.
+`ChangedArgumentsTest` tries five kinds of turn with timeouts, crashes and failing callees. `TallyStormTest` checks under random faults and moves that no amount is lost or doubled. Both fail without the fix.
+`SavedWorkTest.argumentComesFromState...` demanded the wrong answer, and now demands that it is not given.

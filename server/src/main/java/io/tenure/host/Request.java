@@ -18,6 +18,7 @@ import io.tenure.wire.FoundKey;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import io.tenure.wire.UnfinishedTurn;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
@@ -63,6 +64,9 @@ public final class Request {
 
   /** Null until the turn has called another object. */
   public WaitingTurn waitingTurn;
+
+  /** The stored row of its turn, or null if there is none. */
+  public UnfinishedTurn unfinished;
 
   /** An earlier attempt under its key may have changed another object by calling it. */
   public boolean followsCallingAttempt;
@@ -137,6 +141,19 @@ public final class Request {
   public boolean needsKeyCheck() {
     return isKeyed()
         || (call.hasOrigin() && !call.getOrigin().getReadOnly() && !call.getKey().isEmpty());
+  }
+
+  /** Whether it is for an alarm, a hook or a message, or was called by such a turn. */
+  public boolean isSavedWork() {
+    return alarm != null || plan != null || call.getOrigin().getIsSavedWork();
+  }
+
+  /** The key that is the same in every attempt at saved work. An alarm may have none yet. */
+  public String savedWorkKey() {
+    if (plan != null) {
+      return plan.callKey();
+    }
+    return alarm != null ? alarm.callKey() : call.getKey();
   }
 
   /** It runs no code, and only learns the number of the last event. */

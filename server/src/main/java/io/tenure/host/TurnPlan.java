@@ -4,6 +4,7 @@ import io.tenure.host.object.Turn;
 import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Outcome;
+import io.tenure.wire.HookInput;
 import io.tenure.wire.Reply;
 
 /**
@@ -32,6 +33,11 @@ public interface TurnPlan {
   /** How much the object's code may send and start in this turn. */
   default OutboxAllowance outboxAllowance() {
     return OutboxAllowance.NEW_WORK;
+  }
+
+  /** What a hook is told, so that every attempt at it can be told the same. */
+  default HookInput hookInput() {
+    throw new UnsupportedOperationException("this turn is for no hook");
   }
 
   /** It is the same in every attempt at this turn, so that the turn's calls get the same keys. */

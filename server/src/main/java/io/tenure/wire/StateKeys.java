@@ -31,6 +31,9 @@ public final class StateKeys {
   /** The first byte of the keys whose values are {@link KeyRecord}s, kept for other objects. */
   public static final byte KEPT_ANSWER = (byte) 0xf4;
 
+  /** The whole key of an object's {@link UnfinishedTurn}. */
+  public static final byte UNFINISHED_TURN = (byte) 0xf5;
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

@@ -1,108 +1,256 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.api.Alarm;
-import io.tenure.api.Cell;
-import io.tenure.api.DurableObject;
-import io.tenure.api.ReadOnly;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
 import io.tenure.wire.Call;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An alarm passes its object's state to another, and clients keep changing that state. */
+/** Saved work passes its object's state to another, and clients keep changing that state. */
 class ChangedArgumentsTest {
-  /** It collects amounts, and passes them on to the total every second. */
-  public static final class Tally extends DurableObject {
-    private final Cell<Long> sum = cell("sum", 0L);
-
-    public void start() {
-      setAlarm("flush", now().plusSeconds(1));
-    }
-
-    public void add(long amount) {
-      sum.update(it -> it + amount);
-    }
-
-    @ReadOnly
-    public long sum() {
-      return sum.get();
-    }
-
-    @Override
-    protected void onAlarm(Alarm alarm) {
-      if (sum.get() > 0) {
-        object(Tally.class, "total").call(Tally::add, sum.get());
-        sum.set(0L);
-      }
-      start();
-    }
-  }
+  static final List<String> TURNS = List.of("alarm", "effect", "undelivered", "message", "callee");
 
   private static final String PART = "tally/part";
   private static final String TOTAL = "tally/total";
+  private static final String AUDITOR = "tally/auditor";
 
   private final Workbench bench = new Workbench(1, Tally.class);
   private final SimNetwork network = bench.cluster.network;
-  private SimNode owner;
 
   @BeforeEach
-  void flushFiveAndLoseTheAnswer() {
-    owner = network.nodes.get(bench.await(PART, "add", Map.of("amount", 5), "").owner());
+  void collectFive() {
+    add(PART, 5);
     bench.home = "c";
-    bench.call(TOTAL, "add", Map.of("amount", 0));
+    add(TOTAL, 0);
+  }
+
+  @ParameterizedTest
+  @FieldSource("TURNS")
+  void callTimesOutForMinutesWhileAClientWrites_theWriteWaitsAndNothingIsLost(String turn) {
+    beginAndLoseTheAnswer(turn);
+    keepAdding(PART, 3);
+    bench.world.runFor(120_000);
+    assertThat(read(PART, "sum")).isEqualTo(5);
+    network.loses = _ -> false;
+    bench.world.runFor(10_000);
+
+    assertSums(3, 5);
+  }
+
+  @ParameterizedTest
+  @FieldSource("TURNS")
+  void ownerCrashesInMidCallWhileAClientWaits_theTurnEndsFirstAndNothingIsLost(String turn) {
+    SimNode owner = ownerOfPart();
+    beginAndLoseTheAnswer(turn);
+    keepAdding(PART, 3);
+    crash(owner);
+    bench.world.runFor(10_000);
+    assertSums(3, 5);
+
+    bench.call(PART, "begin", Map.of("turn", turn));
+    bench.world.runFor(70_000);
+    assertSums(0, 8);
+    assertThat(read(PART, "flushes")).isEqualTo(2);
+    assertThat(bench.cluster.meters.counter("tenure.host.message.gaps").count()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hookPassesAnEffectsValueAndItsOwnerCrashes_itIsGivenTheSameValueAgain(boolean isCalled) {
+    setStyle(PART, "drawn");
+    SimNode owner = ownerOfPart();
+    beginAndLoseTheAnswer("effect");
+    crash(owner);
+    if (isCalled) {
+      keepAdding(PART, 0);
+    }
+    bench.world.runFor(40_000);
+
+    assertThat(read(PART, "flushes")).isOne();
+    assertThat(read(PART, "sum") + read(TOTAL, "sum")).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @FieldSource("TURNS")
+  void turnPassesWhatItReadFromAnotherObject_aFurtherAttemptReadsTheSame(String turn) {
+    add("tally/price", 5);
+    setStyle(PART, "quoted");
+    SimNode owner = ownerOfPart();
+    beginAndLoseTheAnswer(turn);
+    add("tally/price", 2);
+    crash(owner);
+    bench.world.runFor(40_000);
+
+    assertSums(0, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarm", "effect", "undelivered"})
+  void secondCalleeFailsForSeconds_theWriteWaitsAndNothingIsLost(String turn) {
+    beginWithABrokenAuditor(turn);
+    keepAdding(PART, 3);
+    bench.world.runFor(15_000);
+    setStyle(AUDITOR, "");
+    bench.world.runFor(5000);
+
+    assertSums(3, 5);
+  }
+
+  @Test
+  void secondCalleeFailsForGood_writesGoOnAfterAWhile() {
+    beginWithABrokenAuditor("alarm");
+    bench.world.runFor(35_000);
+
+    for (int i = 0; i < 100; i++) {
+      add(PART, 0);
+      bench.world.runFor(1000);
+    }
+  }
+
+  @Test
+  void alarmThrowsOnceAfterItsCall_itRunsAgainBeforeTheNextWrite() {
+    setStyle(PART, "throws once");
+    bench.call(PART, "begin", Map.of("turn", "alarm"));
+    bench.world.runFor(700);
+    assertSums(5, 5);
+    add(PART, 3);
+    bench.world.runFor(5000);
+
+    assertSums(3, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarm", "effect", "undelivered"})
+  void turnThrowsUntilAWriteChangesItsArguments_itIsToldSoAndNeverThatItSucceeded(String turn) {
+    setStyle(PART, "broken");
+    bench.call(PART, "begin", Map.of("turn", turn));
+    bench.world.runFor(5000);
+    add(PART, 3);
+    setStyle(PART, "");
+    bench.world.runFor(30_000);
+    assertSums(8, 5);
+
+    setStyle(PART, "catches");
+    bench.world.runFor(60_000);
+    assertThat(bench.call(PART, "style", Map.of()).asString()).isEqualTo("key_reused");
+    assertSums(8, 5);
+  }
+
+  @Test
+  void clientRetriesAfterAnotherHasChangedTheArguments_itIsToldThatTheOutcomeIsUnknown() {
+    loseAnswersOfTotal();
+    assertThat(bench.await(PART, "flush", Map.of(), "key").code()).isEqualTo(Code.TIMEOUT);
+    network.loses = _ -> false;
+    add(PART, 3);
+
+    Result retry = bench.await(PART, "flush", Map.of(), "key");
+
+    assertThat(retry.code()).isEqualTo(Code.OBJECT_FAILED);
+    assertThat(retry.mayHaveApplied()).isTrue();
+    assertThat(retry.value().toStringUtf8()).contains("other arguments");
+    assertSums(8, 5);
+  }
+
+  @Test
+  void objectThatRefusesWritesIsDeleted_itTakesWritesAgain() {
+    beginAndLoseTheAnswer("alarm");
+    bench.call(PART, Methods.DELETE, Map.of());
+
+    add(PART, 3);
+  }
+
+  @Test
+  void twoAlarmsCallEachOtherAndBothTimeOut_neitherWaitsForTheOtherForEver() {
+    bench.call(TOTAL, "setTarget", Map.of("target", "part"));
+    network.loses = it -> it instanceof Call call && call.hasOrigin();
+    bench.call(PART, "begin", Map.of("turn", "alarm"));
+    bench.call(TOTAL, "begin", Map.of("turn", "alarm"));
+    bench.world.runFor(15_000);
+    network.loses = _ -> false;
+    bench.world.runFor(60_000);
+
+    assertThat(read(PART, "flushes") + read(TOTAL, "flushes")).isEqualTo(2);
+    assertThat(read(PART, "sum") + read(TOTAL, "sum")).isEqualTo(5);
+  }
+
+  private void beginWithABrokenAuditor(String turn) {
+    setStyle(AUDITOR, "broken");
+    setStyle(PART, "audited");
+    bench.call(PART, "begin", Map.of("turn", turn));
+    bench.world.runFor(5000);
+    assertSums(5, 5);
+  }
+
+  private void beginAndLoseTheAnswer(String turn) {
+    loseAnswersOfTotal();
+    bench.call(PART, "begin", Map.of("turn", turn));
+    bench.world.runFor(2500);
+    assertThat(read(TOTAL, "sum")).isPositive();
+  }
+
+  private void loseAnswersOfTotal() {
     Set<Long> ids = new HashSet<>();
     network.loses =
         message -> {
-          if (message instanceof Call call && call.hasOrigin()) {
+          if (message instanceof Call call && call.hasOrigin() && call.getObject().equals(TOTAL)) {
             ids.add(call.getId());
           }
           return message instanceof Reply reply
               && reply.getStatus() == Status.OK
               && ids.contains(reply.getId());
         };
-    bench.call(PART, "start", Map.of());
-    bench.world.runFor(2500);
-    assertThat(sumOf(TOTAL)).isEqualTo(5);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void ownerCrashesInMidCallWhileAClientWaits_theAlarmEndsFirstAndNothingIsLost(boolean restarts) {
-    bench.send(PART, "add", Map.of("amount", 3), "three", _ -> {});
+  private SimNode ownerOfPart() {
+    return network.nodes.get(bench.await(PART, "add", Map.of("amount", 0), "").owner());
+  }
+
+  private void crash(SimNode owner) {
     bench.world.runFor(100);
     owner.kill();
     network.nodes.values().forEach(peer -> network.reset(owner, peer));
     network.loses = _ -> false;
-    if (restarts) {
-      owner.start();
-    }
-    bench.world.runFor(30_000);
-
-    assertThat(sumOf(PART)).isZero();
-    assertThat(sumOf(TOTAL)).isEqualTo(8);
   }
 
-  /** A known issue. Once it is fixed this fails, and the inner assertion should stand alone. */
-  @Test
-  void callTimesOutAndAClientWritesBeforeTheNextAttempt_nothingIsLost_expectedToFail() {
-    bench.call(PART, "add", Map.of("amount", 3));
-    network.loses = _ -> false;
-    bench.world.runFor(30_000);
-
-    long sum = sumOf(PART) + sumOf(TOTAL);
-    assertThatThrownBy(() -> assertThat(sum).isEqualTo(8)).isInstanceOf(AssertionError.class);
+  /** Retries under one key, as a client would. */
+  private void keepAdding(String object, long amount) {
+    bench.send(
+        object,
+        "add",
+        Map.of("amount", amount),
+        "add " + amount,
+        result -> {
+          if (result.code() != Code.OK) {
+            bench.world.after(500_000_000, () -> keepAdding(object, amount));
+          }
+        });
   }
 
-  private long sumOf(String object) {
-    return bench.call(object, "sum", Map.of()).asLong();
+  private void add(String object, long amount) {
+    bench.call(object, "add", Map.of("amount", amount));
+  }
+
+  private void setStyle(String object, String style) {
+    bench.call(object, "setStyle", Map.of("style", style));
+  }
+
+  private long read(String object, String method) {
+    return bench.call(object, method, Map.of()).asLong();
+  }
+
+  private void assertSums(long part, long total) {
+    assertThat(List.of(read(PART, "sum"), read(TOTAL, "sum"))).containsExactly(part, total);
   }
 }

@@ -76,7 +76,8 @@ class SavedWorkTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"alarm", "effect", "undelivered"})
-  void argumentComesFromStateThatChangesBetweenAttempts_theTurnGetsTheFirstResult(String turn) {
+  void argumentComesFromStateThatChangesBetweenAttempts_theTurnIsNotToldThatItWasApplied(
+      String turn) {
     var billing = new BillingBench(HOUR);
     billing.setMood("payer", "throws");
     billing.begin(turn, "by mood");
@@ -84,7 +85,7 @@ class SavedWorkTest {
     billing.setMood("payer", "calm");
     billing.world.runFor(20_000);
 
-    assertThat(billing.notesOf("payer")).containsExactly("mood throws");
+    assertThat(billing.notesOf("payer")).isEmpty();
     assertThat(billing.notesOf("account")).containsExactly("mood throws");
   }
 

@@ -20,6 +20,10 @@ public final class AlarmAttempt {
   private final LongSupplier nowMillis;
   private final IntConsumer chosen;
   private final Predicate<AlarmTable.Entry> mayRing;
+
+  /** Not null if only the alarm with this key for its calls is to ring, whenever it is due. */
+  private String onlyCallKey;
+
   private AlarmTable table;
   private AlarmTable.Entry alarm;
 
@@ -35,6 +39,13 @@ public final class AlarmAttempt {
     this.mayRing = mayRing;
   }
 
+  /** An extra attempt at an alarm that has rung. If it fails, the next one is due as before. */
+  public static AlarmAttempt aheadOfItsRetry(String callKey) {
+    var attempt = new AlarmAttempt(() -> Long.MAX_VALUE, _ -> {}, it -> !it.callKey().isEmpty());
+    attempt.onlyCallKey = callKey;
+    return attempt;
+  }
+
   /**
    * Chooses the alarm, and returns false if none is due.
    *
@@ -43,6 +54,9 @@ public final class AlarmAttempt {
   public boolean choose(TurnState state) {
     table = AlarmTable.readFrom(state);
     List<AlarmTable.Entry> due = table.dueAt(nowMillis.getAsLong());
+    if (onlyCallKey != null) {
+      due = due.stream().filter(it -> it.callKey().equals(onlyCallKey)).toList();
+    }
     if (due.isEmpty() || !mayRing.test(due.getFirst())) {
       return false;
     }
@@ -81,6 +95,8 @@ public final class AlarmAttempt {
 
   /** Takes the place of the writes of a turn that failed. */
   public void postponeIn(TurnState turn, double jitter) {
-    table.with(alarm.retried(nowMillis.getAsLong(), jitter)).writeTo(turn);
+    if (onlyCallKey == null) {
+      table.with(alarm.retried(nowMillis.getAsLong(), jitter)).writeTo(turn);
+    }
   }
 }

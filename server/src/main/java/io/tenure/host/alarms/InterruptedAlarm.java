@@ -10,6 +10,9 @@ import io.tenure.wire.Lease;
  * An object's last owner may have been lost in the middle of an alarm's turn, after a call that was
  * applied. The next owner finishes that turn before any other, so that it finds the same state and
  * passes the same arguments. Such an alarm is the first that is due, and has a key for its calls.
+ *
+ * <p>The {@code WriteBarrier} does the same for any turn that has left it a row. Hosts of version
+ * d105f5d5 leave none.
  */
 public final class InterruptedAlarm {
   private InterruptedAlarm() {}

@@ -17,17 +17,17 @@ import java.util.Set;
  * <p>An earlier attempt read other times from the clock, and may have passed them on. The callee
  * then answers with those readings, and the turn runs again with them.
  *
- * <p>An earlier attempt may also have been given a failure, or have found other state and so passed
- * other arguments. The turn is first given that failure, or {@code key_reused}, because it may have
- * acted on it before, and must then do the same again. Only if the turn fails on that answer does
- * it <em>insist</em>: see {@code CallRecords}.
+ * <p>An earlier attempt may also have been given a failure. The turn is first given that failure,
+ * because it may have acted on it before, and must then do the same again. Only if the turn fails
+ * on that answer does it <em>insist</em>: see {@code CallRecords}.
  */
 final class CallHistory {
   /** Calls of one method of different objects have the same key. */
   private record Id(String callee, String key) {}
 
   /** A leftover is a failure that this attempt did not cause. */
-  private record Made(Id id, boolean hasFailed, boolean isLeftover, boolean mayHaveChanged) {}
+  private record Made(
+      Id id, boolean hasFailed, boolean isLeftover, boolean mayHaveChanged, boolean isKeyUsed) {}
 
   private final CallJournal journal;
 
@@ -64,7 +64,10 @@ final class CallHistory {
       made.subList(journal.replaceClockReadings(readings), made.size()).clear();
     } else {
       boolean hasFailed = !(answer instanceof CallAnswer.Returned);
-      made.add(new Made(id, hasFailed, hasFailed && reply.getIsRepeat(), mayHaveChanged));
+      boolean isKeyUsed =
+          reply.getStatus() == Status.KEY_REUSED || reply.getStatus() == Status.KEY_EXPIRED;
+      boolean isLeftover = hasFailed && reply.getIsRepeat() && !isKeyUsed;
+      made.add(new Made(id, hasFailed, isLeftover, mayHaveChanged, isKeyUsed));
       journal.answer(answer);
     }
   }
@@ -79,6 +82,12 @@ final class CallHistory {
         || reply.getStatus() == Status.KEY_EXPIRED
         || reply.getStatus() == Status.KEY_REUSED
         || (answer instanceof CallAnswer.Failed(var code, _) && code.equals(CallAnswer.TIMEOUT));
+  }
+
+  /** For a turn that has failed: whether it did so on a call that may yet answer otherwise. */
+  boolean mayRecover() {
+    int last = journal.fatalCall() >= 0 ? journal.fatalCall() : made.size() - 1;
+    return last >= 0 && made.get(last).hasFailed && !made.get(last).isKeyUsed;
   }
 
   /** For a turn that has failed. Returns whether it is to run again, and insist on a call. */

@@ -3,6 +3,7 @@ package io.tenure.host.calls;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
@@ -18,10 +19,12 @@ import io.tenure.wire.Call;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A turn that has called another object. Between its runs it holds no thread and uses none of its
@@ -37,6 +40,7 @@ public final class WaitingTurn {
   private static final long CHECK_NANOS = Duration.ofMillis(100).toNanos();
 
   public final CallJournal journal;
+  final RecordedReads reads;
 
   private final Activation activation;
   private final Context context;
@@ -59,6 +63,8 @@ public final class WaitingTurn {
   /** Null while the turn is not waiting. */
   private Wait wait;
 
+  private boolean hasUnansweredCall;
+
   public WaitingTurn(
       Activation activation, Request request, CallJournal journal, String turnKey, long leftNanos) {
     Call call = request.call;
@@ -71,8 +77,9 @@ public final class WaitingTurn {
     this.rivalKey = call.getRivalKey();
     this.markerKey = call.getMarkerKey();
     this.readsByQuorum = call.getQuorum();
-    this.isSavedWork =
-        request.alarm != null || request.plan != null || call.getOrigin().getIsSavedWork();
+    this.isSavedWork = request.isSavedWork();
+    this.reads =
+        new RecordedReads(request.unfinished == null ? Map.of() : request.unfinished.getReadsMap());
     this.history = new CallHistory(journal);
     this.release = new AnswerRelease(activation.tenancy, activation.object);
     this.deadlineNanos = context.nanoTime() + leftNanos;
@@ -101,6 +108,30 @@ public final class WaitingTurn {
     return isSavedWork && hasFailed && history.insistOnLeftover();
   }
 
+  /** Whether a call of this attempt timed out, and nothing is known of what became of it. */
+  public boolean hasUnansweredCall() {
+    return hasUnansweredCall;
+  }
+
+  /** For an attempt that has not returned. */
+  WriteBarrier.Setback setbackOf(Outcome outcome) {
+    if (!history.mayHaveChangedOthers()) {
+      return WriteBarrier.Setback.HARMLESS;
+    } else if (hasUnansweredCall) {
+      return WriteBarrier.Setback.UNANSWERED;
+    }
+    return outcome instanceof Outcome.Unavailable || history.mayRecover()
+        ? WriteBarrier.Setback.OBSTACLE
+        : WriteBarrier.Setback.OWN_FAILURE;
+  }
+
+  /** Whether the wanted call is of a method that writes, as far as this host's jars can tell. */
+  public boolean wantsToWrite() {
+    ObjectCall call = journal.wanted();
+    String type = call.callee().substring(0, call.callee().indexOf('/'));
+    return call.mayWrite() && !messaging.typeNamed(type).readOnlyMethods().contains(call.method());
+  }
+
   /** The turn has ended in this batch, and no further attempt at it will run. */
   public void settled(long batch) {
     if (isSavedWork) {
@@ -119,7 +150,11 @@ public final class WaitingTurn {
     List<String> chain = new ArrayList<>(callers);
     chain.add(activation.object);
     int start = chain.indexOf(started.call.callee());
-    if (start >= 0) {
+    ByteString read = isSavedWork ? reads.find(started.readId()) : null;
+    if (read != null) {
+      Reply reply = Reply.newBuilder().setStatus(Status.OK).setIsReadOnly(true).build();
+      context.loop().execute(() -> started.end(new CallAnswer.Returned(read), reply));
+    } else if (start >= 0) {
       messaging.cycles.increment();
       context
           .loop()
@@ -145,6 +180,10 @@ public final class WaitingTurn {
     private final long untilNanos;
     private boolean hasPassedGate;
     private boolean needsAttempt;
+
+    /** The callee's owner has found the key unused, and has had no room for the call. */
+    private boolean wasRefused;
+
     private int checks;
     private String lastTrouble = "";
 
@@ -166,6 +205,10 @@ public final class WaitingTurn {
           ? ""
           : CallKeys.derive(
               own, activation.object, call.method(), journal.earlierCallsLikeWanted());
+    }
+
+    long readId() {
+      return RecordedReads.idOf(call, key);
     }
 
     @Override
@@ -236,8 +279,13 @@ public final class WaitingTurn {
         if (reply.getEpoch() != 0 && !reply.getIsReadOnly()) {
           release.add(call.callee(), key, reply.getValue().size());
         }
+        if (isSavedWork && isCurrent() && reply.getIsReadOnly() && reply.getStatus() == Status.OK) {
+          reads.add(readId(), reply.getValue());
+        }
+        hasUnansweredCall |= isCurrent() && reply.getHasUnansweredCall();
         end(answer, reply);
       } else {
+        wasRefused |= reply.getStatus() == Status.OVERLOADED && reply.getEpoch() != 0;
         lastTrouble = " (" + reply.getValue().toStringUtf8() + ")";
         needsAttempt = true;
       }
@@ -252,6 +300,7 @@ public final class WaitingTurn {
         return;
       }
       if (leftNanos() < MILLISECONDS.toNanos(1)) {
+        hasUnansweredCall |= !wasRefused;
         end(new CallAnswer.Failed(CallAnswer.TIMEOUT, "it did not answer in time" + lastTrouble));
         return;
       }

@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.KeyRecord;
@@ -8,8 +9,6 @@ import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What the record of a key means when the call comes from an object, or calls one.
@@ -21,7 +20,10 @@ import org.slf4j.LoggerFactory;
  * checks these rules.
  */
 public final class CallRecords {
-  private static final Logger log = LoggerFactory.getLogger(CallRecords.class);
+  private static final ByteString OTHER_ARGUMENTS =
+      ByteString.copyFromUtf8(
+          "an earlier attempt at this turn made the call with other arguments. Those were applied,"
+              + " and these are not");
 
   private CallRecords() {}
 
@@ -47,10 +49,10 @@ public final class CallRecords {
     ObjectOrigin origin = request.call.getOrigin();
     // A call's key follows from its caller's name, so a record with a number is that caller's.
     if (reply.getStatus() == Status.KEY_REUSED && origin.hasCallNumber() && first.hasCallNumber()) {
-      if (origin.getInsists() || (origin.getIsSavedWork() && first.getStatus() != Status.OK)) {
+      if (origin.getIsSavedWork() && first.getStatus() != Status.OK) {
         reply.setStatus(first.getStatus()).setValue(first.getValue());
-        warnIfApplied(request, first);
       } else {
+        reply.setValue(first.getStatus() == Status.OK ? OTHER_ARGUMENTS : reply.getValue());
         reply.addAllFirstClockReadings(first.getClockReadingsList());
       }
     }
@@ -98,17 +100,5 @@ public final class CallRecords {
 
   private static boolean isFailure(KeyRecord record) {
     return record.getStatus() == Status.REJECTED || record.getStatus() == Status.OBJECT_FAILED;
-  }
-
-  private static void warnIfApplied(Request request, KeyRecord first) {
-    if (first.getStatus() == Status.OK) {
-      String what =
-          "%s called %s of %s with other arguments than in its first attempt, which was applied"
-              .formatted(
-                  request.call.getOrigin().getObject(),
-                  request.call.getMethod(),
-                  request.call.getObject());
-      log.warn("{}. It is given the first result", what.replaceAll("\\p{Cntrl}", "?"));
-    }
   }
 }

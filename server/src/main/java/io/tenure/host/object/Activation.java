@@ -7,6 +7,7 @@ import io.tenure.host.Request;
 import io.tenure.host.alarms.InterruptedAlarm;
 import io.tenure.host.calls.DeadlockProbe;
 import io.tenure.host.calls.WaitingTurn;
+import io.tenure.host.calls.WriteBarrier;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.OutboxDispatcher;
 import io.tenure.host.rooms.HostPresence;
@@ -135,7 +136,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return hostPresence;
   }
 
-  OutboxDispatcher outbox() {
+  public OutboxDispatcher outbox() {
     outbox = outbox != null ? outbox : new OutboxDispatcher(this);
     return outbox;
   }
@@ -238,6 +239,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
     if (grant.getLease().getSequence() == 0 && tenancy.shared.doubtsPeers().get()) {
       homeProof = new HomeProof(this);
+    }
+    if (grant.getLease().getHasLastingRows()) {
+      live.barrier = new WriteBarrier(this);
     }
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = tenancy.shared.context().loop().wallMillis();

@@ -1,6 +1,7 @@
 package io.tenure.host.object;
 
 import io.tenure.host.Request;
+import io.tenure.host.calls.WriteBarrier;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
@@ -25,6 +26,9 @@ public final class LiveObject {
   final long epoch;
   final KeyCheck keys;
   Quarantine quarantine;
+
+  /** Null while it is known that no turn is unfinished. */
+  WriteBarrier barrier;
 
   private StateCache cache;
   private int cacheLimitBytes = LEAST_CACHE_LIMIT_BYTES;

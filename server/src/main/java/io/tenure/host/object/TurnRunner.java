@@ -6,7 +6,10 @@ import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.calls.CallKeys;
 import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.calls.UnfinishedTurns;
 import io.tenure.host.calls.WaitingTurn;
+import io.tenure.host.calls.WriteBarrier;
+import io.tenure.host.calls.WriteBarrier.Verdict;
 import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Fingerprints;
@@ -382,6 +385,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void delete() {
     Turn turn = live.newTurn();
     turn.deleteObject();
+    if (live.barrier != null) {
+      UnfinishedTurns.remove(turn);
+    }
     commit(turn, NO_RESULT);
   }
 
@@ -436,7 +442,37 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     return false;
   }
 
+  /** If it returns false, it has answered the request or has started what must come first. */
+  private boolean passesBarrier(Request request) {
+    if (live.barrier == null || request.readOnly || request.waitingTurn != null) {
+      return true;
+    }
+    Turn look = live.newTurn();
+    Verdict verdict;
+    try {
+      verdict = live.barrier.verdictOn(request, look);
+    } catch (TurnState.NotLoaded _) {
+      busy = true;
+      load(look);
+      return false;
+    }
+    switch (verdict) {
+      case null -> live.barrier = live.barrier.isSpent() ? null : live.barrier;
+      case Verdict.Run _ -> {}
+      case Verdict.Refuse _ -> commit(look, WriteBarrier.REFUSAL);
+      case Verdict.RunFirst(var unfinished) -> waiting.addFirst(unfinished, tenancy.nanoTime());
+      case Verdict.RemoveRow _ -> {
+        UnfinishedTurns.remove(look);
+        save(request, live.nextCommit().addAllWrites(look.writes()));
+      }
+    }
+    return verdict == null || verdict instanceof Verdict.Run;
+  }
+
   private void run(Request request) {
+    if (!passesBarrier(request)) {
+      return;
+    }
     busy = true;
     long startedNanos = tenancy.nanoTime();
     Turn turn = live.newTurn();
@@ -536,6 +572,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       Reply.Builder cutShort = Replies.error(Status.CALLEE_TIMED_OUT, "the turn was cut short");
       save(request, live.nextCommit().setKey(CallRecords.unfinished(recordOf(request, cutShort))));
     }
+    if (request.isSavedWork() && request.waitingTurn.wantsToWrite()) {
+      Turn row = live.newTurn();
+      live.barrier = live.barrier != null ? live.barrier : new WriteBarrier(activation);
+      live.barrier.beforeCall(request, row);
+      save(request, live.nextCommit().addAllWrites(row.writes()));
+    }
     request.waitingTurn.callOut(
         live.lastBatch(),
         () -> {
@@ -545,10 +587,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private String callKeyOf(Request request) {
-    if (request.plan != null) {
-      return request.plan.callKey();
-    } else if (request.alarm != null) {
-      return request.alarm.callKey();
+    if (request.plan != null || request.alarm != null) {
+      return request.savedWorkKey();
     }
     return request.isKeyed() ? request.call.getKey() : CallKeys.fresh(tenancy.shared.context());
   }
@@ -592,6 +632,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (!isFinal && request.waitingTurn != null) {
       // What its callees have done stays done, so nobody may be told that it had no effect.
       reply.setStatus(Status.CALLEE_TIMED_OUT);
+      reply.setHasUnansweredCall(request.waitingTurn.hasUnansweredCall());
     }
     Turn saved = turn;
     if (!(outcome instanceof Outcome.Returned)) {
@@ -603,6 +644,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     if (isFinal && request.plan != null) {
       request.plan.record(saved, outcome, reply);
+    }
+    if (request.unfinished != null) {
+      live.barrier.afterAttempt(request, outcome, saved);
     }
     if (!saved.posted().isEmpty()) {
       activation.outbox().append(saved);

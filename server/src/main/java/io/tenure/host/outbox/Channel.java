@@ -212,7 +212,7 @@ final class Channel {
     resume();
   }
 
-  private static ChannelPosition after(ChannelPosition before, OutboxItem message) {
+  static ChannelPosition after(ChannelPosition before, OutboxItem message) {
     return ChannelPosition.newBuilder()
         .setLast(message.getId())
         .setCount(before.getCount() + 1)

@@ -2,6 +2,7 @@ package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.TurnPlan;
+import io.tenure.host.calls.UnfinishedTurns;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
@@ -9,9 +10,12 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.outgoing.Report;
+import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.HookInput;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import io.tenure.wire.UnfinishedTurn;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -29,9 +33,12 @@ final class Completion implements TurnPlan {
 
   private final OutboxDispatcher outbox;
   private final OutboxItem item;
-  private final CallAnswer answer;
   private final Consumer<OutboxRows> otherWrites;
   private final Backoff backoff;
+  private CallAnswer answer;
+
+  /** It was made from a stored row, beside the one that the dispatcher has or will have. */
+  private boolean isResumed;
 
   /** Null except during an attempt. */
   private Report report;
@@ -48,6 +55,29 @@ final class Completion implements TurnPlan {
     this.backoff = new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
   }
 
+  /** For a single attempt at an unfinished hook. Null if its item has left the outbox. */
+  static Completion resume(OutboxDispatcher outbox, HookInput input, OutboxRows rows) {
+    long number = input.getItemNumber();
+    List<OutboxItem> found = rows.items(number - 1, number, 1);
+    if (found.isEmpty()) {
+      return null;
+    }
+    OutboxItem item = found.getFirst().toBuilder().clearPayloadBytes().build();
+    Consumer<OutboxRows> otherWrites = _ -> {};
+    if (!item.getReceiver().isEmpty()) {
+      ChannelPosition next = Channel.after(rows.sentTo(item.getReceiver()), item);
+      otherWrites = it -> it.putSentTo(item.getReceiver(), next);
+    }
+    var resumed = new Completion(outbox, item, HookInputs.answerIn(input), otherWrites);
+    resumed.isResumed = true;
+    resumed.prepareReport();
+    return resumed;
+  }
+
+  String hook() {
+    return isEffect() ? ObjectType.EFFECT_HOOK : ObjectType.UNDELIVERED_HOOK;
+  }
+
   /** Calls {@code then} once the turn is durable, unless the activation has ended. */
   void run(Runnable then) {
     run(then, () -> true);
@@ -58,15 +88,19 @@ final class Completion implements TurnPlan {
     outbox.payloads.withAll(List.of(item), () -> attempt(then, triesAgain));
   }
 
-  private void attempt(Runnable then, BooleanSupplier triesAgain) {
+  private void prepareReport() {
     ByteString json = outbox.payloads.of(item);
     Outgoing made =
         isEffect()
             ? new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), json)
             : new Outgoing.Message(item.getReceiver(), item.getMethod(), json);
     report = new Report(made, answer);
+  }
+
+  private void attempt(Runnable then, BooleanSupplier triesAgain) {
+    prepareReport();
     outbox.enqueue(
-        isEffect() ? ObjectType.EFFECT_HOOK : ObjectType.UNDELIVERED_HOOK,
+        hook(),
         this,
         reply -> {
           report = null;
@@ -81,6 +115,15 @@ final class Completion implements TurnPlan {
 
   @Override
   public Reply.Builder prepare(Turn turn) {
+    if (outbox.isFinished(item)) {
+      return Reply.newBuilder().setStatus(Status.OK);
+    }
+    UnfinishedTurn earlier = UnfinishedTurns.read(turn);
+    if (earlier != null && earlier.hasHook() && earlier.getCallKey().equals(callKey())) {
+      // An effect's second run may end otherwise, but the hook has already passed on the first's.
+      answer = HookInputs.answerIn(earlier.getHook());
+      report = new Report(report.item(), answer);
+    }
     // This loads the head, which the removal will need.
     var _ = new OutboxRows(turn).head();
     ObjectType type = outbox.type();
@@ -117,6 +160,11 @@ final class Completion implements TurnPlan {
   }
 
   @Override
+  public HookInput hookInput() {
+    return HookInputs.of(item, answer);
+  }
+
+  @Override
   public String callKey() {
     return "completion %s %s".formatted(item.getId().getEpoch(), item.getId().getNumber());
   }
@@ -129,6 +177,9 @@ final class Completion implements TurnPlan {
     var rows = new OutboxRows(turn);
     rows.remove(List.of(item));
     otherWrites.accept(rows);
+    if (isResumed) {
+      outbox.finishedAhead(item);
+    }
   }
 
   private void logIfFailure() {

@@ -37,6 +37,9 @@ final class EffectRunner {
 
   private static final int EVENT_OVERHEAD_BYTES = 256;
 
+  /** For an effect whose hook has been given an earlier run's answer. Nobody sees it. */
+  private static final CallAnswer NO_ANSWER = new CallAnswer.Returned(ByteString.EMPTY);
+
   private static final Comparator<Pending> OLDEST_FIRST =
       Comparator.comparingLong(it -> it.item.getId().getNumber());
 
@@ -82,7 +85,10 @@ final class EffectRunner {
     long nowNanos = outbox.context.nanoTime();
     leaseSeenNanos = outbox.isOwner() ? nowNanos : leaseSeenNanos;
     for (Run run : List.copyOf(running)) {
-      if (nowNanos - leaseSeenNanos > SUSPENSION_LIMIT.toNanos()) {
+      if (outbox.isFinished(run.pending.item)) {
+        run.stop();
+        run.pending.report(NO_ANSWER, 0);
+      } else if (nowNanos - leaseSeenNanos > SUSPENSION_LIMIT.toNanos()) {
         run.stop();
         run.pending.queue();
       } else if (nowNanos - run.startedNanos > TIME_LIMIT.toNanos()) {
@@ -204,6 +210,10 @@ final class EffectRunner {
         outbox.payloads.idle(item);
         return;
       }
+      if (outbox.isFinished(item)) {
+        // The next tick ends this run.
+        return;
+      }
       var effect =
           new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), outbox.payloads.of(item));
       outbox.messaging.runningEffects++;
@@ -241,7 +251,7 @@ final class EffectRunner {
     }
 
     private void emitted(ByteString json) {
-      if (isOver) {
+      if (isOver || outbox.isFinished(pending.item)) {
         eventBudget.release(costOf(json));
       } else {
         events.add(json);

@@ -10,8 +10,10 @@ import io.tenure.host.TurnPlan;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.HookInput;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Priority;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +70,10 @@ public final class OutboxDispatcher {
   private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
   private final List<Runnable> awaitingBookkeeping = new ArrayList<>(0);
   private List<Runnable> awaitingSave = new ArrayList<>(0);
+
+  /** The numbers of items that are held here, although a resumed hook has removed their rows. */
+  private final Set<Long> finished = new HashSet<>(0);
+
   private int rounds;
   private boolean isBookkeepingRequested;
   private boolean wasBookkeepingRefused;
@@ -98,6 +105,27 @@ public final class OutboxDispatcher {
     wakeMillis =
         new OutboxRows(turn).append(turn.posted(), turn.stage(), type(), epoch(), nextWakeMillis());
     requestBookkeeping();
+  }
+
+  /**
+   * An attempt at a hook that does not wait for its item to be read, run or sent again. Returns
+   * null if the item has left the outbox.
+   */
+  public Request attemptAtHook(HookInput input, TurnState state, Request.Replier replier) {
+    Completion plan = Completion.resume(this, input, new OutboxRows(state));
+    return plan == null ? null : requestFor(plan.hook(), plan, replier);
+  }
+
+  /** Such an attempt has taken effect. What is held here of the item ends in the usual way. */
+  void finishedAhead(OutboxItem row) {
+    if (row.getId().getNumber() <= readThrough) {
+      finished.add(row.getId().getNumber());
+      payloads.keepUntilForgotten(row);
+    }
+  }
+
+  boolean isFinished(OutboxItem item) {
+    return finished.contains(item.getId().getNumber());
   }
 
   /** Roughly how much memory it takes. */
@@ -155,6 +183,7 @@ public final class OutboxDispatcher {
   /** The item has left the stored outbox. */
   void forget(OutboxItem item) {
     count(item, -1);
+    finished.remove(item.getId().getNumber());
     payloads.drop(item);
     progressNanos = context.nanoTime();
   }
@@ -241,12 +270,6 @@ public final class OutboxDispatcher {
     if (isClosed()) {
       return;
     }
-    Call call =
-        Call.newBuilder()
-            .setObject(object())
-            .setMethod(method)
-            .setPriority(Priority.RECOVERY)
-            .build();
     Request.Replier replier =
         (_, _, reply) ->
             context
@@ -257,10 +280,20 @@ public final class OutboxDispatcher {
                         then.accept(reply);
                       }
                     });
+    activation.markUsed();
+    activation.enqueue(requestFor(method, plan, replier));
+  }
+
+  private Request requestFor(String method, TurnPlan plan, Request.Replier replier) {
+    Call call =
+        Call.newBuilder()
+            .setObject(object())
+            .setMethod(method)
+            .setPriority(Priority.RECOVERY)
+            .build();
     var request = new Request(null, call, typeName, type(), replier);
     request.plan = plan;
-    activation.markUsed();
-    activation.enqueue(request);
+    return request;
   }
 
   private void tick() {

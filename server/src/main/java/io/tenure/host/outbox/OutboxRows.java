@@ -23,6 +23,7 @@ import java.util.List;
  * f2 receiver  ChannelPosition: the last message to it that has left the outbox
  * f3 sender    ChannelPosition: the last message from it that has had its turn
  * f4 key       see KeptAnswers
+ * f5           see UnfinishedTurns
  * </pre>
  *
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.

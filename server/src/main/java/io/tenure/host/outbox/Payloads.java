@@ -74,8 +74,15 @@ final class Payloads {
 
   /** The item is not in use for now. */
   void idle(OutboxItem item) {
-    if (!budgetOf(item).allowsIdle(0)) {
+    if (!budgetOf(item).allowsIdle(0) && !outbox.isFinished(item)) {
       drop(item);
+    }
+  }
+
+  /** The row is being removed, so its payload could not be read again. */
+  void keepUntilForgotten(OutboxItem row) {
+    if (row.getJson().size() > SMALL_BYTES) {
+      keep(row);
     }
   }
 
@@ -166,7 +173,12 @@ final class Payloads {
         outbox.context.loop().after(PAUSE.toNanos(), this::enqueue);
         return;
       }
-      boolean isWhole = rows.size() == items.size();
+      boolean isWhole =
+          items.stream()
+              .allMatch(
+                  item ->
+                      outbox.isFinished(item)
+                          || rows.stream().anyMatch(row -> row.getId().equals(item.getId())));
       if (isWhole) {
         rows.forEach(Payloads.this::keep);
       }

@@ -11,6 +11,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,8 +103,8 @@ public final class PresenceHook {
 
   private void ended(Reply.Builder reply) {
     isQueued = false;
-    // Without an epoch it was turned away before it ran, and has to be told again.
-    if (reply.getEpoch() != 0) {
+    // A turn that was turned away, or that the object had no room for, has to be told again.
+    if (reply.getEpoch() != 0 && reply.getStatus() != Status.OVERLOADED) {
       change = null;
     }
     pacer.request();
