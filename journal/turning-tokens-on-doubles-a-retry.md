@@ -17,8 +17,10 @@ The refusal never shows the first result. The marker is an ordinary key record w
 The calls that a turn makes derive their rivals and markers as they derive their keys. So a turn that was lost after it had called another object does not apply that call again either.
 The first form of this fix [could end a host](call-timed-out-at-the-gate-ends-a-host.md).
 
-**Still open:** a call that d105f5d5 took with a token is applied again if it is retried after tokens were turned off. Its only trace is a hash of the key and the caller, and an edge without tokens knows no caller.
-So turn tokens off only once such calls are no longer retried.
+Version d105f5d5 left no markers, so a call that it took with a token was still applied again after tokens were turned off. But such a retry comes with its token. An edge that asks for none now reads the token's subject without
+checking it, and takes that caller's form of the key as the rival. A forged token can only get its own call refused.
+
+**What cannot be fixed** is a retry of such a call that has no token. The call's only trace is a hash of the key and the caller, and without the caller nobody can tell it from the trace of any other key.
 
 ## Cost
 
@@ -31,4 +33,4 @@ A key that was used without tokens, or by an operator, is refused for every call
 
 `RetriedKeysTest` tries both directions and both kinds of key, at once, later, after a move and beyond the window, and with a turn that has called another object. Sixteen of
 those cases fail without the fix. The script and its control exit with 0.
-An independent review read markers against unfinished records and replaced failures, and found [a false `applied: "no"`](refused-call-has-charged-another-object.md). `RetriedKeysTest.olderEdgeTookTheCall...` shows the open case, and is expected to fail.
+An independent review read markers against unfinished records and replaced failures, and found [a false `applied: "no"`](refused-call-has-charged-another-object.md). `RetriedKeysTest.olderEdgeTookTheCall...` and `UncheckedTokenTest` try a call of d105f5d5. Its retry with no token is expected to fail.

@@ -18,6 +18,9 @@ import java.util.UUID;
  * has been used, and leaves a marker that is the same for all callers. A bare call is refused if it
  * finds that marker. Callers never look for it, so two of them can still use one key.
  *
+ * <p>Version d105f5d5 left no markers. But a retry usually still has its token, and then the rival
+ * is that caller's own key. The token need not be checked, since it can only get its call refused.
+ *
  * <p>Results are stored under these keys, so every edge and every version must agree on them.
  */
 public final class CallerKeys {
@@ -34,12 +37,12 @@ public final class CallerKeys {
   private CallerKeys() {}
 
   /** Gives a call the keys for its client's key. The subject is empty if there are no tokens. */
-  public static void assign(Call.Builder call, String subject, String key) {
-    String marker = scoped("", key);
-    if (subject.isEmpty()) {
-      call.setKey(key).setRivalKey(marker);
+  public static void assign(Call.Builder call, CallerInfo caller, String key) {
+    if (caller.getSubject().isEmpty()) {
+      // With no token at all, this is the marker.
+      call.setKey(key).setRivalKey(scoped(caller.getUnverifiedSubject(), key));
     } else {
-      call.setKey(scoped(subject, key)).setRivalKey(key).setMarkerKey(marker);
+      call.setKey(scoped(caller.getSubject(), key)).setRivalKey(key).setMarkerKey(scoped("", key));
     }
   }
 

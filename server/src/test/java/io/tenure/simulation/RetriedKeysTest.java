@@ -182,19 +182,35 @@ class RetriedKeysTest {
     assertThat(totalOf(X)).isOne();
   }
 
-  /** A known issue. Once it is fixed this fails, and the inner assertion should stand alone. */
+  @ParameterizedTest
+  @EnumSource(Pause.class)
+  void olderEdgeTookTheCallWithAToken_aRetryWithThatTokenUncheckedIsNotApplied(Pause pause) {
+    letOlderEdgesTakeTokens();
+    assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.OK);
+    pass(pause);
+
+    CallerInfo unchecked = CallerInfo.newBuilder().setUnverifiedSubject("ann").build();
+    assertThat(call(unchecked, X, "add", "key").code()).isEqualTo(Code.KEY_EXPIRED);
+    assertThat(totalOf(X)).isOne();
+  }
+
+  /** It cannot be fixed: see journal/turning-tokens-on-doubles-a-retry.md. */
   @Test
-  void olderEdgeTookTheCallWithAToken_aRetryWithoutTokensIsNotApplied_expectedToFail() {
-    bench.cluster.network.forger =
-        (_, _, message) ->
-            message instanceof Call call && call.hasCaller()
-                ? call.toBuilder().clearRivalKey().clearMarkerKey().build()
-                : message;
+  void olderEdgeTookTheCallWithAToken_aRetryThatHasNoneIsNotApplied_expectedToFail() {
+    letOlderEdgesTakeTokens();
     assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.OK);
     call(NOBODY, X, "add", "key");
 
     long total = totalOf(X);
     assertThatThrownBy(() -> assertThat(total).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  private void letOlderEdgesTakeTokens() {
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            message instanceof Call call && call.hasCaller()
+                ? call.toBuilder().clearRivalKey().clearMarkerKey().build()
+                : message;
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.tenure.security.tokens.AdminTokens;
 import io.tenure.security.tokens.InvalidTokenException;
 import io.tenure.security.tokens.Scopes.Access;
 import io.tenure.security.tokens.TokenVerifier;
+import io.tenure.security.tokens.UnverifiedTokens;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.CallerKeys;
 import java.net.InetSocketAddress;
@@ -70,9 +71,12 @@ public final class AccessControl {
     return tokens != null;
   }
 
-  /** Returns the caller, who is the default instance on a node that asks for no tokens. */
+  /** Returns the caller, who has no subject on a node that asks for no tokens. */
   CallerInfo admitCall(HttpRequest request, String object, Channel channel) throws Refusal {
-    CallerInfo caller = callerOf(tokens == null ? null : verify(bearerIn(request)), object);
+    String text = bearerIn(request);
+    boolean mayHaveKey = request.method().equals(HttpMethod.POST);
+    CallerInfo caller =
+        tokens == null ? unverified(mayHaveKey ? text : null) : callerOf(verify(text), object);
     takeFromRate(caller, channel);
     return caller;
   }
@@ -89,8 +93,9 @@ public final class AccessControl {
   /** The session counts among its caller's sockets until it is ended. */
   SocketSession admitSocket(HttpRequest request, String query, String object, Channel channel)
       throws Refusal {
-    AccessToken token = tokens == null ? null : verify(socketTokenIn(request, query));
-    CallerInfo caller = callerOf(token, object);
+    String text = socketTokenIn(request, query);
+    AccessToken token = tokens == null ? null : verify(text);
+    CallerInfo caller = token == null ? unverified(text) : callerOf(token, object);
     takeFromRate(caller, channel);
     Object holder = keyOf(caller, channel);
     if (sockets != null && !sockets.tryAcquire(holder)) {
@@ -145,12 +150,17 @@ public final class AccessControl {
   }
 
   static CallerInfo callerOf(AccessToken token, String object) throws Refusal {
-    return token == null
+    return token
+        .callerOf(object)
+        .orElseThrow(() -> new Refusal(Code.FORBIDDEN, "the token has no scope for this object"));
+  }
+
+  /** See {@link CallerKeys}. */
+  private static CallerInfo unverified(String token) {
+    String subject = UnverifiedTokens.subjectOf(token);
+    return subject.isEmpty()
         ? CallerInfo.getDefaultInstance()
-        : token
-            .callerOf(object)
-            .orElseThrow(
-                () -> new Refusal(Code.FORBIDDEN, "the token has no scope for this object"));
+        : CallerInfo.newBuilder().setUnverifiedSubject(subject).build();
   }
 
   void takeFromRate(CallerInfo caller, Channel channel) throws Refusal {

@@ -55,7 +55,7 @@ public abstract class PendingCall {
     if (isEdgeKey || key.isEmpty()) {
       call.setKey(key);
     } else {
-      CallerKeys.assign(call, invocation.caller().getSubject(), key);
+      CallerKeys.assign(call, invocation.caller(), key);
     }
     CallSpans.attempt(invocation, call, shard);
     return call.setObject(invocation.object())

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * each token is checked once and then remembered, until it expires or the keys change.
  */
 public final class TokenVerifier {
-  private static final int LONGEST_TOKEN = 8 << 10;
+  static final int LONGEST_TOKEN = 8 << 10;
   private static final int LONGEST_SUBJECT = 256;
 
   /** A remembered token takes about this many bytes for each of its characters. */
@@ -118,7 +118,7 @@ public final class TokenVerifier {
   }
 
   /** A subject that UTF-8 cannot carry would reach the host as some other subject. */
-  private static String subjectOf(JWTClaimsSet claims) throws InvalidTokenException {
+  static String subjectOf(JWTClaimsSet claims) throws InvalidTokenException {
     String subject = claims.getSubject();
     if (subject == null
         || subject.isEmpty()
