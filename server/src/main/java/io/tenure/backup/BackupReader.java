@@ -39,6 +39,9 @@ final class BackupReader {
   MovedObjects verify() throws BackupException, IOException, InterruptedException {
     var moved = new MovedObjects();
     forEachPage(manifest.sources(), (source, page) -> moved.note(source.group(), page));
+    if (moved.needsSecondLook()) {
+      forEachPage(manifest.shards(), (_, page) -> moved.noteAgain(page));
+    }
     return moved;
   }
 

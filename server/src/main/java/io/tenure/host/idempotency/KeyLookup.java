@@ -3,6 +3,7 @@ package io.tenure.host.idempotency;
 import io.tenure.host.Request;
 import io.tenure.wire.Answer;
 import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.MessageIds;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ public final class KeyLookup implements Consumer<Answer> {
   @Override
   public void accept(Answer answer) {
     int order = Integer.compare(rankOf(answer.getKey()), rankOf(best));
-    if (order > 0 || (order == 0 && isOfLaterCall(answer.getKey()))) {
+    if (order > 0 || (order == 0 && isLater(answer.getKey().getRecord()))) {
       best = answer.getKey();
     }
     if (--unanswered == 0) {
@@ -32,8 +33,14 @@ public final class KeyLookup implements Consumer<Answer> {
     }
   }
 
-  private boolean isOfLaterCall(FoundKey found) {
-    return MessageIds.isAfter(found.getRecord().getCallNumber(), best.getRecord().getCallNumber());
+  /**
+   * Of two attempts with one number or none, only the later can know of calls that the other lacks.
+   */
+  private boolean isLater(KeyRecord found) {
+    KeyRecord other = best.getRecord();
+    return found.getCallNumber().equals(other.getCallNumber())
+        ? found.getMayHaveChangedOthers() && !other.getMayHaveChangedOthers()
+        : MessageIds.isAfter(found.getCallNumber(), other.getCallNumber());
   }
 
   /** Whether an answer is still on its way, or has brought the result that the call will get. */

@@ -12,7 +12,9 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 
 /**
@@ -30,6 +32,14 @@ public final class MovedObjects {
       comparing(Copy::isOpen).thenComparingLong(Copy::move);
 
   private final Map<String, Copy> copies = new HashMap<>();
+
+  /**
+   * The objects of the rows that leave their key free, but tell a retry that other objects may have
+   * been changed. Such a row counts unless another shard has a result under the same key.
+   */
+  private final Map<ByteString, String> unfinished = new HashMap<>();
+
+  private final Set<ByteString> finishedElsewhere = new HashSet<>();
   private KeyClock clock = KeyClock.getDefaultInstance();
 
   /** The page must have passed {@link ObjectImporter#objectionTo}. */
@@ -37,9 +47,29 @@ public final class MovedObjects {
     merge(Records.parse(KeyClock.parser(), page.getKeyClock()));
     for (ObjectPiece piece : page.getPiecesList()) {
       Lease lease = Records.parse(Lease.parser(), piece.getLease());
+      for (ObjectPiece.Row row : piece.getRowsList()) {
+        if (isUnfinished(row)) {
+          unfinished.put(row.getKey(), piece.getObject());
+        }
+      }
       if (lease.getMoves() > 0) {
         var copy = new Copy(shard, lease.getIncomingPieces() == 0, lease.getMoves());
         copies.merge(piece.getObject(), copy, BinaryOperator.maxBy(PRECEDENCE));
+      }
+    }
+  }
+
+  /** Whether every page has to be shown to {@link #noteAgain}, once all have been noted. */
+  public synchronized boolean needsSecondLook() {
+    return unfinished.values().stream().anyMatch(copies::containsKey);
+  }
+
+  public synchronized void noteAgain(ExportPage page) {
+    for (ObjectPiece piece : page.getPiecesList()) {
+      for (ObjectPiece.Row row : piece.getRowsList()) {
+        if (unfinished.containsKey(row.getKey()) && usesUpKey(row)) {
+          finishedElsewhere.add(row.getKey());
+        }
       }
     }
   }
@@ -75,7 +105,7 @@ public final class MovedObjects {
       boolean staysBehind =
           RowKey.of(row.getKey().toByteArray()) instanceof RowKey.KeyResultRow result
               && result.isOfTimedKey();
-      if (staysBehind ? usesUpKey(row) : isHome) {
+      if (staysBehind ? usesUpKey(row) || isStillUnfinished(row) : isHome) {
         kept.addRows(row);
       }
     }
@@ -85,6 +115,25 @@ public final class MovedObjects {
   /** Otherwise another shard may have a later result under the same key, which must not be lost. */
   private static boolean usesUpKey(ObjectPiece.Row result) {
     return !Keys.leavesKeyFree(Records.parse(KeyRecord.parser(), result.getValue()).getStatus());
+  }
+
+  /**
+   * A key that was dated far ahead has its results under other rows in each shard. It is left out,
+   * and its mark then has a retry refused.
+   */
+  private static boolean isUnfinished(ObjectPiece.Row row) {
+    byte[] key = row.getKey().toByteArray();
+    if (!(RowKey.of(key) instanceof RowKey.KeyResultRow result) || !result.isOfTimedKey()) {
+      return false;
+    }
+    String spelledOut = RowKey.spelledOutKeyIn(key);
+    return (spelledOut == null || Keys.timeOf(spelledOut) == result.millis())
+        && !usesUpKey(row)
+        && Records.parse(KeyRecord.parser(), row.getValue()).getMayHaveChangedOthers();
+  }
+
+  private synchronized boolean isStillUnfinished(ObjectPiece.Row row) {
+    return isUnfinished(row) && !finishedElsewhere.contains(row.getKey());
   }
 
   private void merge(KeyClock other) {

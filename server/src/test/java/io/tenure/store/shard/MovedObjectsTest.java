@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.host.idempotency.CallRecords;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyRecord;
@@ -52,6 +53,35 @@ class MovedObjectsTest {
             .build();
 
     assertThat(moved.settled(1, left).getRowsList()).containsExactly(used, farAhead);
+  }
+
+  @Test
+  void anEarlierHomeHasUnfinishedTurns_theyGoToTheObjectUnlessAnotherShardHasTheirResult() {
+    byte[] retried = Rows.keyResult(5, OBJECT, Keys.timed());
+    ObjectPiece.Row open = unfinished(Rows.keyResult(5, OBJECT, Keys.timed()));
+    ObjectPiece left =
+        ObjectPiece.newBuilder()
+            .setObject(OBJECT)
+            .addRows(open)
+            .addRows(unfinished(retried))
+            .addRows(unfinished(Rows.markedKeyResult(5, OBJECT, Keys.timed())))
+            .build();
+    ObjectPiece home = pieceWith(lease(1)).toBuilder().addRows(result(retried, Status.OK)).build();
+    ExportPage homePage = ExportPage.newBuilder().addPieces(home).build();
+    ExportPage leftPage = ExportPage.newBuilder().addPieces(left).build();
+    moved.note(2, homePage);
+    moved.note(1, leftPage);
+    assertThat(moved.needsSecondLook()).isTrue();
+    moved.noteAgain(homePage);
+    moved.noteAgain(leftPage);
+
+    assertThat(moved.settled(1, left).getRowsList()).containsExactly(open);
+    assertThat(moved.settled(2, home)).isEqualTo(home);
+  }
+
+  private static ObjectPiece.Row unfinished(byte[] key) {
+    KeyRecord record = CallRecords.unfinished(KeyRecord.newBuilder()).build();
+    return result(key, Status.OK).toBuilder().setValue(record.toByteString()).build();
   }
 
   private ObjectPiece note(int shard, Lease.Builder lease) {
