@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tenure.api.DurableObject;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.WholeReading;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Time;
@@ -26,6 +28,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Buffered members, the keys of maps, and the JDK's values that are text in JSON. */
@@ -134,6 +137,7 @@ class ExactTextsTest {
       dates     | {'2027-01-01T00:00:00.1234Z':1}
       date      | '2027-01-01T00:00:00.123456Z'
       date      | '2027-02-31T00:00:00Z'
+      date      | '-0043-02-29T00:00:00.000Z'
       time      | '25:61:00'
       zone      | 'Europe/Berln'
       locale    | 'en-US-!!'
@@ -146,6 +150,23 @@ class ExactTextsTest {
   void argumentThatWouldChange_isRefused(String member, String json) {
     assertThat(echo.run("echo", "{'v':{'" + member + "':" + json + "}}"))
         .isInstanceOf(Outcome.BadArguments.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "+0000-02-29T00:00:00.000Z",
+        "-0043-03-15T12:00:00.001Z",
+        "-20000-10-31T00:00:00.000Z"
+      })
+  @SuppressWarnings("JavaUtilDate")
+  void dateIsFromBeforeYearOne_itIsReadAsOlderVersionsWroteIt(String text) {
+    String json = '"' + text + '"';
+    var date = (Date) WholeReading.read(json, Date.class, false);
+    var time = (Timestamp) WholeReading.read(json, Timestamp.class, false);
+
+    assertThat(JsonMapping.VALUES.writeValueAsString(date)).isEqualTo(json);
+    assertThat(time.getTime()).isEqualTo(date.getTime());
   }
 
   @Test

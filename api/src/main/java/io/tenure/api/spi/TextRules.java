@@ -3,6 +3,7 @@ package io.tenure.api.spi;
 import java.math.BigDecimal;
 import java.sql.Time;
 import java.sql.Timestamp;
+import java.text.ParseException;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,9 +20,11 @@ import java.util.Map;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.databind.util.StdDateFormat;
 
 /**
  * Rules for the JDK's types from whose text Jackson would drop a part, or for which it would guess.
@@ -43,17 +46,21 @@ final class TextRules {
   private static final Pattern FRACTION = Pattern.compile("T\\d\\d:\\d\\d:\\d\\d\\.(\\d{1,9})");
   private static final Pattern LEAP_SECOND = Pattern.compile("[Tt]\\d\\d:\\d\\d:60");
   private static final Pattern DATE_AND_MORE = Pattern.compile("\\d+-\\d\\d-\\d\\dT.*");
+  private static final Pattern BEFORE_YEAR_ONE =
+      Pattern.compile("(-\\d{4,9}|\\+?0000)(-\\d\\d-.*)");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d{1,9})?");
   private static final BigDecimal MAX_SECONDS = BigDecimal.valueOf(Long.MAX_VALUE);
 
   private static final Map<Class<?>, Rule> RULES =
       Map.ofEntries(
-          Map.entry(Date.class, only((text, _) -> hasWholeMillis(text))),
-          Map.entry(java.sql.Date.class, only((text, _) -> hasWholeMillis(text))),
+          Map.entry(Date.class, ofAnyEra(Date::new, only((text, _) -> hasWholeMillis(text)))),
+          Map.entry(
+              java.sql.Date.class,
+              ofAnyEra(java.sql.Date::new, only((text, _) -> hasWholeMillis(text)))),
           Map.entry(Time.class, only(TextRules::isTimeOfDay)),
-          Map.entry(Timestamp.class, TextRules::timestamp),
-          Map.entry(Calendar.class, TextRules::calendar),
-          Map.entry(GregorianCalendar.class, TextRules::calendar),
+          Map.entry(Timestamp.class, ofAnyEra(Timestamp::new, TextRules::timestamp)),
+          Map.entry(Calendar.class, ofAnyEra(TextRules::inUtc, TextRules::calendar)),
+          Map.entry(GregorianCalendar.class, ofAnyEra(TextRules::inUtc, TextRules::calendar)),
           Map.entry(TimeZone.class, only(TextRules::isKnownZone)),
           Map.entry(Locale.class, only(TextRules::isWholeLocale)),
           Map.entry(UUID.class, only(TextRules::isWholeUuid)),
@@ -75,6 +82,34 @@ final class TextRules {
       Object value = standard.get();
       return value != null && isWhole.test(text, value) ? value : null;
     };
+  }
+
+  /** Jackson's strict reader refuses every year before 1, although its writer makes them. */
+  private static Rule ofAnyEra(LongFunction<Object> ofMillis, Rule rule) {
+    return (text, standard) -> {
+      Matcher early = BEFORE_YEAR_ONE.matcher(text);
+      if (!early.matches()) {
+        return rule.read(text, standard);
+      }
+      return rule.read(
+          text,
+          () -> {
+            // The Julian calendar repeats every four years, so such a year shows a wrong day.
+            int likeYear = 1000 + Math.floorMod(Integer.parseInt(early.group(1)), 4);
+            try {
+              var _ = new StdDateFormat().withLenient(false).parse(likeYear + early.group(2));
+              return ofMillis.apply(new StdDateFormat().parse(text).getTime());
+            } catch (ParseException | IllegalArgumentException _) {
+              return null;
+            }
+          });
+    };
+  }
+
+  private static Calendar inUtc(long millis) {
+    var calendar = new GregorianCalendar(TimeZone.getTimeZone("UTC"));
+    calendar.setTimeInMillis(millis);
+    return calendar;
   }
 
   private static boolean hasWholeMillis(String text) {
