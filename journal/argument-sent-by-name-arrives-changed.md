@@ -10,18 +10,18 @@ Only a method reference led to the types of the parameters.
 
 ## Fix
 
-If the sender has the receiver's class, the method is looked up in it, and the same check is made. Otherwise each argument and each of its
+If the sender names the receiver's class, or its jars have a type of that name, the method is looked up in it, and the same check is made. Otherwise each argument and each of its
 elements is checked as if its own class had been declared, which finds comparators, and subclasses in its members.
 
-One case is open. With `object("office", name)`, an argument or element whose class adds no member to the declared parent arrives as that parent.
-The sender does not know the declared type, and refusing every subclass would refuse those that are declared as themselves. Name the receiver by its class.
+At first the jars were not searched. With `object("office", name)`, a subclass that adds no member then arrived as its parent. A type that only another host's jars have declares other classes than the sender's,
+and gets what the JSON says.
 
 ## Cost
 
-A sorted collection with a comparator, sent to a type that is only named, is refused even if the receiver would take it as a list. Copy it first.
+A sorted collection with a comparator, sent to a type that the sender's jars lack, is refused even if the receiver would take it as a list. Copy it first.
 Such arguments are encoded once more.
 
 ## Tests
 
 `OutgoingValuesTest.messageByNameThatWouldArriveAsSomethingElse_failsItsTurn`, which fails without the fix.
-`subclassWithoutMembersForATypeThatIsOnlyNamed_failsItsTurn_expectedToFail` shows what is open. There is no script.
+`subclassWithoutMembersForATypeThatIsOnlyNamed_failsItsTurn` was expected to fail until the jars were searched. There is no script.

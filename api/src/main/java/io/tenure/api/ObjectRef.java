@@ -59,7 +59,7 @@ public final class ObjectRef<T extends DurableObject> {
 
   /** Sends a message by the method's name. It suits any number of arguments. */
   public void send(String method, Map<String, ?> arguments) {
-    context.send(this, context.invocationByName(javaType, method, arguments));
+    context.send(this, context.invocationByName(javaType, type(), method, arguments));
   }
 
   /** Sends a message to the method that a reference names, as in {@code send(Cart::empty)}. */
@@ -81,7 +81,8 @@ public final class ObjectRef<T extends DurableObject> {
 
   /** Calls a method by its name. It suits any number of arguments. */
   public Json call(String method, Map<String, ?> arguments) {
-    return context.call(this, context.invocationByName(javaType, method, arguments), timeout);
+    return context.call(
+        this, context.invocationByName(javaType, type(), method, arguments), timeout);
   }
 
   /** Calls the method that a reference names, as in {@code call(Counter::get)}. */

@@ -55,9 +55,11 @@ public final class Application {
   private Application(List<Class<?>> classes, JarLoader loader, Environment environment) {
     this.loader = loader;
     this.environment = environment;
+    Map<String, Class<?>> byName = new HashMap<>();
+    classes.forEach(type -> byName.put(typeName(type), type));
     for (Class<?> type : classes) {
       String name = typeName(type);
-      ReloadableType other = types.put(name, new ReloadableType(inspect(name, type)));
+      ReloadableType other = types.put(name, new ReloadableType(inspect(name, type, byName)));
       if (other != null) {
         throw new ApplicationException(
             "%s and %s would both be the type '%s'; rename one"
@@ -166,8 +168,9 @@ public final class Application {
   private void loadAfresh() {
     spared.add(loader);
     loader = loader.afresh();
-    types.forEach(
-        (name, type) -> type.replaceWith(inspect(name, classNamed(type.className(), loader))));
+    Map<String, Class<?>> byName = new HashMap<>();
+    types.forEach((name, type) -> byName.put(name, classNamed(type.className(), loader)));
+    types.forEach((name, type) -> type.replaceWith(inspect(name, byName.get(name), byName)));
   }
 
   private synchronized void stopUpTo(JarLoader old) {
@@ -220,12 +223,12 @@ public final class Application {
     return WORD_BOUNDARY.matcher(type.getSimpleName()).replaceAll("-").toLowerCase(Locale.ROOT);
   }
 
-  private UserType inspect(String name, Class<?> type) {
+  private UserType inspect(String name, Class<?> type, Map<String, Class<?>> siblings) {
     if (!DurableObject.class.isAssignableFrom(type)) {
       throw new ApplicationException(type.getName() + " does not extend DurableObject");
     }
     try {
-      return new UserType(name, type, environment);
+      return new UserType(name, type, environment, siblings);
     } catch (LinkageError | TypeNotPresentException e) {
       throw new ApplicationException("cannot load " + type.getName() + ": " + e, e);
     }

@@ -203,8 +203,9 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   @Override
-  public Invocation invocationByName(Class<?> callee, String method, Map<String, ?> arguments) {
-    return type.invocations().byName(callee, method, arguments);
+  public Invocation invocationByName(
+      Class<?> callee, String typeName, String method, Map<String, ?> arguments) {
+    return type.invocations().byName(callee, typeName, method, arguments);
   }
 
   @Override

@@ -29,10 +29,12 @@ final class UserType implements ObjectType {
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
   private final Fields fields;
-  private final Invocations invocations = new Invocations();
+  private final Invocations invocations;
   private final Effects effects;
 
-  UserType(String name, Class<?> type, Environment environment) {
+  /** {@code siblings} are all the classes that were loaded with it, by their type names. */
+  UserType(String name, Class<?> type, Environment environment, Map<String, Class<?>> siblings) {
+    this.invocations = new Invocations(siblings);
     this.environment = environment;
     this.type = type;
     this.constructor = constructorOf(type);

@@ -1,8 +1,12 @@
 package io.tenure.runtime;
 
+import static io.tenure.runtime.TestObject.body;
+import static io.tenure.runtime.TestObject.returned;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Outgoing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +37,25 @@ class ApplicationTest {
     assertThatThrownBy(() -> Application.load(List.of(jars)))
         .isInstanceOf(ApplicationException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void olderVersionSavedAnEffectWithASubclass_thatIsFoundInTheJar() throws IOException {
+    Path jar =
+        jar(
+            """
+            static class Letter {}
+            static class Insured extends Letter { long amount; }
+            record Post(Letter letter) implements Effect {
+              public Object run(Context context) { return ((Insured) letter).amount; }
+            }
+            public static class Office extends DurableObject {}
+            """);
+    var saved = new Outgoing.Effect("key", "App$Post", body("{'letter':{'amount':7}}").json());
+    ObjectType office = Application.load(List.of(jar)).type("office").orElseThrow();
+
+    assertThat(office.runEffect(new EffectRun("office/x", saved, 1, _ -> {})))
+        .isEqualTo(returned("7"));
   }
 
   @Test

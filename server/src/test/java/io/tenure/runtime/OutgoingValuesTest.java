@@ -3,7 +3,6 @@ package io.tenure.runtime;
 import static io.tenure.runtime.TestObject.body;
 import static io.tenure.runtime.TestObject.returned;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -43,6 +42,23 @@ class OutgoingValuesTest {
     @Override
     public Object run(Context context) {
       return List.of(content.getClass().getSimpleName(), content);
+    }
+  }
+
+  static class Parcel {}
+
+  static final class Heavy extends Parcel {
+    int grams;
+  }
+
+  static final class Light extends Parcel {
+    int grams;
+  }
+
+  record Deliver(List<Letter> letters, Parcel parcel) implements Effect {
+    @Override
+    public Object run(Context context) {
+      return letters.stream().map(it -> it instanceof Insured sub ? sub.amount : it.to).toList();
     }
   }
 
@@ -120,8 +136,12 @@ class OutgoingValuesTest {
       object(Office.class, "other").send(method, Map.of(parameter, next));
     }
 
-    public void sendToAnyType() {
+    public void sendToNamedType() {
       object("office", "other").send("accept", Map.of("letters", next));
+    }
+
+    public void sendToAnyType() {
+      object("of-another-jar", "other").send("accept", Map.of("letters", next));
     }
 
     public void file(Folder folder) {}
@@ -162,6 +182,22 @@ class OutgoingValuesTest {
   }
 
   @Test
+  void olderVersionSavedASubclassWithoutItsName_theEffectRunsIfOnlyOneFits() {
+    String letters = "'letters':[{'to':'bob','amount':7},{'to':'cy'}]";
+
+    assertThat(run(pendingDelivery("{" + letters + ",'parcel':null}")))
+        .isEqualTo(returned("[7,'cy']"));
+    assertThat(run(pendingDelivery("{" + letters + ",'parcel':{'grams':1}}")))
+        .isInstanceOf(Outcome.Unavailable.class);
+    assertThat(run(pendingDelivery("{'letters':[{'to':'bob','stamp':7}],'parcel':null}")))
+        .isInstanceOf(Outcome.Unavailable.class);
+  }
+
+  private static Outgoing.Effect pendingDelivery(String json) {
+    return new Outgoing.Effect("key", Deliver.class.getName(), body(json).json());
+  }
+
+  @Test
   void messageThatWouldArriveAsSomethingElse_failsItsTurn() {
     Office.next = new Urgent();
     assertThat(office.run("sendLetter")).asString().contains("a Urgent in place of a Letter");
@@ -193,14 +229,12 @@ class OutgoingValuesTest {
     assertThat(office.state.outbox).isEmpty();
   }
 
-  /** Expected to fail: see journal/argument-sent-by-name-arrives-changed.md. */
   @Test
-  void subclassWithoutMembersForATypeThatIsOnlyNamed_failsItsTurn_expectedToFail() {
+  void subclassWithoutMembersForATypeThatIsOnlyNamed_failsItsTurn() {
     Office.next = List.of(new Urgent());
-    Outcome outcome = office.run("sendToAnyType");
 
-    assertThatThrownBy(() -> assertThat(outcome).isInstanceOf(Outcome.Failed.class))
-        .isInstanceOf(AssertionError.class);
+    assertThat(office.run("sendToNamedType")).asString().contains("a Urgent in place of a Letter");
+    assertThat(office.state.outbox).isEmpty();
   }
 
   @Test
@@ -209,9 +243,10 @@ class OutgoingValuesTest {
         List.of(List.of(Map.of("to", "bob")), new Letter[] {new Letter()}, Json.parse("[]"), 5)) {
       Office.next = value;
       office.call("sendByName", "{'method':'accept','parameter':'letters'}");
+      office.call("sendToNamedType");
       office.call("sendToAnyType");
     }
-    assertThat(office.state.outbox).hasSize(8);
+    assertThat(office.state.outbox).hasSize(12);
   }
 
   @Test

@@ -69,7 +69,8 @@ public interface ObjectContext {
 
   Invocation invocationOf(Class<?> type, Serializable methodReference, List<?> arguments);
 
-  Invocation invocationByName(Class<?> type, String method, Map<String, ?> arguments);
+  Invocation invocationByName(
+      Class<?> type, String typeName, String method, Map<String, ?> arguments);
 
   String typeNameOf(Class<?> type);
 

@@ -9,8 +9,10 @@ import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -35,22 +37,43 @@ public final class JarLoader extends ClassLoader {
   /** Keeps the jars open, so that a reload gets the same code though the files were replaced. */
   private final URLClassLoader jars;
 
+  private final List<Path> paths;
+
+  /** Null until somebody asks. */
+  private volatile Map<String, List<String>> subclasses;
+
   private volatile boolean retired;
   private volatile boolean damaged;
   private volatile String brokenSharedClass;
 
-  private JarLoader(URLClassLoader jars) {
+  private JarLoader(URLClassLoader jars, List<Path> paths) {
     super(NAME, getPlatformClassLoader());
     this.jars = jars;
+    this.paths = paths;
   }
 
   public static JarLoader of(List<Path> jars) {
     URL[] urls = jars.stream().map(JarLoader::url).toArray(URL[]::new);
-    return new JarLoader(new URLClassLoader(urls, getPlatformClassLoader()));
+    return new JarLoader(new URLClassLoader(urls, getPlatformClassLoader()), List.copyOf(jars));
   }
 
   public JarLoader afresh() {
-    return new JarLoader(jars);
+    return new JarLoader(jars, paths);
+  }
+
+  /** The first use reads all the jars. A class that cannot be loaded is left out. */
+  public List<Class<?>> subclassesOf(Class<?> type) {
+    Map<String, List<String>> known = subclasses != null ? subclasses : JarScan.subclasses(paths);
+    subclasses = known;
+    List<Class<?>> found = new ArrayList<>();
+    for (String name : known.getOrDefault(type.getName(), List.of())) {
+      try {
+        found.add(Class.forName(name, /* initialize= */ false, this));
+      } catch (ClassNotFoundException | LinkageError _) {
+        // It may need a library that the jars lack.
+      }
+    }
+    return found;
   }
 
   public void retire() {

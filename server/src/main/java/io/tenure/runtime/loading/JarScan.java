@@ -10,11 +10,13 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.reflect.AccessFlag;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
@@ -43,6 +45,19 @@ public final class JarScan {
       }
     }
     return names;
+  }
+
+  /** For each class, the names of those that extend it, directly or not. */
+  static Map<String, List<String>> subclasses(List<Path> jars) {
+    var scan = new JarScan();
+    jars.forEach(scan::read);
+    Map<String, List<String>> subclasses = new HashMap<>();
+    for (String name : scan.classes.keySet()) {
+      for (String ancestor : scan.ancestorsOf(name)) {
+        subclasses.computeIfAbsent(ancestor, _ -> new ArrayList<>()).add(name);
+      }
+    }
+    return subclasses;
   }
 
   private void read(Path jar) {
@@ -78,15 +93,17 @@ public final class JarScan {
   }
 
   private boolean isType(String name) {
+    return classes.get(name).publicAndConcrete()
+        && ancestorsOf(name).contains(DurableObject.class.getName());
+  }
+
+  private Set<String> ancestorsOf(String name) {
     var seen = new HashSet<String>();
     Found found = classes.get(name);
-    if (!found.publicAndConcrete()) {
-      return false;
-    }
     while (found != null && seen.add(found.superclass())) {
       found = classes.get(found.superclass());
     }
-    return seen.contains(DurableObject.class.getName());
+    return seen;
   }
 
   private static String nameOf(ClassEntry entry) {

@@ -29,6 +29,9 @@ public final class EffectInputs {
   private final DeclaredTypes types;
   private final Map<Class<?>, ValueCodec> codecs = new ConcurrentHashMap<>();
 
+  /** Null until it is needed. */
+  private volatile UnnamedSubclasses subclasses;
+
   public EffectInputs(ClassLoader loader) {
     this.types = new DeclaredTypes(loader);
   }
@@ -53,15 +56,29 @@ public final class EffectInputs {
   /** Throws {@link UnfitValue} if the class would change or lose any part of what was written. */
   public Effect read(ByteString written, Class<? extends Effect> type) {
     if (!written.startsWith(STORED_PREFIX)) {
-      return (Effect) SentValues.read(written, type);
+      return readJson(written, type);
     }
     byte[] stored = JsonMapping.VALUES.readTree(written.toByteArray()).get(1).binaryValue();
     return (Effect) codecOf(type).decode(ByteString.copyFrom(stored));
   }
 
+  private Effect readJson(ByteString text, Class<? extends Effect> type) {
+    try {
+      return (Effect) SentValues.read(text, type);
+    } catch (UnfitValue unfit) {
+      UnnamedSubclasses reader = subclasses != null ? subclasses : new UnnamedSubclasses();
+      subclasses = reader;
+      Effect effect = reader.read(text.toStringUtf8(), type);
+      if (effect == null) {
+        throw unfit;
+      }
+      return effect;
+    }
+  }
+
   private Effect readOrNull(ByteString text, Class<? extends Effect> type) {
     try {
-      return text.startsWith(STORED_PREFIX) ? null : read(text, type);
+      return text.startsWith(STORED_PREFIX) ? null : (Effect) SentValues.read(text, type);
     } catch (UnfitValue _) {
       return null;
     }

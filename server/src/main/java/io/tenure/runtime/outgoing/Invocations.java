@@ -57,6 +57,12 @@ public final class Invocations {
 
   private final Map<Class<?>, String> typeNames = new ConcurrentHashMap<>();
 
+  private final Map<String, Class<?>> classesByTypeName;
+
+  public Invocations(Map<String, Class<?>> classesByTypeName) {
+    this.classesByTypeName = Map.copyOf(classesByTypeName);
+  }
+
   public String typeNameOf(Class<?> type) {
     return typeNames.computeIfAbsent(type, Application::typeName);
   }
@@ -79,7 +85,10 @@ public final class Invocations {
   }
 
   /** An argument whose parameter is not known here is checked as if that had its own class. */
-  public Invocation byName(Class<?> type, String method, Map<String, ?> arguments) {
+  public Invocation byName(
+      Class<?> named, String typeName, String method, Map<String, ?> arguments) {
+    Class<?> type =
+        named == DurableObject.class ? classesByTypeName.getOrDefault(typeName, named) : named;
     Target target =
         type == DurableObject.class
             ? null
