@@ -19,6 +19,10 @@ paths:
         in: header
         description: With "quorum", a read is confirmed by storage instead of by the lease.
         schema: {enum: [lease, quorum]}
+      - name: Tenure-Strings
+        in: header
+        description: The names of the arguments in the query that are strings, with commas between.
+        schema: {type: string, maxLength: 512}
     post:
       summary: Call a method
       parameters:

@@ -1,7 +1,5 @@
 # A read gave a `Json` parameter the number 7 for the string "7"
 
-This bug is fixed for `Json` parameters of Java interfaces. It is still open for their `Object` parameters, for `read` in Java and TypeScript, and for `./tenure call --read`.
-
 ## How it showed
 
 By reading, in an independent review of [the fix for null](client-reads-null-as-text.md). A read-only method has a parameter of the type `Json` or `Object`, and is given a string that is itself
@@ -15,12 +13,13 @@ In a query a string goes without its quotes, and a host reads the text by the pa
 
 A Java interface does say the type, so a `Json` argument now goes as JSON text. That also lets it be null again.
 
-For the other ways the request has to say which arguments are strings, in a new header that edges pass on to hosts. That change of the HTTP interface was not tried. Until then, `call` gives the right answer.
+In every other case the clients name, in the header `Tenure-Strings`, the strings that could pass for JSON. The edge passes that on, and the host reads those arguments as strings, unless their type is a number, a boolean or a collection.
+The query itself is as it was, so a new client still works with an old cluster.
 
 ## Cost
 
-None.
+Protocol: a new header, and a new field of `Call`. Older edges and hosts ignore them, and give the old answer. In a browser such a read needs a preflight, which an older edge refuses.
 
 ## Tests
 
-`CallsTest.interfaceReadsWithJsonParameters_…` fails without the fix. `readWithoutAnInterface_…` is expected to fail.
+`CallsTest.interfaceReadsWithJsonParameters_…` and `readWithoutAnInterface_…`, the like test of the TypeScript client, and `StringsHeaderTest` for the edge and the host.

@@ -57,13 +57,18 @@ export class Caller {
 
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path: string, args: object, options: ReadOptions): Promise<unknown> {
-    const query = Object.entries(args)
+    const given = Object.entries(args)
       .map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" }))
       // A query cannot tell null from the text "null". To an object, null and absent are alike.
-      .filter(({ json }) => json !== "null")
+      .filter(({ json }) => json !== "null");
+    const query = given
       .map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`)
       .join("&");
     const headers: Record<string, string> = options.quorum ? { "Tenure-Read": "quorum" } : {};
+    const strings = given.filter(({ json }) => isStringThatMayBeJson(json));
+    if (strings.length > 0) {
+      headers["Tenure-Strings"] = strings.map(({ name }) => encodeURIComponent(name)).join(",");
+    }
     const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
     if ("value" in ending) {
       return ending.value;
@@ -115,6 +120,11 @@ export class Caller {
 /** Whatever is a string in JSON, such as a date, goes without its quotes. */
 function inQuery(json: string): string {
   return encodeURIComponent(json.startsWith('"') ? JSON.parse(json) : json);
+}
+
+/** Without its quotes, a host could take such a string for another kind of value. */
+function isStringThatMayBeJson(json: string): boolean {
+  return json.startsWith('"') && /^\s*([-\d"[{]|true|false|null)/.test(JSON.parse(json));
 }
 
 /** Overload is usually the object's, and would only follow the client to the next edge. */

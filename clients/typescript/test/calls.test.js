@@ -135,6 +135,16 @@ test("a read is a GET, whose failure is a refusal even after a lost answer", asy
   assert.equal(url.split("?")[1], "text=a%2Bb%20c&limit=2&tags=%5B%22x%22%5D");
 });
 
+test("a read names the strings that could pass for JSON", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+
+  await counterAt(edge.url).read("find", { a: "7", b: 7, c: "true", d: "bob" });
+  await counterAt(edge.url).read("find", { b: 7, d: "bob" });
+
+  const marked = edge.requests.map(({ headers }) => headers["tenure-strings"]);
+  assert.deepEqual(marked, ["a,c", undefined]);
+});
+
 test("a name that a URL would resolve away is an error", () => {
   assert.throws(() => new Tenure({ edges: DEAD_EDGE }).object("counter", ".."), RangeError);
 });

@@ -1,5 +1,6 @@
 package io.tenure.edge;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.opentelemetry.api.trace.Span;
 import io.tenure.telemetry.Tracing;
@@ -18,6 +19,7 @@ import io.tenure.wire.Methods;
  *     they are equal in this too, because an object may answer each caller differently
  * @param span the edge's span if the call is traced. No two are equal, so a traced read is not
  *     shared
+ * @param strings the names of the arguments in the query that are meant as strings
  */
 public record Invocation(
     String object,
@@ -28,7 +30,12 @@ public record Invocation(
     String home,
     boolean quorum,
     CallerInfo caller,
-    Span span) {
+    Span span,
+    List<String> strings) {
+
+  public Invocation(String object, String method, ByteString arguments, boolean fromQuery, String key, String home, boolean quorum, CallerInfo caller, Span span) {
+    this(object, method, arguments, fromQuery, key, home, quorum, caller, span, List.of());
+  }
 
   public Invocation(
       String object,
@@ -67,7 +74,7 @@ public record Invocation(
 
   /** The same call, with its key counted as this caller's. */
   public Invocation by(CallerInfo who) {
-    return new Invocation(object, method, arguments, fromQuery, key, home, quorum, who, span);
+    return new Invocation(object, method, arguments, fromQuery, key, home, quorum, who, span, strings);
   }
 
   public boolean mayWrite() {

@@ -206,7 +206,9 @@ public final class Request {
             this::caller,
             call.getSocket(),
             call.getOrigin().getObject(),
-            call.hasOrigin() && plan == null);
+            call.hasOrigin() && plan == null,
+ /* report= */ null,
+ call.getStringArgumentsList());
   }
 
   private Optional<Caller> caller() {

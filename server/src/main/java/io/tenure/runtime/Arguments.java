@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.spi.JsonMapping;
@@ -19,6 +20,7 @@ import tools.jackson.core.JsonParser;
  * @param isResultRead whether that object waits for the result, as it does not for a message's
  * @param report takes the place of the JSON for a hook that hears of a message or an effect, and is
  *     otherwise null
+ * @param strings the names of those from a query that the client means as strings
  */
 public record Arguments(
     ByteString json,
@@ -27,7 +29,8 @@ public record Arguments(
     long socket,
     String callingObject,
     boolean isResultRead,
-    Report report) {
+    Report report,
+    List<String> strings) {
   public Arguments(
       ByteString json,
       boolean fromQuery,
@@ -44,11 +47,11 @@ public record Arguments(
       long socket,
       String callingObject,
       boolean isResultRead) {
-    this(json, fromQuery, caller, socket, callingObject, isResultRead, null);
+    this(json, fromQuery, caller, socket, callingObject, isResultRead, null, List.of());
   }
 
   public Arguments(Report report) {
-    this(ByteString.EMPTY, false, Optional::empty, 0, "", /* isResultRead= */ false, report);
+    this(ByteString.EMPTY, false, Optional::empty, 0, "", /* isResultRead= */ false, report, List.of());
   }
 
   public Arguments(

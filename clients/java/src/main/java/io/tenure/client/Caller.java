@@ -64,8 +64,11 @@ final class Caller {
   }
 
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
-  String read(String target, CallOptions options) {
+  String read(String target, String strings, CallOptions options) {
     HttpRequest.Builder request = HttpRequest.newBuilder();
+    if (!strings.isEmpty()) {
+      request.header("Tenure-Strings", strings);
+    }
     if (options.quorum()) {
       request.header("Tenure-Read", "quorum");
     }

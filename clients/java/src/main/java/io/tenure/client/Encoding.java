@@ -49,28 +49,6 @@ final class Encoding {
     return body;
   }
 
-  /**
-   * Whatever is a string in JSON goes without its quotes. A null is left out, since a query cannot
-   * tell it from the text "null", and to an object null and absent are alike.
-   */
-  static String asQuery(Object arguments) {
-    var query = new StringJoiner("&", "?", "").setEmptyValue("");
-    JSON.readValue(
-            SurrogateEscapes.resolve(asBody(arguments)),
-            new TypeReference<LinkedHashMap<String, Json>>() {})
-        .forEach(
-            (name, value) -> {
-              String text = String.valueOf(value);
-              if (!text.equals("null")) {
-                query.add(
-                    inUrl(name)
-                        + "="
-                        + inUrl(text.startsWith("\"") ? value.as(String.class) : text));
-              }
-            });
-    return query.toString();
-  }
-
   @SuppressWarnings("TypeParameterUnusedInFormals")
   static <T> T decode(String json, Type type) {
     try {

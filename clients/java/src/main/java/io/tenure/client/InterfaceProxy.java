@@ -1,5 +1,9 @@
 package io.tenure.client;
 
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.Arrays;
+import java.util.Set;
 import io.tenure.api.Json;
 import io.tenure.api.ReadOnly;
 import java.lang.reflect.InvocationHandler;
@@ -50,13 +54,12 @@ final class InterfaceProxy implements InvocationHandler {
     }
     boolean isAsync = method.getReturnType() == CompletableFuture.class;
     Type declared = method.getGenericReturnType();
-    boolean isRead = method.isAnnotationPresent(ReadOnly.class);
-    var call =
-        object.prepare(
-            method.getName(),
-            byName(method.getParameters(), values, isRead),
-            isAsync ? contentOf(declared) : declared,
-            isRead);
+    Type result = isAsync ? contentOf(declared) : declared;
+    Map<String, Object> arguments = byName(method.getParameters(), values);
+    Supplier<Object> call =
+        method.isAnnotationPresent(ReadOnly.class)
+            ? object.prepareRead(method.getName(), Query.of(arguments, jsonNames(method)), result)
+            : object.prepareCall(method.getName(), arguments, result);
     return isAsync ? RemoteObject.inBackground(call) : call.get();
   }
 
@@ -64,18 +67,22 @@ final class InterfaceProxy implements InvocationHandler {
     return wrapper instanceof ParameterizedType of ? of.getActualTypeArguments()[0] : Object.class;
   }
 
-  private static Map<String, Object> byName(
-      Parameter[] parameters, Object[] values, boolean isRead) {
+  private static Map<String, Object> byName(Parameter[] parameters, Object[] values) {
     var arguments = new LinkedHashMap<String, Object>();
     for (int i = 0; i < parameters.length; i++) {
       if (!Optional.empty().equals(values[i])) {
-        // A host reads such a parameter from a query as JSON, so a string has to keep its quotes.
-        boolean goesAsText = isRead && isJson(parameters[i]);
-        Object value = goesAsText ? Encoding.asJson(values[i]) : values[i];
-        arguments.put(parameters[i].getName(), value);
+        arguments.put(parameters[i].getName(), values[i]);
       }
     }
     return arguments;
+  }
+
+  /** A host reads such parameters from a query as JSON, so a string keeps its quotes. */
+  private static Set<String> jsonNames(Method method) {
+    return Arrays.stream(method.getParameters())
+        .filter(InterfaceProxy::isJson)
+        .map(Parameter::getName)
+        .collect(Collectors.toSet());
   }
 
   private static boolean isJson(Parameter parameter) {

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import java.util.Set;
 import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -40,22 +41,22 @@ public final class RemoteObject {
 
   /** Calls a method, which is applied at most once however often it has to be retried. */
   public <T> T call(String method, Object arguments, Class<T> resultType) {
-    return this.<T>prepare(method, arguments, resultType, false).get();
+    return this.<T>prepareCall(method, arguments, resultType).get();
   }
 
   /** Calls a read-only method. This is cheaper than {@link #call}, because no key is stored. */
   public <T> T read(String method, Object arguments, Class<T> resultType) {
-    return this.<T>prepare(method, arguments, resultType, true).get();
+    return this.<T>prepareRead(method, Query.of(arguments, Set.of()), resultType).get();
   }
 
   /** Like {@link #call}. Cancelling the future stops the retries, but the call may still apply. */
   public <T> CompletableFuture<T> callAsync(String method, Object arguments, Class<T> resultType) {
-    return inBackground(prepare(method, arguments, resultType, false));
+    return inBackground(prepareCall(method, arguments, resultType));
   }
 
   /** Like {@link #read}. */
   public <T> CompletableFuture<T> readAsync(String method, Object arguments, Class<T> resultType) {
-    return inBackground(prepare(method, arguments, resultType, true));
+    return inBackground(prepareRead(method, Query.of(arguments, Set.of()), resultType));
   }
 
   /** Delivers the events from now on: in order, once each, whichever edges or owners fail. */
@@ -101,14 +102,15 @@ public final class RemoteObject {
   }
 
   /** Encodes the arguments at once, so that the caller is free to change them afterwards. */
-  <T> Supplier<T> prepare(String method, Object arguments, Type resultType, boolean isRead) {
+  <T> Supplier<T> prepareCall(String method, Object arguments, Type resultType) {
     String target = path + "/" + Encoding.inUrl(method);
-    if (isRead) {
-      String query = Encoding.asQuery(arguments);
-      return () -> Encoding.decode(caller.read(target + query, options), resultType);
-    }
     String body = Encoding.asBody(arguments);
     return () -> Encoding.decode(caller.write(target, body, options), resultType);
+  }
+
+  <T> Supplier<T> prepareRead(String method, Query query, Type resultType) {
+    String target = path + "/" + Encoding.inUrl(method) + query.text();
+    return () -> Encoding.decode(caller.read(target, query.strings(), options), resultType);
   }
 
   static <T> CompletableFuture<T> inBackground(Supplier<T> call) {

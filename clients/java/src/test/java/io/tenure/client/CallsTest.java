@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.sun.net.httpserver.HttpHandler;
 import io.tenure.api.Json;
 import io.tenure.api.ReadOnly;
@@ -106,17 +107,21 @@ class CallsTest {
     assertThat(edge.requests.getFirst().target()).endsWith("/find?a=%227%22&b=null&c=%227%22&e=7");
   }
 
-  /** Expected to fail: see journal/read-turns-a-string-into-a-number.md. */
   @Test
-  void readWithoutAnInterface_aStringOfDigitsDiffersFromANumber_expectedToFail()
-      throws IOException {
-    ScriptedEdge edge = edge(ok("1"));
+  void readWithoutAnInterface_aStringOfDigitsDiffersFromANumber() throws IOException {
+    List<String> marked = new CopyOnWriteArrayList<>();
+    ScriptedEdge edge =
+        edge(
+            exchange -> {
+              marked.add(String.valueOf(exchange.getRequestHeaders().getFirst("Tenure-Strings")));
+              ok("1").handle(exchange);
+            });
 
-    objectAt(edge.url()).read("find", Map.of("value", "7"), Json.class);
-    objectAt(edge.url()).read("find", Map.of("value", 7), Json.class);
+    for (Object value : List.of("7", 7, "[1]", "null", "bob")) {
+      objectAt(edge.url()).read("find", Map.of("value", value), Json.class);
+    }
 
-    assertThatThrownBy(() -> assertThat(edge.requests).doesNotHaveDuplicates())
-        .isInstanceOf(AssertionError.class);
+    assertThat(marked).containsExactly("value", "null", "value", "value", "null");
   }
 
   /** Expected to fail: see journal/browser-resend-makes-the-client-say-refused.md. */

@@ -2,6 +2,8 @@ package io.tenure.edge.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.edge.Code;
@@ -20,6 +22,8 @@ final class Inputs {
   private static final int MAX_NAME_BYTES = 256;
   private static final int MAX_KEY_LENGTH = 128;
   private static final int MAX_TRACE_STATE_LENGTH = 512;
+  private static final int MAX_STRINGS_LENGTH = 512;
+  private static final int MAX_STRINGS = 32;
 
   private Inputs() {}
 
@@ -90,6 +94,22 @@ final class Inputs {
   /** Null if none was given, or one that is longer than W3C Trace Context asks us to pass on. */
   static String traceState(String header) {
     return header == null || header.length() > MAX_TRACE_STATE_LENGTH ? null : header;
+  }
+
+  /** The names in the header Tenure-Strings. A waiting call keeps them, so they must be few. */
+  static List<String> strings(String header) throws Refusal {
+    if (header == null) {
+      return List.of();
+    }
+    String[] encoded = header.split(",", -1);
+    if (header.length() > MAX_STRINGS_LENGTH || encoded.length > MAX_STRINGS) {
+      throw Refusal.badRequest("Tenure-Strings is too long");
+    }
+    List<String> names = new ArrayList<>();
+    for (String name : encoded) {
+      names.add(decode(name.strip()));
+    }
+    return names;
   }
 
   static boolean isQuorumRead(String header) throws Refusal {

@@ -38,7 +38,7 @@ final class Responses {
           EncodedResponse.firstLines(200, "text/plain")
               + "access-control-allow-methods: GET, HEAD, POST\r\n"
               + "access-control-allow-headers: Authorization, Content-Type, Idempotency-Key,"
-              + " Tenure-Home, Tenure-Read, traceparent, tracestate\r\n"
+              + " Tenure-Home, Tenure-Read, Tenure-Strings, traceparent, tracestate\r\n"
               + "access-control-allow-private-network: true\r\n"
               + "access-control-max-age: 7200\r\n",
           new byte[0]);

@@ -40,6 +40,7 @@ final class Routes {
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
   private static final AsciiString READ = AsciiString.cached("tenure-read");
+  private static final AsciiString STRINGS = AsciiString.cached("tenure-strings");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
@@ -238,7 +239,8 @@ final class Routes {
             home,
             Inputs.isQuorumRead(headers.get(READ)),
             caller,
-            spanFor(headers, edge.tracing()));
+            spanFor(headers, edge.tracing()),
+ isPost ? List.of() : Inputs.strings(headers.get(STRINGS)));
     edge.call(client.share, invocation, client.expectAnswer());
   }
 

@@ -63,6 +63,7 @@ public abstract class PendingCall {
         .setMethod(invocation.method())
         .setArguments(invocation.arguments())
         .setFromQuery(invocation.fromQuery())
+        .addAllStringArguments(invocation.strings())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
         .setPriority(priority)

@@ -74,9 +74,12 @@ final class UserParameter {
     return value;
   }
 
-  /** In a query a string goes without quotes, and anything else is JSON inside a string. */
-  Object readFromQuery(JsonParser string) {
-    if (textual) {
+  /**
+   * In a query a string goes without quotes, and anything else is JSON inside a string. Where the
+   * type may be either, the client has to say that it means a string.
+   */
+  Object readFromQuery(JsonParser string, boolean isMeantAsString) {
+    if (textual || (isMeantAsString && mayBeString())) {
       return read(string);
     }
     try (JsonParser in = JsonMapping.ARGUMENTS.createParser(string.getString())) {
@@ -91,6 +94,10 @@ final class UserParameter {
     } catch (StreamReadException _) {
       throw wrongType();
     }
+  }
+
+  private boolean mayBeString() {
+    return boxedClass == Object.class || !ClassUtil.isJDKClass(boxedClass);
   }
 
   private Object readPresent(JsonParser in) {
