@@ -1,6 +1,6 @@
 # A client that names no generation can keep a lost history after a restore
 
-This bug is still open. No fix is possible within the interface, as shown below.
+No fix is possible within the interface, as shown below.
 
 ## How it showed
 

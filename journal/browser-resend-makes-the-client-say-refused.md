@@ -14,16 +14,21 @@ The client took one `fetch` for one attempt.
 Anywhere but in Node, an edge's "no" counts only if it holds for every copy of the request: a rejection, which is stored under the key, or a refusal that follows from the request alone.
 Any other makes the outcome unknown.
 
-A client cannot know of a proxy that repeats a `POST`. That stays a rule for whoever sets the proxy up.
+A proxy that repeats a `POST` does the same to every client. So both clients, and the shell's with them, apply that rule whenever the answer shows a proxy: by `Via` or `Server`, which no edge sends, or by
+`Tenure-Proxied`, which an edge adds if the request had `Via`, `Forwarded`, `X-Forwarded-For` or `X-Real-IP` (`Proxies`).
+
+**What cannot be fixed** is a proxy that repeats a `POST` and leaves no trace either way, both of which HTTP forbids. The edge that sheds the second copy, and the client, then see the same bytes as when there is no proxy
+and the call is simply shed. A client could be right in both cases only by never reporting overload as a refusal, to anybody.
 
 ## Cost
 
-In a browser, a call that ends in overload, an expired token or `object_failed` now has an unknown outcome. If the machine's clock is over an hour behind, a page's first call ends so too, and later
+In a browser or behind a proxy, a call that ends in overload, an expired token or `object_failed` now has an unknown outcome. If the machine's clock is over an hour behind, a page's first call ends so too, and later
 ones use keys without a time.
 
 ## Tests
 
 `browser.test.js` in the TypeScript client, in which four cases fail on d105f5d5. It was not tried with a real browser's resend.
 
-An independent review read the fix and found no hole in it. A proxy's repeat is still open: `CallsTest.proxyRepeatsAnAppliedCall…` is expected to fail. The client
-gets the same bytes as without a proxy, and an edge that sheds a copy knows nothing of the first. So the only remedy is the browser's rule in every client, by which no overload would ever be called a refusal.
+An independent review read the fix and found no hole in it.
+
+For proxies there are `CallsTest.answerShowsAProxy…`, the like tests of the TypeScript client, and `ProxiedTest`. `CallsTest.hiddenProxyRepeats…` is expected to fail. No real proxy was tried.

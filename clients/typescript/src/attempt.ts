@@ -27,6 +27,9 @@ const REFUSALS_OF_EVERY_COPY = new Set([
   "unknown_type",
 ]);
 
+/** An edge sends none of these headers, except the first if it has seen a proxy. */
+const PROXY_TRACES = ["tenure-proxied", "via", "server"];
+
 /** Sends a request once. It throws only if the request is malformed, and so was not sent. */
 export async function attempt(
   url: string,
@@ -55,7 +58,8 @@ export async function attempt(
       return { body };
     }
     const retryAfterMs = 1_000 * (Number(response.headers.get("retry-after")) || 0);
-    return { problem: forEveryCopy(problemIn(body, response.status, json)), retryAfterMs };
+    const problem = problemIn(body, response.status, json);
+    return { problem: mayBeCopy(response) ? forEveryCopy(problem) : problem, retryAfterMs };
   } catch (error) {
     const cause = (error as { cause?: { code?: string } }).cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : (cause ?? String(error));
@@ -74,13 +78,16 @@ export async function attempt(
 
 /**
  * A browser sends a request again by itself when a kept-alive connection breaks, and does not say
- * so. The edge's "no" is then about the second copy only. Node is known not to do that.
+ * so. Node is known not to do that, but a proxy may.
  */
-function forEveryCopy(problem: Problem): Problem {
+function mayBeCopy(response: Response): boolean {
   const isNode = !globalThis.navigator || globalThis.navigator.userAgent?.startsWith("Node.js");
-  return isNode || REFUSALS_OF_EVERY_COPY.has(problem.code)
-    ? problem
-    : { ...problem, applied: "unknown" };
+  return !isNode || PROXY_TRACES.some((name) => response.headers.has(name));
+}
+
+/** The edge's "no" is about the last copy only. */
+function forEveryCopy(problem: Problem): Problem {
+  return REFUSALS_OF_EVERY_COPY.has(problem.code) ? problem : { ...problem, applied: "unknown" };
 }
 
 /** Adds the token to the request. If there is none to be had just now, it says why. */

@@ -145,6 +145,15 @@ test("a read names the strings that could pass for JSON", async (t) => {
   assert.deepEqual(marked, ["a,c", undefined]);
 });
 
+for (const header of ["Tenure-Proxied", "Via", "Server"]) {
+  test(`an overload whose answer has ${header} may be that of a proxy's second copy`, async (t) => {
+    const shed = problem(429, "overloaded", "no", { "Retry-After": 60, [header]: "any" });
+    const edge = await scriptedEdge(t, shed);
+
+    await assert.rejects(counterAt(edge.url).call("add"), { name: "OutcomeUnknownError" });
+  });
+}
+
 test("a name that a URL would resolve away is an error", () => {
   assert.throws(() => new Tenure({ edges: DEAD_EDGE }).object("counter", ".."), RangeError);
 });

@@ -17,6 +17,7 @@ var REFUSALS_OF_EVERY_COPY = /* @__PURE__ */ new Set([
   "unknown_method",
   "unknown_type"
 ]);
+var PROXY_TRACES = ["tenure-proxied", "via", "server"];
 async function attempt(url, init, timeoutMs, { json, token }) {
   const controller = new AbortController();
   const request = new Request(url, {
@@ -39,7 +40,8 @@ async function attempt(url, init, timeoutMs, { json, token }) {
       return { body };
     }
     const retryAfterMs = 1e3 * (Number(response.headers.get("retry-after")) || 0);
-    return { problem: forEveryCopy(problemIn(body, response.status, json)), retryAfterMs };
+    const problem = problemIn(body, response.status, json);
+    return { problem: mayBeCopy(response) ? forEveryCopy(problem) : problem, retryAfterMs };
   } catch (error) {
     const cause = error.cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : cause ?? String(error);
@@ -55,9 +57,12 @@ async function attempt(url, init, timeoutMs, { json, token }) {
     init.signal?.removeEventListener("abort", abort);
   }
 }
-function forEveryCopy(problem) {
+function mayBeCopy(response) {
   const isNode = !globalThis.navigator || globalThis.navigator.userAgent?.startsWith("Node.js");
-  return isNode || REFUSALS_OF_EVERY_COPY.has(problem.code) ? problem : { ...problem, applied: "unknown" };
+  return !isNode || PROXY_TRACES.some((name) => response.headers.has(name));
+}
+function forEveryCopy(problem) {
+  return REFUSALS_OF_EVERY_COPY.has(problem.code) ? problem : { ...problem, applied: "unknown" };
 }
 async function authorize(request, token, signal) {
   try {
@@ -228,8 +233,13 @@ var Caller = class {
   }
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path, args, options) {
-    const query = Object.entries(args).map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" })).filter(({ json }) => json !== "null").map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`).join("&");
+    const given = Object.entries(args).map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" })).filter(({ json }) => json !== "null");
+    const query = given.map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`).join("&");
     const headers = options.quorum ? { "Tenure-Read": "quorum" } : {};
+    const strings = given.filter(({ json }) => isStringThatMayBeJson(json));
+    if (strings.length > 0) {
+      headers["Tenure-Strings"] = strings.map(({ name }) => encodeURIComponent(name)).join(",");
+    }
     const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
     if ("value" in ending) {
       return ending.value;
@@ -273,6 +283,9 @@ var Caller = class {
 };
 function inQuery(json) {
   return encodeURIComponent(json.startsWith('"') ? JSON.parse(json) : json);
+}
+function isStringThatMayBeJson(json) {
+  return json.startsWith('"') && /^\s*([-\d"[{]|true|false|null)/.test(JSON.parse(json));
 }
 function blamesTheEdge(problem) {
   return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);

@@ -42,12 +42,15 @@ final class Caller {
     if (ending.problem == null) {
       return ending.body;
     }
+    boolean hasWrongClock = usesClock && blamesTheClock(ending.problem);
+    if (hasWrongClock) {
+      isClockWrong = true;
+    }
     if (ending.mayHaveApplied) {
       throw new OutcomeUnknownException(ending.problem, key);
     }
-    if (usesClock && blamesTheClock(ending.problem)) {
+    if (hasWrongClock) {
       // Nothing was applied under the refused key, so it is safe to start again under another.
-      isClockWrong = true;
       return write(target, body, options);
     }
     throw new RefusedException(ending.problem);

@@ -4,6 +4,7 @@ import io.tenure.api.Json;
 import io.tenure.api.spi.SurrogateEscapes;
 import java.io.Serializable;
 import java.util.Optional;
+import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -24,6 +25,18 @@ public record Problem(
   static final Problem ABORTED =
       new Problem("aborted", "the caller stopped waiting", 0, true, false, null);
 
+  /** One that is stored under the call's key, and those that follow from the request alone. */
+  private static final Set<String> REFUSALS_OF_EVERY_COPY =
+      Set.of(
+          "rejected",
+          "bad_request",
+          "forbidden",
+          "key_reused",
+          "not_found",
+          "too_large",
+          "unknown_method",
+          "unknown_type");
+
   /**
    * What an object said of its refusal, for the caller's program.
    *
@@ -36,6 +49,13 @@ public record Problem(
     record Body(Rejection rejection) {}
     return Optional.ofNullable(body)
         .map(json -> Encoding.<Body>decode(json, Body.class).rejection());
+  }
+
+  /** A proxy may have sent the request twice, and the edge's "no" covers only the last copy. */
+  Problem forEveryCopy() {
+    return REFUSALS_OF_EVERY_COPY.contains(code)
+        ? this
+        : new Problem(code, detail, status, retryable, true, body);
   }
 
   static Problem unreachable(String detail, boolean mayHaveApplied) {

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -31,6 +32,9 @@ final class Transport {
   record Failed(Problem problem, Duration retryAfter) implements Attempt {}
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** An edge sends none of these, except the first if it has seen a proxy. */
+  private static final List<String> PROXY_TRACES = List.of("Tenure-Proxied", "Via", "Server");
 
   private final HttpClient http;
   private final Supplier<String> token;
@@ -87,9 +91,12 @@ final class Transport {
     }
     String seconds =
         response.headers().firstValue("Retry-After").filter(s -> s.matches("\\d{1,9}")).orElse("0");
+    Problem problem = Problem.in(response.statusCode(), response.body());
+    boolean isProxied =
+        response.request().method().equals("POST")
+            && PROXY_TRACES.stream().anyMatch(it -> response.headers().firstValue(it).isPresent());
     return new Failed(
-        Problem.in(response.statusCode(), response.body()),
-        Duration.ofSeconds(Long.parseLong(seconds)));
+        isProxied ? problem.forEveryCopy() : problem, Duration.ofSeconds(Long.parseLong(seconds)));
   }
 
   private static Failed lost(String detail) {

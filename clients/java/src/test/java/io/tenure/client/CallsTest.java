@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import com.sun.net.httpserver.HttpHandler;
 import io.tenure.api.Json;
 import io.tenure.api.ReadOnly;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(60)
@@ -124,9 +125,31 @@ class CallsTest {
     assertThat(marked).containsExactly("value", "null", "value", "value", "null");
   }
 
-  /** Expected to fail: see journal/browser-resend-makes-the-client-say-refused.md. */
+  @ParameterizedTest
+  @CsvSource({
+    "Via, 429, overloaded, OutcomeUnknownException",
+    "Server, 503, unavailable, OutcomeUnknownException",
+    "Tenure-Proxied, 422, key_expired, OutcomeUnknownException",
+    "Tenure-Proxied, 409, rejected, RefusedException"
+  })
+  void answerShowsAProxy_theCallIsRefusedOnlyIfEveryCopyWas(
+      String header, int status, String code, String ending) throws IOException {
+    ScriptedEdge proxy =
+        edge(
+            exchange -> {
+              exchange.getResponseHeaders().add(header, "any");
+              problem(status, code, "no", MUCH_LATER).handle(exchange);
+            });
+
+    Throwable failure = catchThrowable(() -> objectAt(proxy.url()).as(Ledger.class).add(1));
+
+    assertThat(failure.getClass().getSimpleName()).isEqualTo(ending);
+    assertThat(proxy.requests).hasSize(1);
+  }
+
+  /** It cannot be fixed: see journal/browser-resend-makes-the-client-say-refused.md. */
   @Test
-  void proxyRepeatsAnAppliedCallAndTheCopyIsShed_theOutcomeIsUnknown_expectedToFail()
+  void hiddenProxyRepeatsAnAppliedCallAndTheCopyIsShed_theOutcomeIsUnknown_expectedToFail()
       throws IOException {
     ScriptedEdge edge = edge(ok("1"));
     Ledger behindProxy = objectAt(edge.url()).as(Ledger.class);

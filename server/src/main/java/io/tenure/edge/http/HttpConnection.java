@@ -60,7 +60,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean inputEnded;
   private Ending ending;
   private boolean wantsBody;
-  private String corsHeaders = "";
+  private String moreHeaders = "";
   private int bells;
   private AtomicReference<Consumer<Result>> expected;
 
@@ -115,7 +115,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     holding.taken();
     ending = endingFor(request);
     wantsBody = !request.method().equals(HttpMethod.HEAD);
-    corsHeaders = routes.origins.corsHeaders(request);
+    moreHeaders = routes.origins.corsHeaders(request).concat(Proxies.headersFor(request));
     try {
       if (request.decoderResult().cause() instanceof Refusal refusal) {
         throw refusal;
@@ -183,7 +183,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private ByteBuf encode(EncodedResponse response) {
     ending = bells > 0 ? Ending.CLOSE : ending;
-    return response.with(corsHeaders).encode(context.alloc(), ending, wantsBody);
+    return response.with(moreHeaders).encode(context.alloc(), ending, wantsBody);
   }
 
   private void send(ByteBuf last, ChannelFutureListener whenSent) {
