@@ -47,6 +47,7 @@ class ChangedArgumentsTest {
     bench.world.runFor(10_000);
 
     assertSums(3, 5);
+    assertThatTheNextTurnTakesEffect(turn);
   }
 
   @ParameterizedTest
@@ -57,10 +58,14 @@ class ChangedArgumentsTest {
     keepAdding(PART, 3);
     crash(owner);
     bench.world.runFor(10_000);
-    assertSums(3, 5);
 
+    assertSums(3, 5);
+    assertThatTheNextTurnTakesEffect(turn);
+  }
+
+  private void assertThatTheNextTurnTakesEffect(String turn) {
     bench.call(PART, "begin", Map.of("turn", turn));
-    bench.world.runFor(70_000);
+    bench.world.runFor(90_000);
     assertSums(0, 8);
     assertThat(read(PART, "flushes")).isEqualTo(2);
     assertThat(bench.cluster.meters.counter("tenure.host.message.gaps").count()).isZero();

@@ -141,8 +141,7 @@ public final class WriteBarrier {
       }
       return;
     }
-    Setback setback =
-        request.waitingTurn == null ? Setback.OWN_FAILURE : request.waitingTurn.setbackOf(outcome);
+    Setback setback = setbackOf(request, outcome);
     if (setback == Setback.UNANSWERED || (setback == Setback.OBSTACLE && hasPatienceWith(row))) {
       refusesUntilNanos = nowNanos + PAUSE_NANOS;
     } else if (setback == Setback.HARMLESS || isWriterWaiting) {
@@ -151,6 +150,14 @@ public final class WriteBarrier {
       // It may fail because of what it has read, and would then fail for ever.
       UnfinishedTurns.write(saved, row.toBuilder().clearReads().build());
     }
+  }
+
+  private static Setback setbackOf(Request request, Outcome outcome) {
+    if (request.waitingTurn != null) {
+      return request.waitingTurn.setbackOf(outcome);
+    }
+    // It has not got as far as its calls, so it knows nothing of what the earlier attempts did.
+    return outcome instanceof Outcome.Unavailable ? Setback.OBSTACLE : Setback.OWN_FAILURE;
   }
 
   private boolean hasPatienceWith(UnfinishedTurn row) {
