@@ -17,10 +17,10 @@ Making an array cannot be stopped, so its size is checked first. The weaver did 
   trying, so that their objects still earn a strike.
 - A method reference to one of those methods is pointed at a new method that makes the check first (`SizedReferences`).
 - The running turns of a process share a quarter of the heap for arrays of over 16 MiB (`LargeArrays`). A turn that finds no room gets a retryable 429.
+- A call of `Method.invoke` or `Constructor.newInstance` is checked when it runs, since only then is its target known (`SizedMethods`).
 
-Other methods of the JDK can still fill the heap from inside, as `docs/objects.md` says. So can the listed ones if they are reached by
-reflection or a serializable method reference. That is open: weaving cannot see the target of a reflective call, and redirecting a
-serializable reference would keep it from being read back.
+Other methods of the JDK can still fill the heap from inside, as `docs/objects.md` says, and so can the listed ones through a method handle or a serializable method reference.
+No list of methods can be complete, because the JVM has no limit on what one thread allocates. Only a process for each object could close that.
 
 ## Cost
 
@@ -29,4 +29,4 @@ A comparison before each such call. Turns that need very large arrays at the sam
 ## Tests
 
 `LargeAllocationTest`, which fails without the fix. The script passed five times in five.
-An independent review added the method references, and `hugeSizeByReflection_isCheckedToo_expectedToFail` for what is open.
+An independent review added the method references, and found the way round by reflection. The four cases of `hugeSizeByReflection_isCheckedToo` failed before that was closed.

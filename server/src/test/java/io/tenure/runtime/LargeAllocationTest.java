@@ -1,7 +1,6 @@
 package io.tenure.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.runtime.sandbox.StopCheck;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -42,8 +41,20 @@ class LargeAllocationTest {
           java.util.function.IntConsumer grow = new Names()::ensureCapacity;
           return tried(() -> grow.accept(n));
         }
-        public Object byReflection(int n) throws Exception {
-          try { return ArrayList.class.getConstructor(int.class).newInstance(n).size(); }
+        public Object byConstructor(int n) throws Exception {
+          return reflect(() -> ArrayList.class.getConstructor(int.class).newInstance(n));
+        }
+        public Object byStaticMethod(int n) throws Exception {
+          return reflect(() -> Arrays.class.getMethod("copyOf", long[].class, int.class).invoke(null, new long[1], n));
+        }
+        public Object byMethod(int n) throws Exception {
+          return reflect(() -> String.class.getMethod("repeat", int.class).invoke("xy", n));
+        }
+        public Object byArrayMethod(int n) throws Exception {
+          return reflect(() -> java.lang.reflect.Array.class.getMethod("newInstance", Class.class, int.class).invoke(null, long.class, n));
+        }
+        static String reflect(java.util.concurrent.Callable<Object> code) throws Exception {
+          try { code.call(); return "made"; }
           catch (java.lang.reflect.InvocationTargetException e) { return e.getCause().getMessage(); }
         }
         static class Names extends ArrayList<String> {}
@@ -93,16 +104,14 @@ class LargeAllocationTest {
         .contains("an array may not be larger");
   }
 
-  /**
-   * Expected to fail: see journal/huge-two-dimensional-array-kills-a-host.md. The JVM refuses this
-   * one size by itself, so the test fills no heap.
-   */
-  @Test
-  void hugeSizeByReflection_isCheckedToo_expectedToFail() {
-    String answer = new TestObject(type).call("byReflection", "{'n':" + Integer.MAX_VALUE + "}");
-
-    assertThatThrownBy(() -> assertThat(answer).contains("an array may not be larger"))
-        .isInstanceOf(AssertionError.class);
+  /** The JVM refuses this one size by itself, so without the check the test fills no heap. */
+  @ParameterizedTest
+  @ValueSource(strings = {"byConstructor", "byStaticMethod", "byMethod", "byArrayMethod"})
+  void hugeSizeByReflection_isCheckedToo(String method) {
+    var object = new TestObject(type);
+    assertThat(object.call(method, "{'n':3}")).contains("made");
+    assertThat(object.call(method, "{'n':" + Integer.MAX_VALUE + "}"))
+        .contains("an array may not be larger");
   }
 
   @Test

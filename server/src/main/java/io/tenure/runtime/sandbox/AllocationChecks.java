@@ -13,38 +13,23 @@ import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /**
  * Shows {@link StopCheck} the size of an array before it is made, since making it cannot be
- * stopped. That covers the code's own arrays, and the JDK's methods that are simply told a size.
- * Each check leaves the stack and the locals as they were.
+ * stopped. That covers the code's own arrays, and the JDK's methods that are simply told a size,
+ * also where reflection calls them. Each check leaves the stack and the locals as they were.
  */
 final class AllocationChecks {
   private static final ClassDesc STOP_CHECK = ClassDesc.of(StopCheck.class.getName());
   private static final ClassDesc CD_INTS = CD_int.arrayType();
 
-  /** The methods whose only parameter is a number of elements, and the bytes of an element. */
-  private static final Map<Pattern, Integer> SIZED_METHODS =
-      Map.of(
-          Pattern.compile(
-              "java/lang/String(Builder|Buffer)\\.(<init>|ensureCapacity|setLength)"
-                  + "|java/io/ByteArrayOutputStream\\.<init>|java/nio/ByteBuffer\\.allocate"),
-          1,
-          Pattern.compile(
-              "java/nio/(Int|Float)Buffer\\.allocate"
-                  + "|java/util/concurrent/atomic/AtomicIntegerArray\\.<init>"),
-          4,
-          Pattern.compile(
-              "java/nio/(Long|Double)Buffer\\.allocate"
-                  + "|java/util/concurrent/atomic/Atomic(Long|Reference)Array\\.<init>"
-                  + "|java/util/(concurrent/)?\\w*(List|Vector|ArrayDeque|PriorityQueue"
-                  + "|ArrayBlockingQueue|HashMap|HashSet|Hashtable)"
-                  + "\\.(<init>|ensureCapacity|setSize|new\\w+)"),
-          8);
+  private static final MethodTypeDesc CHECK_INVOKE =
+      MethodTypeDesc.ofDescriptor(
+          "(Ljava/lang/reflect/Method;Ljava/lang/Object;[Ljava/lang/Object;)V");
+  private static final MethodTypeDesc CHECK_CONSTRUCT =
+      MethodTypeDesc.ofDescriptor("(Ljava/lang/reflect/Constructor;[Ljava/lang/Object;)V");
 
   private AllocationChecks() {}
 
@@ -73,15 +58,17 @@ final class AllocationChecks {
     MethodTypeDesc type = call.typeSymbol();
     if (method.equals("java/lang/reflect/Array.newInstance")) {
       return checkOfBoth("checkNewInstance", type.changeReturnType(CD_void));
+    } else if (method.equals("java/lang/reflect/Constructor.newInstance")) {
+      return checkOfBoth("checkConstruct", CHECK_CONSTRUCT);
+    } else if (method.equals("java/lang/reflect/Method.invoke")) {
+      return Optional.of(
+          code -> copyThreeOperands(code).invokestatic(STOP_CHECK, "checkInvoke", CHECK_INVOKE));
     } else if (method.equals("java/lang/String.repeat")) {
       return checkOfBoth("checkRepeat", MethodTypeDesc.of(CD_void, CD_String, CD_int));
     } else if (method.equals("java/util/Arrays.copyOf") && type.parameterCount() == 2) {
       return checkOfCapacity(bytesOf(TypeKind.from(type.returnType().componentType())));
     } else if (type.parameterCount() == 1 && type.parameterType(0).equals(CD_int)) {
-      return SIZED_METHODS.entrySet().stream()
-          .filter(sized -> sized.getKey().matcher(method).matches())
-          .findAny()
-          .flatMap(sized -> checkOfCapacity(sized.getValue()));
+      return SizedMethods.elementBytesOf(method).flatMap(AllocationChecks::checkOfCapacity);
     }
     return Optional.empty();
   }
@@ -89,6 +76,11 @@ final class AllocationChecks {
   /** The check is shown both of the call's operands. */
   private static Optional<Consumer<CodeBuilder>> checkOfBoth(String check, MethodTypeDesc type) {
     return Optional.of(code -> code.dup2().invokestatic(STOP_CHECK, check, type));
+  }
+
+  /** From {@code a b c} to {@code a b c a b c}, for which there is no one instruction. */
+  private static CodeBuilder copyThreeOperands(CodeBuilder code) {
+    return code.dup2_x1().pop2().dup_x2().dup_x2().pop().dup2_x1();
   }
 
   private static Optional<Consumer<CodeBuilder>> checkOfCapacity(int elementBytes) {

@@ -3,6 +3,10 @@ package io.tenure.runtime.sandbox;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.scheduling.TurnThread;
 import java.lang.classfile.TypeKind;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 
 /** What the {@link Weaver} makes the user's code call. It is public for that reason only. */
 public final class StopCheck {
@@ -63,6 +67,25 @@ public final class StopCheck {
 
   public static void checkRepeat(String text, int count) {
     checkCapacity(count, text.length());
+  }
+
+  public static void checkConstruct(Constructor<?> constructor, Object[] arguments)
+      throws InvocationTargetException {
+    checkReflectiveCall(constructor, null, arguments);
+  }
+
+  public static void checkInvoke(Method method, Object receiver, Object[] arguments)
+      throws InvocationTargetException {
+    checkReflectiveCall(method, receiver, arguments);
+  }
+
+  private static void checkReflectiveCall(Executable target, Object receiver, Object[] arguments)
+      throws InvocationTargetException {
+    try {
+      SizedMethods.checkReflectiveCall(target, receiver, arguments);
+    } catch (Violation | OutOfMemoryError tooLarge) {
+      throw new InvocationTargetException(tooLarge);
+    }
   }
 
   /** For a method of the JDK. It fails as that method would in a full heap, and earns a strike. */
