@@ -15,8 +15,11 @@ A platform thread for each effect would have been simpler, but a host may run te
 
 ## Cost
 
-One more thread, which wakes four times a second once a host has run an effect. More than 1,024 effects that compute at once still make the rest wait.
+One more thread, which wakes four times a second once a host has run an effect. More than 1,024 effects that compute at once still make the rest wait, until one of them ends or reaches its limit of 30 minutes.
+
+That is open. Two attempts let the watchdog ask computing effects to give way at their loops' stop checks, once by yielding and once by sleeping for 50 ms. Under neither did 1,025 computing effects all start within a minute, so both were undone.
 
 ## Tests
 
 `EffectCarriersTest` starts one more computing effect than there are carriers, and fails if the watchdog adds none. The script and its control exit with 0.
+`AllCarriersTakenTest` shows what is open, and is expected to fail.
