@@ -13,12 +13,13 @@ All hooks shared one ceiling. The first stage's hooks filled the outbox up to it
 Each item carries its stage, which is the number of hooks and messages since a client's call or an alarm. The ceiling rises by 4 MiB with each of eight stages, so no stage can take the room that the next one needs.
 A hook that adds one item, no larger than the one that it finishes, is always admitted. Items from older versions count as the first stage, whose hooks have more room than the old ceiling.
 
-Work that still grows after eight stages, or by more than 4 MiB in one turn, can still reach its ceiling. Some ceiling is needed, since such work cannot be told from work that multiplies for ever.
+Work that still grows after eight stages, or by more than 4 MiB in one turn, can reach its ceiling all the same. No ceiling is high enough, since such work cannot be told from work that multiplies for ever.
+So an outbox that no item has entered or left for 10 s takes one turn of a hook or a message as if it were empty. Such work gets on slowly, and never stops. Clients and alarms are still refused.
 
 ## Cost
 
-An outbox can hold 64 MiB, where it held 32. `OutboxItem` and `Envelope` have a new field, which older versions ignore.
+An outbox can hold 64 MiB, where it held 32. Work that multiplies for ever no longer stops there: it grows in storage by one turn every 10 s, until its code is changed. `OutboxItem` and `Envelope` have a new field, which older versions ignore.
 
 ## Tests
 
-`PipelineTest`, whose two cases fail on d105f5d5. The script exits with 0.
+`PipelineTest`, whose first two cases fail on d105f5d5. `workStillGrowsAfterTheLastStage...` fails without the rule for standstills. The script exits with 0.

@@ -15,7 +15,10 @@ The other half goes round among those that are about to be used, which are read 
 
 Once the items themselves take a quarter of the budget, each object reads only a window of about 64. A turn of bookkeeping reads about 1 MiB at most, since what it has loaded cannot be evicted.
 
-Two limits remain. While a host is in that last state, a receiver that is stuck does hold up its sender's later messages to others. And every sender with a waiting message stays active, at about 2 KB, so some hundred thousand of them can still fill a host until their receiver returns.
+While a host is in that last state, a receiver that is stuck does hold up its sender's later messages to others.
+
+Every sender with a waiting message also stayed active, at about 2 KB, so some hundred thousand of them could fill a host until their receiver returned. A host that is short of memory may now let go of a sender that has only messages, none of which is getting through.
+The shard wakes it again within 30 s, as it does after a failover.
 
 ## Cost
 
@@ -23,5 +26,5 @@ A payload that was let go costs a read from the shard each time that it is sent.
 
 ## Tests
 
-`WaitingMessagesTest`, whose three cases fail on d105f5d5. The script and its control exit with 0.
+`WaitingMessagesTest`, whose first three cases fail on d105f5d5. `moreSendersWait...` fails if senders are never let go. The script and its control exit with 0.
 An independent review read the budget against closing, stopped effects and finished items, and found no fault.

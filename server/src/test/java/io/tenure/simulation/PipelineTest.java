@@ -7,7 +7,9 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.Effect;
 import io.tenure.api.EffectResult;
 import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,6 +57,52 @@ class PipelineTest {
     }
   }
 
+  /** After eight small stages its jobs grow until they fill the outbox, and then once more. */
+  public static final class Fan extends DurableObject {
+    static final int JOBS = 8;
+    static final int PARTS = 8;
+
+    record Part(int number, String load) implements Effect {
+      @Override
+      public Void run(Context context) {
+        return null;
+      }
+    }
+
+    private final Cell<Integer> grown = cell("grown", 0);
+    private final Cell<Integer> finished = cell("finished", 0);
+
+    public void start() {
+      for (int i = 0; i < JOBS; i++) {
+        startEffect(new Part(0, ""));
+      }
+    }
+
+    @Override
+    protected void onEffect(EffectResult result) {
+      int number = ((Part) result.effect()).number;
+      if (number < 8) {
+        startEffect(new Part(number + 1, ""));
+      } else if (number == 8) {
+        grown.update(n -> n + 1);
+        for (int i = 0; i < PARTS; i++) {
+          startEffect(new Part(9, "x".repeat(1_040_000)));
+        }
+      } else if (grown.get() < JOBS) {
+        throw new Rejected("the parts wait until all jobs have grown");
+      } else if (number == 9) {
+        startEffect(new Part(10, "x".repeat(1_045_000)));
+      } else {
+        finished.update(n -> n + 1);
+      }
+    }
+
+    @ReadOnly
+    public int finished() {
+      return finished.get();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 200000"})
   void firstStageFillsTheOutboxToItsCeiling_everyJobFinishes(int steps, int growthBytes) {
@@ -64,5 +112,14 @@ class PipelineTest {
     bench.world.runFor(1_200_000);
 
     assertThat(bench.call("pipeline/archive", "stored", Map.of()).asInt()).isEqualTo(90);
+  }
+
+  @Test
+  void workStillGrowsAfterTheLastStage_everyJobFinishes() {
+    var bench = new Workbench(1, Fan.class);
+    bench.call("fan/x", "start", Map.of());
+    bench.world.runFor(600_000);
+
+    assertThat(bench.call("fan/x", "finished", Map.of()).asInt()).isEqualTo(Fan.JOBS * Fan.PARTS);
   }
 }

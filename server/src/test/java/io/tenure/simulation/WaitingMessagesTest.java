@@ -108,6 +108,23 @@ class WaitingMessagesTest {
     assertThat(bytesOf("sender")).isEqualTo(30 * 50_000);
   }
 
+  @Test
+  void moreSendersWaitThanTheHostsHaveRoomFor_othersAreServed_andEverythingArrivesAfterwards() {
+    bench.cluster.objectBytes = 30_000;
+    int senders = 150;
+    for (int i = 0; i < senders; i++) {
+      bench.call("uploader/sender" + i, "upload", Map.of("to", "far", "files", 1, "size", 1));
+    }
+    bench.world.runFor(60_000);
+    upload("other", "near", 3, 1);
+    bench.world.runFor(10_000);
+    assertThat(bytesOf("near")).isEqualTo(3);
+
+    bench.cluster.network.loses = _ -> false;
+    bench.world.runFor(120_000);
+    assertThat(bytesOf("far")).isEqualTo(senders);
+  }
+
   private void upload(String from, String to, int files, int size) {
     bench.call("uploader/" + from, "upload", Map.of("to", to, "files", files, "size", size));
     bench.world.runFor(2000);

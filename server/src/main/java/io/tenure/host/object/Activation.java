@@ -120,10 +120,15 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public boolean isInUse() {
-    return hasCalls()
+    return outbox != null || !canSpareLease();
+  }
+
+  /** Whether a host that is short of memory may let it go. */
+  public boolean canSpareLease() {
+    return !(hasCalls()
         || !subscribers.isEmpty()
-        || outbox != null
-        || (hostPresence != null && hostPresence.isAwaited());
+        || (outbox != null && !outbox.onlyWaitsForReceivers())
+        || (hostPresence != null && hostPresence.isAwaited()));
   }
 
   public boolean isClosed() {
@@ -138,6 +143,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   OutboxDispatcher outbox() {
     outbox = outbox != null ? outbox : new OutboxDispatcher(this);
     return outbox;
+  }
+
+  boolean isOutboxAtStandstill() {
+    return outbox != null && outbox.isAtStandstill();
   }
 
   public void outboxEmptied() {

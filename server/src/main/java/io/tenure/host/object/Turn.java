@@ -49,6 +49,7 @@ public final class Turn implements TurnState {
   private List<Outgoing> posted = List.of();
   private long postedBytes;
   private OutboxAllowance outboxAllowance = OutboxAllowance.NEW_WORK;
+  private boolean isOutboxAtStandstill;
 
   /** Null until the code has called another object or read the clock. */
   private CallJournal journal;
@@ -181,15 +182,16 @@ public final class Turn implements TurnState {
   public void post(Outgoing item) {
     OutboxHead head = new OutboxRows(this).head();
     postedBytes += item.json().size();
-    if (!outboxAllowance.admits(head, posted.size() + 1, postedBytes)) {
+    if (!outboxAllowance.admits(head, isOutboxAtStandstill, posted.size() + 1, postedBytes)) {
       throw new OutboxFull();
     }
     posted = posted.isEmpty() ? new ArrayList<>() : posted;
     posted.add(item);
   }
 
-  void setOutboxAllowance(OutboxAllowance allowance) {
+  void setOutboxAllowance(OutboxAllowance allowance, boolean isAtStandstill) {
     outboxAllowance = allowance;
+    isOutboxAtStandstill = isAtStandstill;
   }
 
   /** That of the items which it has posted. */

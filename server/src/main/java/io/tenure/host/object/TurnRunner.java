@@ -444,7 +444,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       request.alarm.removeIn(turn);
     }
     if (request.plan != null) {
-      turn.setOutboxAllowance(request.plan.outboxAllowance());
+      turn.setOutboxAllowance(request.plan.outboxAllowance(), activation.isOutboxAtStandstill());
     }
     if (request.waitingTurn != null) {
       turn.replay(request.waitingTurn.journal);

@@ -17,7 +17,9 @@ import io.tenure.wire.OutboxItem;
  *
  * <p>A ceiling stops work that multiplies as it goes round a cycle. It rises with each stage of a
  * pipeline, so the early stages cannot take the room that the later ones need in order to finish. A
- * hook that takes out as much as it adds is admitted even there.
+ * hook that takes out as much as it adds is admitted even there. No ceiling is high enough for all
+ * work that ends, so an outbox that has come to a standstill takes one more such turn, as if it
+ * were empty. Work that never ends then grows by one turn for each standstill.
  *
  * @param limit the turn may always fill the outbox up to this
  * @param relievedFill the fill of the outbox whose item the turn finishes
@@ -49,13 +51,16 @@ public record OutboxAllowance(double limit, double relievedFill, int stage, long
   }
 
   /** Whether the turn may add so much in all to the outbox that it found. */
-  public boolean admits(OutboxHead found, int items, long bytes) {
+  public boolean admits(OutboxHead found, boolean isAtStandstill, int items, long bytes) {
     if (items == 1 && bytes <= freedBytes) {
       return true;
     }
     double after = fillOf(found.getItems() + items, found.getBytes() + bytes);
     double ceiling = FIRST_CEILING + stage * ROOM_FOR_EACH_STAGE;
-    return after <= (fillOf(found) <= relievedFill ? ceiling : limit);
+    if (fillOf(found) > relievedFill) {
+      return after <= limit;
+    }
+    return (isAtStandstill ? fillOf(items, bytes) : after) <= ceiling;
   }
 
   static double fillOf(OutboxHead head) {

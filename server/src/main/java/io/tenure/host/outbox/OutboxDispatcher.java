@@ -40,6 +40,7 @@ import java.util.function.Consumer;
  */
 public final class OutboxDispatcher {
   private static final Duration TICK = Duration.ofMillis(500);
+  private static final Duration STANDSTILL = Duration.ofSeconds(10);
 
   /** The wake-up is put off by a tenth of the time without progress, within these bounds. */
   private static final long SOONEST_WAKE_MILLIS = 3_000;
@@ -77,10 +78,12 @@ public final class OutboxDispatcher {
 
   private long durableThrough;
   private int heldItems;
+  private int heldEffects;
   private int heldBytes;
   private double fill;
   private long wakeMillis;
   private long progressNanos;
+  private long changedNanos;
 
   public OutboxDispatcher(Activation activation) {
     this.activation = activation;
@@ -89,6 +92,7 @@ public final class OutboxDispatcher {
     this.typeName = object().substring(0, object().indexOf('/'));
     this.effects = new EffectRunner(this);
     this.progressNanos = context.nanoTime();
+    this.changedNanos = progressNanos;
     requestBookkeeping();
     context.loop().after(TICK.toNanos(), this::tick);
   }
@@ -97,12 +101,26 @@ public final class OutboxDispatcher {
   public void append(Turn turn) {
     wakeMillis =
         new OutboxRows(turn).append(turn.posted(), turn.stage(), type(), epoch(), nextWakeMillis());
+    changedNanos = context.nanoTime();
     requestBookkeeping();
   }
 
   /** Roughly how much memory it takes. */
   public int bytes() {
     return heldBytes + (int) payloads.bytes();
+  }
+
+  /**
+   * Whether it has only messages, none of which has got through for a while. Nothing is lost if the
+   * host then lets the object go, since the shard wakes it again for the next attempt.
+   */
+  public boolean onlyWaitsForReceivers() {
+    return heldEffects == 0 && context.nanoTime() - progressNanos > TICK.toNanos();
+  }
+
+  /** Whether no item has come or gone for so long that the items may be waiting for each other. */
+  public boolean isAtStandstill() {
+    return context.nanoTime() - changedNanos > STANDSTILL.toNanos();
   }
 
   /** The activation has ended. */
@@ -157,10 +175,12 @@ public final class OutboxDispatcher {
     count(item, -1);
     payloads.drop(item);
     progressNanos = context.nanoTime();
+    changedNanos = progressNanos;
   }
 
   private void count(OutboxItem item, int change) {
     heldItems += change;
+    heldEffects += item.getReceiver().isEmpty() ? change : 0;
     int changeBytes = change * (item.getSerializedSize() + ITEM_OVERHEAD_BYTES);
     heldBytes += changeBytes;
     messaging.pendingItems += change;

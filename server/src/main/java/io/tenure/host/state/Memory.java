@@ -131,7 +131,7 @@ public final class Memory {
 
   private void shrink(Activation activation) {
     activation.hibernate();
-    if (!activation.isInUse()) {
+    if (activation.canSpareLease()) {
       asleep.take(activation);
     }
   }
