@@ -13,6 +13,7 @@
   <properties>
     <main.class>io.tenure.node.Main</main.class>
     <aws-sdk.version>2.59.7</aws-sdk.version>
+    <server.test.jvms>1</server.test.jvms>
   </properties>
 
   <dependencies>
@@ -220,6 +221,12 @@
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${server.test.jvms}</forkCount>
+        </configuration>
       </plugin>
     </plugins>
   </build>
