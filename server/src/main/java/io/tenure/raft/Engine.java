@@ -140,7 +140,13 @@ public final class Engine implements AutoCloseable {
     return applier.leader();
   }
 
-  long appliedIndex() {
+  /** A leader serves once it has applied all of the log that it was elected with. */
+  boolean servesIn(long term) {
+    return applier.proposals.isOpenIn(term);
+  }
+
+  /** It moves with every entry, where JRaft's moves only at the end of a batch. */
+  public long appliedIndex() {
     return applier.appliedIndex();
   }
 

@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import static java.util.Comparator.comparingInt;
+
 import io.tenure.raft.election.CheckQuorum;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.SilentVoters;
@@ -15,8 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a leader does besides leading, for one term: it hands over to home, makes way when it is
- * stuck, cut off or on its way out, and brings the voters into line with the map. It also drops a
- * voter that has long been silent: see {@link TwoVoters}. Only the raft loop runs it.
+ * stuck, still applying its log, cut off or on its way out, and brings the voters into line with
+ * the map. It also drops a voter that has long been silent: see {@link TwoVoters}. Only the raft
+ * loop runs it.
  */
 final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
@@ -25,9 +28,17 @@ final class LeaderDuties {
   /** A hand-over that fails shuts the log for a second, so it must not be tried often. */
   private static final long RETRY_HAND_OVER_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A new leader that needs longer than this to apply its log looks for a peer that is done. */
+  private static final long REPLAY_NANOS = Duration.ofMillis(500).toNanos();
+
   private final Engine engine;
   private final ReplicaId self;
   private final long term;
+  private final long electedNanos;
+
+  /** The end of the log at the election. The leader serves once it has applied that far. */
+  private final long electedAtIndex;
+
   private final PeerAnswers peers;
   private final CheckQuorum checkQuorum;
   private final SilentVoters silence;
@@ -47,6 +58,8 @@ final class LeaderDuties {
     this.engine = engine;
     this.self = engine.context.self();
     this.term = engine.term();
+    this.electedNanos = nowNanos;
+    this.electedAtIndex = engine.raft.standing(term, List.of()).log().index();
     this.peers = new PeerAnswers(self, term, engine.raft.lastApplied(), nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.silence = new SilentVoters(nowNanos);
@@ -105,17 +118,21 @@ final class LeaderDuties {
       confirmedRevision = placement.revision();
     }
     boolean stuck = engine.isStuck();
+    boolean isReplaying = !engine.servesIn(term) && nowNanos - electedNanos >= REPLAY_NANOS;
     if (stuck) {
       makeWay(placement, nowNanos);
     } else {
       stuckSinceNanos = nowNanos;
-      if (!voters.isEmpty() && aim == null && nowNanos - idleUntilNanos >= 0) {
+      if (isReplaying) {
+        makeWayForQuicker(placement, own, nowNanos);
+      } else if (!voters.isEmpty() && aim == null && nowNanos - idleUntilNanos >= 0) {
         improve(placement, voters, asMapped, nowNanos);
       }
     }
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
     boolean missesAVoter = !silence.silentFor(shrinkAfterNanos / 2).isEmpty();
     if (stuck
+        || isReplaying
         || !asMapped
         || missesAVoter
         || confirmedRevision < placement.revision()
@@ -156,6 +173,24 @@ final class LeaderDuties {
     }
     if (nowNanos - stuckSinceNanos >= RETRY_NANOS) {
       stepDown("it is stuck");
+    }
+  }
+
+  /**
+   * It never just steps down: after a power loss no replica applies anything without a leader. And
+   * the heir must be able to serve at once, so the lead cannot go round among replaying replicas.
+   */
+  private void makeWayForQuicker(Placement placement, Standing own, long nowNanos) {
+    List<ReplicaId> voters =
+        own.voters().stream().sorted(comparingInt(it -> placement.rank(it.node()))).toList();
+    Optional<ReplicaId> heir = peers.firstToHaveApplied(electedAtIndex, voters, nowNanos);
+    if (heir.isPresent() && nowNanos - idleUntilNanos >= 0 && engine.raft.urgeToStand(heir.get())) {
+      idleUntilNanos = nowNanos + RETRY_NANOS;
+      LOG.info(
+          "Group {}: {} hands over to {}, because it is still applying its log",
+          engine.context.group(),
+          self,
+          heir.get());
     }
   }
 

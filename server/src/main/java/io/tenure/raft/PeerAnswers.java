@@ -64,6 +64,17 @@ final class PeerAnswers {
         .findFirst();
   }
 
+  /** The first of the candidates that is fit, and has applied the log up to that index. */
+  Optional<ReplicaId> firstToHaveApplied(long index, List<ReplicaId> candidates, long nowNanos) {
+    return candidates.stream()
+        .filter(
+            peer ->
+                fresh(peer, nowNanos)
+                    .filter(it -> it.fit && it.answer.getAppliedIndex() >= index)
+                    .isPresent())
+        .findFirst();
+  }
+
   /**
    * The first of the candidates that is steadily fit. Every change of leader makes the group wait,
    * so there is none while a better candidate has just returned, and will probably be fit soon.

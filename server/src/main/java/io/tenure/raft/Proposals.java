@@ -54,6 +54,10 @@ public final class Proposals implements Log {
     leadingTerm = 0;
   }
 
+  boolean isOpenIn(long term) {
+    return leadingTerm == term;
+  }
+
   /** To be called before JRaft is given entries, so that none can be applied first. */
   void entriesArrive() {
     long nowNanos = System.nanoTime();

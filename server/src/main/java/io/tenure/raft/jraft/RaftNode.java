@@ -247,6 +247,19 @@ public final class RaftNode {
   }
 
   /**
+   * Tells the peer to stand as soon as it has the whole log. JRaft refuses a proper hand-over until
+   * the leader has applied its own first entry. Until then there are no proposals to hold back.
+   */
+  public boolean urgeToStand(ReplicaId peer) {
+    lock.lock();
+    try {
+      return leads() && replicators().transferLeadershipTo(peer(peer), lastIndex());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
    * Makes a follower without a leader stand among these voters, whatever its log says. If it is
    * elected, its first entry names them. Returns whether anything changed.
    */

@@ -135,7 +135,7 @@ public final class CheckpointTransfers implements AutoCloseable {
     Optional<CatchUp> before = catchUp();
     long appliedIndex = engine.raft.lastApplied();
     if (download == null || download.meta.getLastIncludedIndex() <= appliedIndex) {
-      meter.observeLog(appliedIndex, now());
+      meter.observeLog(Math.max(appliedIndex, engine.appliedIndex()), now());
     } else if (download.stage() == Stage.FETCHING || download.stage() == Stage.ABANDONED) {
       meter.observeFetching(download.fetchedBytes(), download.totalBytes(), now());
     } else {
