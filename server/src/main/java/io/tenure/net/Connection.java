@@ -55,6 +55,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private long roundTripNanos;
   private boolean saidFarewell;
   private boolean hasParted;
+  private boolean hasPaddedInThisTick;
   private CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
 
   /** If we dialled, {@code met} hears who answered. It is null if the peer dialled. */
@@ -118,6 +119,20 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     return silence.isOverdue();
   }
 
+  /** If the route passes only small packets, nothing more gets through after this. */
+  void testRoute() {
+    send(Frame.of(padded(KeepAlive.newBuilder())));
+  }
+
+  /** Once in a tick is enough, and a peer cannot make this node send much. */
+  private KeepAlive padded(KeepAlive.Builder keepAlive) {
+    if (!hasPaddedInThisTick) {
+      hasPaddedInThisTick = true;
+      keepAlive.setPadding(Padding.BYTES);
+    }
+    return keepAlive.build();
+  }
+
   /** Dials the peer again, and gives this connection up only once the new one carries the link. */
   void replace() {
     if (link != null && !saidFarewell && replacement.isDone()) {
@@ -148,7 +163,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       trafficClass =
           Objects.requireNonNullElse(
               channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
-      sendHello(transport.hello().toBuilder().setTrafficClass(trafficClass.number).build());
+      sendHello(firstHello().setTrafficClass(trafficClass.number).build());
     }
     scheduleTick();
   }
@@ -220,7 +235,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
 
   private void keptAlive(KeepAlive keepAlive) {
     if (!keepAlive.getAnswer()) {
-      send(Frame.of(KeepAlive.newBuilder().setAnswer(true).setRival(keepAlive.getRival()).build()));
+      var answer = KeepAlive.newBuilder().setAnswer(true).setRival(keepAlive.getRival());
+      send(Frame.of(keepAlive.getPadding().isEmpty() ? answer.build() : padded(answer)));
     } else if (keepAlive.getRival() != 0) {
       transport.incumbencyOf(peer).dismiss(keepAlive.getRival());
     }
@@ -250,7 +266,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
     if (met == null) {
       trafficClass = TrafficClass.requestedIn(hello);
-      sendHello(transport.hello());
+      sendHello(firstHello().build());
     }
     peer = hello.getNode().getId();
     noteCluster(hello);
@@ -287,6 +303,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     transport.clusters.note(hello, Objects.requireNonNullElse(dialled, ""));
   }
 
+  private Hello.Builder firstHello() {
+    return transport.hello().toBuilder().setPadding(Padding.BYTES);
+  }
+
   private void sendHello(Hello hello) {
     hasNamedCluster = !hello.getCluster().isEmpty();
     send(Frame.of(hello));
@@ -312,6 +332,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       return;
     }
     silence.tick();
+    hasPaddedInThisTick = false;
     if (link == null ? silence.isTooLongForHello(transport.isJoining()) : silence.meansDeath()) {
       channel.close();
       return;
@@ -323,7 +344,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     } else if (link != null && silence.callsForQuestion()) {
       askForSignOfLife(KeepAlive.getDefaultInstance());
     } else if (link != null && silence.isOverdue()) {
-      link.connections.noteSilence();
+      link.connections.noteSilence(route());
     } else if (link != null && !saidFarewell && silence.takeTurnToAcknowledge()) {
       send(Frame.of(KeepAlive.newBuilder().setAnswer(true).build()));
     }

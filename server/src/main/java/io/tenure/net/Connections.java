@@ -97,15 +97,19 @@ final class Connections {
    * peer's other links are not heard on it either.
    */
   private boolean isSilent() {
-    return connection.isOverdue()
-        && transport.linksTo(link.peer).stream()
-            .flatMap(sibling -> sibling.connections.open.stream())
-            .filter(other -> other.route().equals(connection.route()))
-            .allMatch(Connection::isQuiet);
+    return connection.isOverdue() && stillHeardOn(connection.route()).isEmpty();
   }
 
-  /** One of the connections has not answered in time. */
-  void noteSilence() {
+  private List<Connection> stillHeardOn(String route) {
+    return transport.linksTo(link.peer).stream()
+        .flatMap(sibling -> sibling.connections.open.stream())
+        .filter(other -> other.route().equals(route) && !other.isQuiet())
+        .toList();
+  }
+
+  /** A connection on this route has not been answered in time. See {@link Padding}. */
+  void noteSilence(String route) {
+    stillHeardOn(route).forEach(Connection::testRoute);
     if (needsDetour()) {
       transport.detours.seek(link.peer);
     }

@@ -153,7 +153,7 @@ final class Detours {
   }
 
   private static Relayed probe(String to, boolean isAnswer) {
-    var probe = RouteProbe.newBuilder().setAnswer(isAnswer);
+    var probe = RouteProbe.newBuilder().setAnswer(isAnswer).setPadding(Padding.BYTES);
     return Relayed.newBuilder().setTo(to).setProbe(probe).build();
   }
 }

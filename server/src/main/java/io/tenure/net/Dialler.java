@@ -69,9 +69,7 @@ final class Dialler {
       if (link.hasOwnMessages()) {
         want();
       }
-      if (needsDetour()) {
-        transport.detours.seek(link.peer);
-      }
+      link.connections.noteSilence(/* route= */ "");
     }
   }
 

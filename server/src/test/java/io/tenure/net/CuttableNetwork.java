@@ -19,9 +19,11 @@ import java.util.concurrent.Executors;
  */
 final class CuttableNetwork implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final int SMALL_PACKET_BYTES = 1400;
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
+  private final Set<List<String>> blackHoles = ConcurrentHashMap.newKeySet();
 
   /** Returns the address that the node should advertise. */
   String proxyFor(String node, int port) throws IOException {
@@ -48,6 +50,11 @@ final class CuttableNetwork implements AutoCloseable {
     cutOneWay(other, one);
   }
 
+  /** A connection stalls at the first bytes that would fill a packet, and others go on. */
+  void dropLargePackets(String from, String to) {
+    blackHoles.add(List.of(from, to));
+  }
+
   void heal(String one, String other) {
     cuts.remove(List.of(one, other));
     cuts.remove(List.of(other, one));
@@ -55,6 +62,7 @@ final class CuttableNetwork implements AutoCloseable {
 
   void heal() {
     cuts.clear();
+    blackHoles.clear();
   }
 
   private Void serve(Socket caller, String node, int port) throws Exception {
@@ -80,6 +88,9 @@ final class CuttableNetwork implements AutoCloseable {
       while (true) {
         int count = source.getInputStream().read(buffer);
         awaitPassage(from, to);
+        while (count > SMALL_PACKET_BYTES && blackHoles.contains(List.of(from, to))) {
+          Thread.sleep(10);
+        }
         if (count < 0) {
           return null;
         }

@@ -17,6 +17,8 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Outbox;
+import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Role;
 import java.nio.file.Path;
@@ -40,6 +42,9 @@ import org.junit.jupiter.api.parallel.Execution;
 class DetourTest {
   /** Each way, so a detour is this much longer than the direct way and can be overtaken. */
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final Call LARGE =
+      Call.newBuilder().setArguments(ByteString.copyFrom(new byte[3000])).build();
 
   private final EventLoopGroup loops = Sockets.newLoops("test", 1);
   private final EventLoop loop = loops.next();
@@ -203,6 +208,57 @@ class DetourTest {
     a.awaitNews(b.streamTo("a"));
 
     assertThat(a.losses.get()).isPositive();
+  }
+
+  @Test
+  void aLinkPassesOnlyHeartbeats_largeMessagesGoRound_andStayOnTheirDetour() throws Exception {
+    Node a = start("a");
+    Node b = start("b");
+    start("relay");
+    heartbeats(a, b);
+    heartbeats(b, a);
+    network.dropLargePackets("a", "b");
+    network.dropLargePackets("b", "a");
+
+    loop.scheduleAtFixedRate(() -> a.send("b", LARGE), 0, 100, MILLISECONDS);
+
+    eventually(() -> b.others.contains(LARGE));
+    AtomicLong toB = a.streamTo("b");
+    b.awaitNews(toB);
+    b.gaps.set(0);
+    // Time for a direct attempt, which must not draw the link back.
+    Thread.sleep(Duration.ofSeconds(3));
+    b.awaitNews(toB);
+    assertThat(b.gaps).hasValue(0);
+  }
+
+  @Test
+  void aLeadersEntriesDoNotPassAndThereIsNoDetour_itsHeartbeatsStopToo() throws Exception {
+    Node leader = start("leader");
+    Node follower = start("follower");
+    AtomicLong heardNanos = heartbeats(leader, follower);
+    heartbeats(follower, leader);
+    var entries = RaftMessage.Call.newBuilder().setHasEntries(true).setBody(LARGE.getArguments());
+    RaftMessage append = RaftMessage.newBuilder().setCall(entries).build();
+    leader.send("follower", append);
+    eventually(() -> follower.others.contains(append));
+    network.dropLargePackets("leader", "follower");
+
+    loop.scheduleAtFixedRate(() -> leader.send("follower", append), 0, 100, MILLISECONDS);
+
+    eventually(() -> System.nanoTime() - heardNanos.get() > SECONDS.toNanos(3));
+  }
+
+  /** They have a connection of their own. Returns when the last was heard. */
+  private AtomicLong heartbeats(Node from, Node to) {
+    var heardNanos = new AtomicLong();
+    Address receiver = Address.raft(to.info.getId());
+    to.transport.register(receiver, (_, _) -> heardNanos.set(System.nanoTime()));
+    Outbox outbox = from.transport.outbox(Address.raft(from.info.getId()));
+    loop.scheduleAtFixedRate(
+        () -> outbox.send(receiver, RaftMessage.getDefaultInstance()), 0, 200, MILLISECONDS);
+    eventually(() -> heardNanos.get() != 0);
+    return heardNanos;
   }
 
   @Test

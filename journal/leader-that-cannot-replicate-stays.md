@@ -1,0 +1,30 @@
+# A route that passes only heartbeats counts as cut
+
+## How it showed
+
+A region's links dropped every packet of over 1,400 bytes. Its leader committed nothing, and stayed the leader for good (`checks/defects/leader-that-cannot-replicate-stays.js`).
+
+## Cause
+
+Heartbeats have a connection of their own, and are small. The connection for entries stalled, was closed and was dialled again, which always worked, since a hello was small too. So nothing that watches a route ever sent a full packet.
+
+## Fix
+
+Whatever has to prove a route now carries 3,000 bytes of padding (`net/Padding.java`).
+
+- When a connection is overdue or cannot be made, each other connection to that peer that is still heard gets a padded question. TCP lets nothing overtake it, so on such a route the heartbeats stop too, and the followers elect.
+- Hellos are padded, so no new connection is made over the route, and the old leader does not get the lead back.
+- The probes for a relay are padded, so no relay behind the same fault is chosen.
+
+We did not make a leader step down when its appends go unanswered. Raft cannot tell that from a [full link](full-links.md), and the host behind the same route would have kept its objects.
+
+## Cost
+
+A new connection costs 3 kB more each way, and so does a probe. While a connection is overdue, its siblings each carry 3 kB a second more.
+A cluster in which *every* route drops full packets no longer forms, where it used to work until the first large message. Older builds ignore the padding.
+
+A route that passes packets of 3,000 bytes and drops only larger ones is not noticed. That needs jumbo frames at both ends. Older builds refuse a hello of over 4,096 bytes, so the padding cannot grow before they are gone.
+
+## Tests
+
+`DetourTest.aLeadersEntriesDoNotPassAndThereIsNoDetour_itsHeartbeatsStopToo` fails without the fix.
