@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.loop.Fatal;
+import io.tenure.net.detour.PacketCounts;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Farewell;
@@ -53,6 +54,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private boolean hasNamedCluster;
   private boolean isConfirmed;
   private long roundTripNanos;
+  private PacketCounts packets = PacketCounts.NONE;
   private boolean saidFarewell;
   private boolean hasParted;
   private boolean hasPaddedInThisTick;
@@ -163,7 +165,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       trafficClass =
           Objects.requireNonNullElse(
               channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
-      sendHello(firstHello().setTrafficClass(trafficClass.number).build());
+      sendHello(firstHello().setTrafficClass(trafficClass.number).setIsTrial(isOwnTrial()).build());
     }
     scheduleTick();
   }
@@ -264,6 +266,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (!(frame.message() instanceof Hello hello)) {
       throw new CorruptedFrameException("the first frame is not a hello");
     }
+    boolean isTrial = isOwnTrial() || hello.getIsTrial();
+    if (!isTrial && !isTunnel() && transport.lossyRoutes.isHeldDown(hello.getNode().getId())) {
+      // Without a hello, so that the peer's attempt fails and it looks for a detour.
+      channel.close();
+      return;
+    }
     if (met == null) {
       trafficClass = TrafficClass.requestedIn(hello);
       sendHello(firstHello().build());
@@ -271,7 +279,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     peer = hello.getNode().getId();
     noteCluster(hello);
     peerProcess = hello.getProcess();
-    if (transport.isPeer(hello)) {
+    if (isOwnTrial()) {
+      transport.lossyRoutes.tried(peer, Sockets.packetCounts(channel));
+    } else if (!isTrial && transport.isPeer(hello)) {
       switch (transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {
           link = transport.admit(hello, trafficClass);
@@ -295,6 +305,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (link == null) {
       channel.close();
     }
+  }
+
+  private boolean isOwnTrial() {
+    return Boolean.TRUE.equals(channel.attr(Transport.IS_TRIAL).get());
   }
 
   private void noteCluster(Hello hello) {
@@ -338,6 +352,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       return;
     }
     measureRoundTrip();
+    countPackets();
     // Only the end that dialled can know that it wants the connection for later.
     if (met != null && !saidFarewell && silence.isLongUnused() && transport.canDoWithout(peer)) {
       sayFarewell();
@@ -356,6 +371,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (nanos > 0 && (roundTripNanos == 0 || nanos < roundTripNanos)) {
       roundTripNanos = nanos;
       transport.measured(nanos);
+    }
+  }
+
+  private void countPackets() {
+    if (link != null) {
+      PacketCounts before = packets;
+      packets = Sockets.packetCounts(channel);
+      transport.lossyRoutes.counted(peer, packets.since(before));
     }
   }
 

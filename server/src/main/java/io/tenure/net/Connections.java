@@ -88,6 +88,19 @@ final class Connections {
     return connection == null ? !dialler.isFailing() : !isOnDetour() && !connection.isOverdue();
   }
 
+  /** Whether the direct route is failing, though this node wants it. */
+  boolean isInTrouble() {
+    return connection == null ? dialler.needsDetour() : !mayCarryOthers();
+  }
+
+  void abortDirect() {
+    open.stream()
+        .filter(it -> !it.isTunnel())
+        .map(Connection::channel)
+        .toList()
+        .forEach(PeerQuotas::abort);
+  }
+
   boolean needsDetour() {
     return !dialler.isOpeningTunnel() && (connection == null ? dialler.needsDetour() : isSilent());
   }

@@ -57,6 +57,10 @@ final class Detours {
     isForbidden = true;
   }
 
+  boolean isForbidden() {
+    return isForbidden;
+  }
+
   /** Searches for a relay for as long as any link to the peer needs one. */
   void seek(String peer) {
     if (!isForbidden) {

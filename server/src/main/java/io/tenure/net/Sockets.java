@@ -21,9 +21,12 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tenure.net.detour.PacketCounts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.concurrent.Executor;
 import java.util.function.ToLongFunction;
 
@@ -36,6 +39,14 @@ public final class Sockets {
   private static final int SILENCE_BEFORE_PROBES_SECONDS = 60;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
+
+  /** Linux's {@code struct tcp_info}, of which Netty knows only the older fields. */
+  private static final RawUnixChannelOption TCP_INFO =
+      new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, 11, 224);
+
+  private static final int TCPI_TOTAL_RETRANS = 100;
+  private static final int TCPI_DELIVERED = 192;
+  private static final int TCPI_DSACK_DUPS = 216;
 
   private Sockets() {}
 
@@ -102,6 +113,21 @@ public final class Sockets {
     return channel instanceof EpollSocketChannel epoll
         ? MICROSECONDS.toNanos(epoll.tcpInfo().rtt())
         : 0;
+  }
+
+  /** Since the connection began. All are 0 where the kernel does not tell. */
+  static PacketCounts packetCounts(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
+      return PacketCounts.NONE;
+    }
+    try {
+      ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
+      // A packet that the peer reports twice was sent again needlessly, and was not lost.
+      int lost = info.getInt(TCPI_TOTAL_RETRANS) - info.getInt(TCPI_DSACK_DUPS);
+      return new PacketCounts(info.getInt(TCPI_DELIVERED), lost);
+    } catch (ChannelException _) {
+      return PacketCounts.NONE;
+    }
   }
 
   public static Channel bind(ServerBootstrap server, InetSocketAddress address) {

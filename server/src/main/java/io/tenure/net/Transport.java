@@ -17,6 +17,7 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.Comparator;
@@ -54,6 +55,9 @@ public final class Transport {
   /** The address that a connection was dialled to, unless the peer or a relay opened it. */
   static final AttributeKey<String> DIALLED_ADDRESS = AttributeKey.valueOf("dialledAddress");
 
+  /** Set on a connection that is dialled only to try its route. See {@link LossyRoutes}. */
+  static final AttributeKey<Boolean> IS_TRIAL = AttributeKey.valueOf("isTrial");
+
   public final Tally tally = new Tally();
   public final ClusterFilter clusters = new ClusterFilter();
 
@@ -61,6 +65,7 @@ public final class Transport {
 
   final NodeInfo self;
   final Detours detours;
+  final LossyRoutes lossyRoutes;
   final PeerQuotas quotas = new PeerQuotas();
 
   private final EventLoop loop;
@@ -92,6 +97,7 @@ public final class Transport {
     this.handshakes = new Handshakes(self.getId(), tally);
     this.delayNanosByRegion = delayNanosByRegion;
     this.detours = new Detours(this, loop);
+    this.lossyRoutes = new LossyRoutes(this, loop);
   }
 
   /** This node then neither takes a detour nor relays one for others. */
@@ -221,10 +227,11 @@ public final class Transport {
   /** Makes one attempt to connect to a seed, and says which node is at the address. */
   public CompletableFuture<NodeInfo> meet(String address) {
     clusters.addSeed(address);
-    return connect(address, TrafficClass.GENERAL);
+    return connect(address, TrafficClass.GENERAL, /* isTrial= */ false);
   }
 
-  private CompletableFuture<NodeInfo> connect(String address, TrafficClass trafficClass) {
+  private CompletableFuture<NodeInfo> connect(
+      String address, TrafficClass trafficClass, boolean isTrial) {
     var met = new CompletableFuture<NodeInfo>();
     new Bootstrap()
         .group(loop)
@@ -232,6 +239,7 @@ public final class Transport {
         .resolver(BackgroundResolver.INSTANCE)
         .attr(TrafficClass.DIALLED_FOR, trafficClass)
         .attr(DIALLED_ADDRESS, address)
+        .attr(IS_TRIAL, isTrial)
         .option(ChannelOption.ALLOCATOR, ScratchAllocator.INSTANCE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
@@ -247,10 +255,18 @@ public final class Transport {
   }
 
   CompletableFuture<NodeInfo> dial(String peer, TrafficClass trafficClass) {
+    if (lossyRoutes.isHeldDown(peer)) {
+      return CompletableFuture.failedFuture(new NoRouteToHostException(peer));
+    }
     NodeInfo node = nodes.get(peer);
     return node != null
-        ? connect(node.getAddress(), trafficClass)
+        ? connect(node.getAddress(), trafficClass, /* isTrial= */ false)
         : CompletableFuture.failedFuture(new UnknownHostException(peer));
+  }
+
+  /** An older build takes it for a real connection, and tells nobody of a loss in this class. */
+  CompletableFuture<NodeInfo> dialTrial(String peer) {
+    return connect(nodes.get(peer).getAddress(), TrafficClass.CHECKPOINTS, /* isTrial= */ true);
   }
 
   Hello hello() {

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.tenure.net.detour.PacketCounts;
 import io.tenure.security.certificates.CertificateAuthority;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Address;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -247,6 +249,53 @@ class DetourTest {
     loop.scheduleAtFixedRate(() -> leader.send("follower", append), 0, 100, MILLISECONDS);
 
     eventually(() -> System.nanoTime() - heardNanos.get() > SECONDS.toNanos(3));
+  }
+
+  @Test
+  void aRouteLosesHalfItsPackets_messagesGoRound_untilTrialsLoseNone() throws Exception {
+    Node a = start("a");
+    Node b = start("b");
+    Node relay = start("relay", Role.STORE);
+    relay.awaitNews(a.streamTo("relay"));
+    AtomicLong toA = b.streamTo("a");
+    a.awaitNews(toA);
+
+    Future<?> losing = losePackets(a, "b");
+
+    eventually(() -> a.tunnels() > 0);
+    a.awaitNews(toA);
+    losing.cancel(false);
+    eventually(() -> a.tunnels() + b.tunnels() == 0);
+    a.awaitNews(toA);
+    assertThat(a.disorders).hasValue(0);
+  }
+
+  @Test
+  void aLossyRouteIsAllThatIsLeft_itIsUsedAgain() throws Exception {
+    Node a = start("a");
+    Node b = start("b");
+    Node third = start("third", Role.STORE);
+    third.awaitNews(a.streamTo("third"));
+    AtomicLong toB = a.streamTo("b");
+    b.awaitNews(toB);
+    var _ = losePackets(a, "b");
+    eventually(() -> a.tunnels() > 0);
+
+    network.cut("third", "a");
+    network.cut("third", "b");
+
+    eventually(() -> a.tunnels() == 0);
+    b.awaitNews(toB);
+  }
+
+  /** Loopback loses nothing, so this speaks for the kernel, of connections and of trials. */
+  private Future<?> losePackets(Node from, String to) {
+    Runnable report =
+        () -> {
+          from.transport.lossyRoutes.counted(to, new PacketCounts(100, 100));
+          from.transport.lossyRoutes.tried(to, new PacketCounts(1, 1));
+        };
+    return loop.scheduleAtFixedRate(report, 0, 100, MILLISECONDS);
   }
 
   /** They have a connection of their own. Returns when the last was heard. */

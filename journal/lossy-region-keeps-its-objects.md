@@ -1,0 +1,30 @@
+# A route that loses a third of its packets counts as cut
+
+## How it showed
+
+Half of the packets to a region were dropped. It kept the lead and its objects, and writes waited up to 16 s, again and again (`checks/defects/lossy-region-keeps-its-objects.js`).
+
+## Cause
+
+TCP doubles its pause with every loss in a row. So connections stalled for seconds, but rarely all at once and for long enough to pass for cut. A write waited for several such stalls, one after another.
+When the region did lose the lead or its objects, it got them back after two or three good seconds.
+
+## Fix
+
+Every second, each connection asks the kernel how many packets it has delivered and lost (`net/detour/LossMeter.java`). If 30% of those to a peer were lost over five seconds, the node holds that peer down (`net/LossyRoutes.java`): it closes its direct connections with it, and neither dials nor accepts others.
+That is an ordinary cut, so a detour or a failover follows. Once a second the node opens a trial connection, and four in a row that lose nothing end the hold-down.
+
+A lossy route is better than none. So a node holds a peer down only while it reaches a third region, and has no trouble with any store outside the peer's region. It lets go as soon as that changes. If all routes are lossy, none is given up.
+
+## Cost
+
+The clients of a region with such losses are now cut off, where they used to be served with long waits. A group that has only two voters, one of them in that region, is down until the route is sound.
+The region returns about five seconds after its losses end.
+
+Each connection makes one more system call a second. The counts need Linux 4.19 and Netty's epoll; elsewhere, and with `--no-detours`, no peer is held down. Nor is one whose packets are lost beyond a TCP proxy.
+
+A hello has a new field that marks a trial. An older build takes a trial for a connection for checkpoints that closes at once.
+
+## Tests
+
+`DetourTest.aRouteLosesHalfItsPackets_messagesGoRound_untilTrialsLoseNone` and `aLossyRouteIsAllThatIsLeft_itIsUsedAgain` fail without the hold-down. They make up the kernel's counts, since loopback loses nothing. `LossMeterTest` has the thresholds, and `SocketsTest` reads real counts.
