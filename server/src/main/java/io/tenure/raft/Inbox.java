@@ -1,45 +1,69 @@
 package io.tenure.raft;
 
 import com.google.protobuf.Message;
+import io.tenure.flow.ByteBudget;
+import io.tenure.flow.Limiter;
 import io.tenure.loop.Drain;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Takes messages from a network thread to a loop, many to a task, and drops them while too much is
- * waiting.
+ * waiting, here or in all of the node's inboxes together.
  */
-final class Inbox {
+final class Inbox implements AutoCloseable {
+  /** Heartbeats and renewals fit into this, however full the other inboxes are. */
+  private static final long RESERVED_BYTES = 256 << 10;
+
   private static final long MOST_BYTES = 64 << 20;
-  private static final int OVERHEAD_BYTES = 512;
   private static final int LETTERS_PER_TASK = 128;
 
   private record Letter(Runnable delivery, long bytes) {}
 
   private final Drain drain;
+  private final Limiter limiter;
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
-  private final AtomicLong waitingBytes = new AtomicLong();
+  private volatile boolean isClosed;
 
-  Inbox(Executor loop) {
-    this.drain = new Drain(loop, this::deliverSome);
+  /** What all of a node's inboxes may hold. */
+  static ByteBudget newBudget(long heapBytes) {
+    return new ByteBudget(RESERVED_BYTES, MOST_BYTES, Math.max(MOST_BYTES, heapBytes / 8));
   }
 
+  Inbox(Executor loop, ByteBudget budget) {
+    this.drain = new Drain(loop, this::deliverSome);
+    this.limiter = budget.newLimiter();
+  }
+
+  /** An empty inbox takes any message, so groups that are stuck cannot stop those that keep up. */
   void offer(Message message, Runnable delivery) {
-    if (waitingBytes.get() > MOST_BYTES) {
+    long bytes = message.getSerializedSize();
+    if (!letters.isEmpty() && !limiter.hasRoomFor(bytes)) {
       return;
     }
-    long bytes = (long) message.getSerializedSize() + OVERHEAD_BYTES;
-    waitingBytes.addAndGet(bytes);
+    limiter.acquire(bytes);
     letters.add(new Letter(delivery, bytes));
-    drain.schedule();
+    if (isClosed) {
+      close();
+    } else {
+      drain.schedule();
+    }
+  }
+
+  /** Gives back the room of the messages that will never be delivered. */
+  @Override
+  public void close() {
+    isClosed = true;
+    for (Letter letter; (letter = letters.poll()) != null; ) {
+      limiter.release(letter.bytes());
+    }
   }
 
   private boolean deliverSome() {
-    for (int i = 0; i < LETTERS_PER_TASK && !letters.isEmpty(); i++) {
-      Letter letter = letters.remove();
-      waitingBytes.addAndGet(-letter.bytes());
+    Letter letter;
+    for (int i = 0; i < LETTERS_PER_TASK && (letter = letters.poll()) != null; i++) {
+      limiter.release(letter.bytes());
       letter.delivery().run();
     }
     return !letters.isEmpty();

@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import com.google.protobuf.Message;
+import io.tenure.flow.ByteBudget;
 import io.tenure.loop.Loop;
 import io.tenure.loop.Stopwatch;
 import io.tenure.loop.ThreadLoop;
@@ -28,9 +29,10 @@ final class MachineRunner implements Receiver, AutoCloseable {
 
   private volatile Life life;
 
-  MachineRunner(String name) {
+  MachineRunner(String name, ByteBudget inboxBudget) {
     loop = new ThreadLoop(name);
-    inbox = new Inbox(deliveries -> loop.execute(() -> inOneTurnAtTheLock(deliveries)));
+    inbox =
+        new Inbox(deliveries -> loop.execute(() -> inOneTurnAtTheLock(deliveries)), inboxBudget);
   }
 
   /** Replaces the machine. Its table's failures blow this fuse. */
@@ -81,6 +83,7 @@ final class MachineRunner implements Receiver, AutoCloseable {
 
   @Override
   public void close() {
+    inbox.close();
     loop.close();
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.flow.ByteBudget;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.store.kv.Rocks;
 import io.tenure.wire.Address;
@@ -25,4 +26,5 @@ public record NodeResources(
     ExecutorService background,
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,
+    ByteBudget inboxBudget,
     AtomicBoolean stopping) {}

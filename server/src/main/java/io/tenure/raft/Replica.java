@@ -58,8 +58,9 @@ final class Replica {
     int group = placement.group();
     this.placement = new AtomicReference<>(placement);
     loop = new ThreadLoop(shared.node() + "-raft-" + group);
-    inbox = new Inbox(loop);
-    MachineRunner runner = new MachineRunner(shared.node() + "-machine-" + group);
+    inbox = new Inbox(loop, shared.inboxBudget());
+    MachineRunner runner =
+        new MachineRunner(shared.node() + "-machine-" + group, shared.inboxBudget());
     ReplicaId self = placement.replicaOn(shared.node());
     context =
         new ReplicaContext(
@@ -123,6 +124,7 @@ final class Replica {
             closeEngine();
             context.runner().close();
           } finally {
+            inbox.close();
             loop.close();
             stopped.complete(null);
           }

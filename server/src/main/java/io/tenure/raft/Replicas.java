@@ -80,6 +80,7 @@ public final class Replicas implements Receiver, AutoCloseable {
                 Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
             new CheckpointSender(node),
             mapConfirmer,
+            Inbox.newBudget(Runtime.getRuntime().maxMemory()),
             new AtomicBoolean());
     folders = new ReplicaFolders(settings.folder());
     folders.list().forEach(this::noteOnDisk);
