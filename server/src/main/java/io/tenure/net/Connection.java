@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.loop.Fatal;
+import io.tenure.net.detour.PacketCounts;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Farewell;
@@ -53,8 +54,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private boolean hasNamedCluster;
   private boolean isConfirmed;
   private long roundTripNanos;
+  private PacketCounts packets = PacketCounts.NONE;
   private boolean saidFarewell;
   private boolean hasParted;
+  private boolean hasPaddedInThisTick;
   private CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
 
   /** If we dialled, {@code met} hears who answered. It is null if the peer dialled. */
@@ -118,6 +121,20 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     return silence.isOverdue();
   }
 
+  /** If the route passes only small packets, nothing more gets through after this. */
+  void testRoute() {
+    send(Frame.of(padded(KeepAlive.newBuilder())));
+  }
+
+  /** Once in a tick is enough, and a peer cannot make this node send much. */
+  private KeepAlive padded(KeepAlive.Builder keepAlive) {
+    if (!hasPaddedInThisTick) {
+      hasPaddedInThisTick = true;
+      keepAlive.setPadding(Padding.BYTES);
+    }
+    return keepAlive.build();
+  }
+
   /** Dials the peer again, and gives this connection up only once the new one carries the link. */
   void replace() {
     if (link != null && !saidFarewell && replacement.isDone()) {
@@ -148,7 +165,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       trafficClass =
           Objects.requireNonNullElse(
               channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
-      sendHello(transport.hello().toBuilder().setTrafficClass(trafficClass.number).build());
+      sendHello(firstHello().setTrafficClass(trafficClass.number).setIsTrial(isOwnTrial()).build());
     }
     scheduleTick();
   }
@@ -220,7 +237,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
 
   private void keptAlive(KeepAlive keepAlive) {
     if (!keepAlive.getAnswer()) {
-      send(Frame.of(KeepAlive.newBuilder().setAnswer(true).setRival(keepAlive.getRival()).build()));
+      var answer = KeepAlive.newBuilder().setAnswer(true).setRival(keepAlive.getRival());
+      send(Frame.of(keepAlive.getPadding().isEmpty() ? answer.build() : padded(answer)));
     } else if (keepAlive.getRival() != 0) {
       transport.incumbencyOf(peer).dismiss(keepAlive.getRival());
     }
@@ -248,14 +266,22 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (!(frame.message() instanceof Hello hello)) {
       throw new CorruptedFrameException("the first frame is not a hello");
     }
+    boolean isTrial = isOwnTrial() || hello.getIsTrial();
+    if (!isTrial && !isTunnel() && transport.lossyRoutes.isHeldDown(hello.getNode().getId())) {
+      // Without a hello, so that the peer's attempt fails and it looks for a detour.
+      channel.close();
+      return;
+    }
     if (met == null) {
       trafficClass = TrafficClass.requestedIn(hello);
-      sendHello(transport.hello());
+      sendHello(firstHello().build());
     }
     peer = hello.getNode().getId();
     noteCluster(hello);
     peerProcess = hello.getProcess();
-    if (transport.isPeer(hello)) {
+    if (isOwnTrial()) {
+      transport.lossyRoutes.tried(peer, Sockets.packetCounts(channel));
+    } else if (!isTrial && transport.isPeer(hello)) {
       switch (transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {
           link = transport.admit(hello, trafficClass);
@@ -281,10 +307,18 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
   }
 
+  private boolean isOwnTrial() {
+    return Boolean.TRUE.equals(channel.attr(Transport.IS_TRIAL).get());
+  }
+
   private void noteCluster(Hello hello) {
     peerCluster = hello.getCluster();
     String dialled = channel.attr(Transport.DIALLED_ADDRESS).get();
     transport.clusters.note(hello, Objects.requireNonNullElse(dialled, ""));
+  }
+
+  private Hello.Builder firstHello() {
+    return transport.hello().toBuilder().setPadding(Padding.BYTES);
   }
 
   private void sendHello(Hello hello) {
@@ -312,18 +346,20 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       return;
     }
     silence.tick();
+    hasPaddedInThisTick = false;
     if (link == null ? silence.isTooLongForHello(transport.isJoining()) : silence.meansDeath()) {
       channel.close();
       return;
     }
     measureRoundTrip();
+    countPackets();
     // Only the end that dialled can know that it wants the connection for later.
     if (met != null && !saidFarewell && silence.isLongUnused() && transport.canDoWithout(peer)) {
       sayFarewell();
     } else if (link != null && silence.callsForQuestion()) {
       askForSignOfLife(KeepAlive.getDefaultInstance());
     } else if (link != null && silence.isOverdue()) {
-      link.connections.noteSilence();
+      link.connections.noteSilence(route());
     } else if (link != null && !saidFarewell && silence.takeTurnToAcknowledge()) {
       send(Frame.of(KeepAlive.newBuilder().setAnswer(true).build()));
     }
@@ -335,6 +371,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (nanos > 0 && (roundTripNanos == 0 || nanos < roundTripNanos)) {
       roundTripNanos = nanos;
       transport.measured(nanos);
+    }
+  }
+
+  private void countPackets() {
+    if (link != null) {
+      PacketCounts before = packets;
+      packets = Sockets.packetCounts(channel);
+      transport.lossyRoutes.counted(peer, packets.since(before));
     }
   }
 
