@@ -15,7 +15,8 @@
  * With SHRINK, a leader may at any time drop any other voter of three, whatever the map says. That
  * covers every old map and every wrong suspicion. Two voters change only by gaining a third.
  * Instead of the disk fault, a replica may be lost for good. If it was one of two voters, an
- * operator vouches for the other.
+ * operator vouches for the other. With SURVIVOR_TAKES_OVER, one of two voters needs no operator for
+ * that, and its partner may only be cut off.
  *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1. With TRUST_RESTARTED_PEERS, every answer counts alike, as up to d105f5d5.
@@ -222,6 +223,12 @@ proctype Group() {
 #define threeAt(n) (oldVoters[n] == 0 -> members : voters[n] | oldVoters[n])
 #endif
 
+#ifdef SURVIVOR_TAKES_OVER
+#define mayGiveUpPartner(r) true
+#else
+#define mayGiveUpPartner(r) ((pairAt(length[r]) & lost) != 0)
+#endif
+
 proctype Replica(byte r) {
   byte three, sure, emptied;
   do
@@ -234,7 +241,7 @@ proctype Replica(byte r) {
   /* LoneSurvivor: it stands among three, and its first entry names them. */
   :: atomic {
        has(admitted, r) && floor[r] == 0 && has(pairAt(length[r]), r) &&
-       (pairAt(length[r]) & lost) != 0 && has(threeAt(length[r]), r) && last < LAST_INDEX ->
+       mayGiveUpPartner(r) && has(threeAt(length[r]), r) && last < LAST_INDEX ->
        three = threeAt(length[r]);
        for (i : 0 .. REPLICAS - 1) {
          if

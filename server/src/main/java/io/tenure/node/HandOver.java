@@ -19,6 +19,9 @@ final class HandOver {
   private static final Duration STORE_LIMIT = Duration.ofSeconds(3);
   private static final Duration EDGE_LIMIT = Duration.ofSeconds(7);
 
+  /** From the start of the stop, like the edge's limit. */
+  private static final Duration VOTERS_LIMIT = HOST_LIMIT.plus(STORE_LIMIT);
+
   /** For the last answers to leave, and for those who still call here to be sent on. */
   private static final Duration LINGER = Duration.ofMillis(300);
 
@@ -36,6 +39,7 @@ final class HandOver {
     Optional<BooleanSupplier> clientsHaveGone = edge.map(it -> it.leave(edgeNotice));
     await(host.map(HostRole::leave), "leases", elapsed().plus(HOST_LIMIT));
     await(replicas.map(ReplicaRoles::stopLeading), "groups", elapsed().plus(STORE_LIMIT));
+    await(replicas.map(it -> it::areReadyToStop), "votes", VOTERS_LIMIT);
     await(clientsHaveGone, "clients", edgeNotice.plus(EDGE_LIMIT));
     LockSupport.parkNanos(LINGER.toNanos());
     log.info("Stopped");

@@ -183,6 +183,10 @@ final class ReplicaRoles {
     };
   }
 
+  boolean areReadyToStop() {
+    return replicas.areReadyToStop();
+  }
+
   List<Integer> vouch() {
     return replicas.vouch();
   }

@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import io.tenure.raft.election.CheckQuorum;
+import io.tenure.raft.election.OrderlyStop;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.SilentVoters;
 import io.tenure.raft.election.TwoVoters;
@@ -25,6 +26,9 @@ final class LeaderDuties {
   /** A hand-over that fails shuts the log for a second, so it must not be tried often. */
   private static final long RETRY_HAND_OVER_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A voter is dropped after so much silence if another is stopping. See {@link OrderlyStop}. */
+  private static final long SHRINK_BEFORE_STOP_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Engine engine;
   private final ReplicaId self;
   private final long term;
@@ -32,6 +36,7 @@ final class LeaderDuties {
   private final CheckQuorum checkQuorum;
   private final SilentVoters silence;
   private final long shrinkAfterNanos;
+  private final OrderlyStop orderlyStop;
   private final LearnerReplication learners;
   private long idleUntilNanos;
   private long stuckSinceNanos;
@@ -43,7 +48,7 @@ final class LeaderDuties {
   /** What the voters are being changed to. Null if they are not. */
   private volatile List<ReplicaId> changingTo;
 
-  LeaderDuties(Engine engine, long nowNanos) {
+  LeaderDuties(Engine engine, OrderlyStop orderlyStop, long nowNanos) {
     this.engine = engine;
     this.self = engine.context.self();
     this.term = engine.term();
@@ -51,6 +56,7 @@ final class LeaderDuties {
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.silence = new SilentVoters(nowNanos);
     this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
+    this.orderlyStop = orderlyStop;
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
@@ -114,7 +120,8 @@ final class LeaderDuties {
       }
     }
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
-    boolean missesAVoter = !silence.silentFor(shrinkAfterNanos / 2).isEmpty();
+    boolean missesAVoter =
+        !silence.silentFor(Math.min(shrinkAfterNanos, SHRINK_BEFORE_STOP_NANOS) / 2).isEmpty();
     if (stuck
         || !asMapped
         || missesAVoter
@@ -163,7 +170,10 @@ final class LeaderDuties {
       Placement placement, List<ReplicaId> voters, boolean asMapped, long nowNanos) {
     List<ReplicaId> wanted = placement.wantedVoters();
     Optional<List<ReplicaId>> survivors = fitSurvivors(placement, voters, nowNanos);
-    if (!wanted.contains(self) || isStopping()) {
+    Optional<List<ReplicaId>> beforeStop = survivorsBeforeStop(placement, voters, nowNanos);
+    if (beforeStop.isPresent()) {
+      changeVoters(voters, beforeStop.get(), nowNanos);
+    } else if (!wanted.contains(self) || isStopping()) {
       // An heir spares the group an election, and a leader that is outside its quorums.
       peers
           .firstFit(wanted.stream().filter(voters::contains).toList(), nowNanos)
@@ -188,6 +198,16 @@ final class LeaderDuties {
     return TwoVoters.survivors(
             voters, silence.silentFor(shrinkAfterNanos), placement.wantedVoters())
         .filter(two -> peers.isSteadilyFit(peersAmong(two).getFirst(), nowNanos))
+        .filter(_ -> !isMapOutdated);
+  }
+
+  /** The two voters to go on with, if one of them is about to restart and the third is silent. */
+  private Optional<List<ReplicaId>> survivorsBeforeStop(
+      Placement placement, List<ReplicaId> voters, long nowNanos) {
+    return TwoVoters.survivors(
+            voters, silence.silentFor(SHRINK_BEFORE_STOP_NANOS), placement.wantedVoters())
+        .filter(two -> two.stream().filter(it -> orderlyStop.isStopping(it, nowNanos)).count() == 1)
+        .filter(two -> peers.isWitness(peersAmong(two).getFirst(), nowNanos))
         .filter(_ -> !isMapOutdated);
   }
 

@@ -87,6 +87,10 @@ final class PeerAnswers {
         .isPresent();
   }
 
+  boolean isWitness(ReplicaId peer, long nowNanos) {
+    return fresh(peer, nowNanos).filter(it -> it.answer.getIsWitness()).isPresent();
+  }
+
   /** Whether a peer that could lead has all of the log that this leader was elected with. */
   boolean hasPassedLogOn() {
     return peers.values().stream()

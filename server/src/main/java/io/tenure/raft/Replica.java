@@ -40,6 +40,7 @@ final class Replica {
   private final RandomGenerator nonces = new SecureRandom();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile ReplicaStatus status;
+  private volatile boolean isReadyToStop;
   private Engine engine;
   private RunningReplica member;
   private long startedNanos;
@@ -91,6 +92,10 @@ final class Replica {
 
   ReplicaStatus status() {
     return status;
+  }
+
+  boolean isReadyToStop() {
+    return isReadyToStop;
   }
 
   void place(Placement newer) {
@@ -151,6 +156,7 @@ final class Replica {
           () -> {
             loop.nextTick(member.tick(), () -> tick(latch));
             status = keepsFailing() ? member.status().inDoubt(KEEPS_FAILING) : member.status();
+            isReadyToStop = member.isReadyToStop();
           });
     }
   }
@@ -225,6 +231,7 @@ final class Replica {
   }
 
   private void waitingFor(String what) {
+    isReadyToStop = true;
     long made = context.checkpoints().get();
     long installed = context.checkpointsInstalled().get();
     status =

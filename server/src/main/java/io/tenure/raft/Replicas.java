@@ -138,6 +138,11 @@ public final class Replicas implements Receiver, AutoCloseable {
     shared.stopping().set(true);
   }
 
+  /** After {@link #stopLeading}: whether no group is still changing its voters for this stop. */
+  public boolean areReadyToStop() {
+    return replicas.values().stream().allMatch(Replica::isReadyToStop);
+  }
+
   /** In the order of the groups, and at most a quarter of a second old. */
   public List<ReplicaStatus> status() {
     return replicas.values().stream().map(Replica::status).toList();

@@ -4,6 +4,7 @@ import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.CommittedEntries.Mark;
 import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
+import io.tenure.raft.election.OrderlyStop;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony;
@@ -45,6 +46,7 @@ final class RunningReplica {
   private final CommitMarkFile commitMarks;
   private final CommittedEntries committed;
   private final LoneSurvivor loneSurvivor;
+  private final OrderlyStop orderlyStop;
   private final Replay replay = new Replay();
   private Voter voter;
   private LeaderDuties leadership;
@@ -84,6 +86,7 @@ final class RunningReplica {
     context.incarnations().begin(System.currentTimeMillis());
     this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
     this.loneSurvivor = new LoneSurvivor(context.self());
+    this.orderlyStop = new OrderlyStop(context.self());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
   }
 
@@ -97,7 +100,7 @@ final class RunningReplica {
       return;
     }
     switch (message.getContentCase()) {
-      case PROBE -> answer(peer, message.getProbe());
+      case PROBE -> answer(sender, message.getProbe());
       case ANSWER -> heard(sender, message);
       case CALL -> {
         Responder responder = new Responder(context, engine.latch, peer, message.getCall().getId());
@@ -148,7 +151,8 @@ final class RunningReplica {
     if (now - probedNanos >= PROBE_EVERY_NANOS) {
       probedNanos = now;
       probe(
-          Stream.concat(gate.nextProbes().stream(), probesForAPartner().stream())
+          Stream.of(gate.nextProbes(), probesForAPartner(), probesBeforeStopping())
+              .flatMap(List::stream)
               .map(ReplicaId::node)
               .distinct()
               .toList());
@@ -167,6 +171,17 @@ final class RunningReplica {
     admitIfReady();
     boolean wasAlone = loneSurvivor.vouch(wasHeldBack);
     return wasHeldBack || wasAlone;
+  }
+
+  /** See {@link OrderlyStop}. */
+  boolean isReadyToStop() {
+    return context.shared().stopping().get()
+        && (!gate.mayStand()
+            || orderlyStop.isReady(
+                standing(),
+                !engine.raft.settledVoters().isEmpty(),
+                placement.get().wantedVoters(),
+                context.loop().nanoTime()));
   }
 
   ReplicaStatus status() {
@@ -218,6 +233,12 @@ final class RunningReplica {
     return loneSurvivor.nextProbes(standing(), placement.get().wantedVoters());
   }
 
+  private List<ReplicaId> probesBeforeStopping() {
+    return context.shared().stopping().get()
+        ? orderlyStop.nextProbes(placement.get().wantedVoters())
+        : List.of();
+  }
+
   private void standAmong(List<ReplicaId> voters) {
     if (gate.mayStand() && engine.raft.overrideVoters(voters)) {
       LOG.warn(
@@ -231,7 +252,7 @@ final class RunningReplica {
   private void lead(long now) {
     if (engine.raft.leads()) {
       if (leadership == null || leadership.term() != engine.term()) {
-        leadership = new LeaderDuties(engine, now);
+        leadership = new LeaderDuties(engine, orderlyStop, now);
         LOG.info(
             "Group {}: {} leads term {}", context.group(), context.shared().node(), engine.term());
       }
@@ -244,6 +265,7 @@ final class RunningReplica {
       Probe.Builder probe =
           Probe.newBuilder()
               .setNonce(gate.nonce())
+              .setIsStopping(context.shared().stopping().get())
               .setPlacementRevision(placement.get().revision());
       if (engine.raft.leads() && !TwoVoters.pairIn(standing()).isEmpty()) {
         probe.setTwoVotersAtIndex(engine.raft.lastApplied());
@@ -252,7 +274,10 @@ final class RunningReplica {
     }
   }
 
-  private void answer(String peer, Probe probe) {
+  private void answer(ReplicaId peer, Probe probe) {
+    if (probe.getIsStopping()) {
+      orderlyStop.noticeFrom(peer, context.loop().nanoTime());
+    }
     twoVotersAtIndex = Math.max(twoVotersAtIndex, probe.getTwoVotersAtIndex());
     Standing own = standing();
     Answer.Builder answer =
@@ -273,7 +298,7 @@ final class RunningReplica {
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision());
     if (!engine.latch.isBlown()) {
-      context.send(peer, RaftMessage.newBuilder().setAnswer(answer));
+      context.send(peer.node(), RaftMessage.newBuilder().setAnswer(answer));
     }
   }
 
@@ -285,6 +310,7 @@ final class RunningReplica {
     updateGate();
     gate.heard(peer, answer.getNonce(), Testimony.in(message));
     updateGate();
+    orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {
       leadership.heard(peer, answer, context.loop().nanoTime());

@@ -1,0 +1,62 @@
+package io.tenure.raft;
+
+import static io.tenure.raft.Group.await;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica is asked to stop, long before its group would shrink by itself. The leader is a. */
+class OrderlyStopTest extends GroupTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void theThirdIsSilent_theGroupShrinksFirst_andTheReplicaComesBackAlone(String restarted) {
+    group.stop("c");
+    group.write("a", 3);
+
+    stopInOrder(restarted);
+    group.start(restarted);
+
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("a", "b");
+  }
+
+  @Test
+  void theThirdHasJustReturned_itGetsItsVoteFirst_andTheGroupGoesOn() {
+    group.network.isolate("c");
+    stopInOrder("b");
+    group.start("b");
+    group.write(group.awaitLeader("a"), 3);
+    await().until(() -> group.status("b").admitted());
+
+    group.network.rejoin("c");
+    stopInOrder("b");
+
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("a", "c");
+  }
+
+  @Test
+  void allAnswer_theOtherTwoGoOn() {
+    stopInOrder("b");
+
+    group.write("a", 1);
+    group.awaitAllSavedOn("c");
+  }
+
+  @Test
+  void bothSurvivorsAreStopping_neitherWaits() {
+    group.stop("c");
+
+    group.node("a").stopLeading();
+    group.node("b").stopLeading();
+
+    await().until(() -> group.node("a").areReadyToStop() && group.node("b").areReadyToStop());
+  }
+
+  private void stopInOrder(String node) {
+    group.node(node).stopLeading();
+    await().until(group.node(node)::areReadyToStop);
+    group.stop(node);
+  }
+}
