@@ -20,17 +20,21 @@ In two cases a replica cannot prove a loss. One that has restarted does not know
 Both also happen after a true `vouch`, when the group needs that replica, so it must not stop. Instead it sees from the skipped terms that an operator has vouched, and first copies its log and its checkpoint to `before-vouch-GROUP-term-TERM`, beside its folder (`BeforeVouchCopy`).
 It says so in its log, though not in `status`, and then follows the leader.
 
+A replica whose seat was given away meanwhile is retired before it hears from any leader. So each leader reports its term, rounded down to a quarter of a million, and the map keeps the highest.
+A retired replica whose last entry is from before such a skip renames its folder to `before-vouch-…` instead of deleting it.
+A `vouch` that only lowers the floor of a replica that is already let in gives entries up as well, and now skips terms too.
+
 ## What is open
 
-- If the map has given its seat to another store by the time it returns, a replica is deleted before it hears from any leader. Copy the folder of a store that was given up on before starting it again.
 - If an operator has vouched on both sides of a partition, their terms may be too close to show it, and no copy is made. A replica still stops if it can prove a loss.
 
 ## Cost
 
 An append costs one more look at a term, and a busy replica writes 20 bytes a second to the new file `meta/committed`, without a sync. The earlier version ignores that file. Terms are large after a `vouch`, which shows in the metric `tenure_store_terms`. A replica that stops needs an operator.
-A replica that was behind at a `vouch` may keep a copy that nobody needs. It answers no peer while it copies its log, and the copy can take as much space as the replica until an operator deletes it.
+A replica that was behind at a `vouch` may keep a copy that nobody needs. It answers no peer while it copies its log, and the copy can take as much space as the replica until an operator deletes it. The same holds for a replica that was away at a true `vouch` and is then retired.
+The map and the reports have a new field, `rounded_term`. Files are kept only if the leader, the coordinator and the retired store all know it.
 
 ## Tests
 
-`FalseVouchTest`. Five cases fail without the checks, and two without the copy; those two start the group again from the copy alone. `theHolderIsRetiredBeforeItMeetsTheNewLeader_…` is expected to fail.
+`FalseVouchTest`. Five cases fail without the checks, and two without the copy; those two start the group again from the copy alone. `theHolderIsRetiredBeforeItMeetsTheNewLeader_…` was an expected failure until retired files were kept. `CoordinatorTest` shows that the map keeps the term.
 An independent review added the copy, and looked by reading for a false stop after a power cut, a salvage, a refill or a rollback. It found one that is left, and did not run it: a table that is newer than the file `meta/vote`, as on a disk that was copied file by file during an election, stops its replica though nothing was lost.

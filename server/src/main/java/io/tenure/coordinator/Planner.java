@@ -121,6 +121,7 @@ public final class Planner {
     Map<Integer, Boolean> isAsMapped = new HashMap<>();
     Set<Integer> catchingUp = new HashSet<>();
     Set<Integer> shrunk = new HashSet<>();
+    Map<Integer, Long> roundedTerms = new HashMap<>();
     for (Report report : census.reports()) {
       // The last word of a dead leader may be about voters that have since changed, and back again.
       if (!workforce.isAlive(report.getNode().getId())) {
@@ -141,10 +142,13 @@ public final class Planner {
         }
         // A leader that wakes from a pause may be out of date, but its successor contradicts it.
         isAsMapped.merge(led.getGroup(), agrees, Boolean::logicalAnd);
+        roundedTerms.merge(led.getGroup(), led.getRoundedTerm(), Math::max);
       }
     }
     Set<Integer> sound = new HashSet<>();
     for (Group.Builder group : map.getGroupsBuilderList()) {
+      group.setRoundedTerm(
+          Math.max(group.getRoundedTerm(), roundedTerms.getOrDefault(group.getId(), 0L)));
       if (isAsMapped.getOrDefault(group.getId(), false)) {
         ReplicaNumbers.update(group.setFounded(true).clearLeaving().clearArriving());
         if (group.getMembersList().stream().allMatch(workforce::isAlive)) {

@@ -87,7 +87,10 @@ final class ReplicaRoles {
     leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
     for (Group group : map.getGroupsList()) {
       int id = group.getId();
-      replicas.retire(id, number -> ReplicaNumbers.isRetired(group, options.id, number));
+      replicas.retire(
+          id,
+          group.getRoundedTerm(),
+          number -> ReplicaNumbers.isRetired(group, options.id, number));
       if (holds(group)) {
         var placement =
             new Placement(
@@ -134,6 +137,7 @@ final class ReplicaRoles {
                     .setGroup(led.group())
                     .addAllVoters(led.voters())
                     .setRevision(led.revision())
+                    .setRoundedTerm(led.roundedTerm())
                     .build())
         .toList();
   }

@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import io.tenure.raft.election.RestartGate;
+import io.tenure.raft.log.LogRepair;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The folders of a node's replicas: {@code 7} for a founder of group 7, and {@code 7-2} for its
@@ -18,6 +22,7 @@ import java.util.regex.Pattern;
  * The tombstone is made by renaming, which works on a full disk too.
  */
 record ReplicaFolders(Path root) {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaFolders.class);
   private static final String RETIRED = ".retired";
   private static final Pattern NAME = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?(\\.\\w+)?");
 
@@ -51,12 +56,19 @@ record ReplicaFolders(Path root) {
     return Files.exists(tombstone(replica));
   }
 
-  /** The replica must have stopped. */
-  void retire(Key replica) throws IOException {
+  /**
+   * The replica must have stopped.
+   *
+   * @param roundedTerm the group's, by the map that retires the replica
+   */
+  void retire(Key replica, long roundedTerm) throws IOException {
     Path tombstone = tombstone(replica);
     if (Divergence.isRecordedIn(of(replica))) {
       // It may hold the only copy of some writes, so it is for an operator to delete.
       Folders.rename(of(replica), root.resolve("diverged-" + of(replica).getFileName()));
+    }
+    for (Path folder : List.of(of(replica), damaged(of(replica)))) {
+      keepIfItMissedAVouch(folder, roundedTerm);
     }
     if (Files.exists(of(replica))) {
       Folders.rename(of(replica), tombstone);
@@ -67,6 +79,21 @@ record ReplicaFolders(Path root) {
       Folders.delete(file);
     }
     Folders.delete(damaged(of(replica)));
+  }
+
+  /** No leader has compared such a log with its own, so it may be the only copy of some writes. */
+  private void keepIfItMissedAVouch(Path folder, long roundedTerm) throws IOException {
+    if (roundedTerm > 0
+        && Files.exists(folder.resolve("log"))
+        && LogRepair.lastTerm(folder.resolve("log")).stream()
+            .anyMatch(term -> RestartGate.wasVouchedForBetween(term, roundedTerm))) {
+      String name = "before-vouch-%s-term-%d".formatted(folder.getFileName(), roundedTerm);
+      Folders.rename(folder, root.resolve(name));
+      LOG.warn(
+          "A retired replica was away while its group went on at an operator's word. Its files"
+              + " are kept in {}. Delete that folder if no write is missing.",
+          root.resolve(name));
+    }
   }
 
   private Path tombstone(Key replica) {

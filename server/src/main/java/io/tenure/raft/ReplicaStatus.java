@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.raft.election.RestartGate;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,6 +29,11 @@ public record ReplicaStatus(
     long checkpoints,
     long checkpointsInstalled,
     Optional<CatchUp> catchUp) {
+  /** See {@link RestartGate#roundedTerm}. */
+  public long roundedTerm() {
+    return RestartGate.roundedTerm(term);
+  }
+
   /** The same replica, but nobody should count on it or take its catching up for progress. */
   ReplicaStatus inDoubt(String why) {
     return new ReplicaStatus(

@@ -109,15 +109,20 @@ public final class Replicas implements Receiver, AutoCloseable {
     return replica.machine();
   }
 
-  /** Stops and deletes those of this node's replicas of the group that the map has retired. */
-  public synchronized void retire(int group, IntPredicate isRetiredNumber) {
+  /**
+   * Stops and deletes those of this node's replicas of the group that the map has retired.
+   *
+   * @param roundedTerm the group's in that map. A replica that has missed a vouch keeps its files.
+   */
+  public synchronized void retire(int group, long roundedTerm, IntPredicate isRetiredNumber) {
     Set<Integer> numbers = closed ? Set.of() : numbersOnDisk.getOrDefault(group, Set.of());
     for (int number : numbers.stream().filter(isRetiredNumber::test).toList()) {
       numbers.remove(number);
       boolean isRunning = replicas.containsKey(group) && replicas.get(group).number() == number;
       CompletableFuture<Void> stopped = isRunning ? replicas.remove(group).stop() : removal(group);
       var key = new ReplicaFolders.Key(group, number);
-      removals.put(group, stopped.thenRunAsync(() -> delete(key), shared.background()));
+      removals.put(
+          group, stopped.thenRunAsync(() -> delete(key, roundedTerm), shared.background()));
     }
   }
 
@@ -125,9 +130,9 @@ public final class Replicas implements Receiver, AutoCloseable {
     numbersOnDisk.computeIfAbsent(key.group(), _ -> new HashSet<>()).add(key.number());
   }
 
-  private void delete(ReplicaFolders.Key key) {
+  private void delete(ReplicaFolders.Key key, long roundedTerm) {
     try {
-      folders.retire(key);
+      folders.retire(key, roundedTerm);
     } catch (IOException e) {
       LOG.warn("Group {}: could not delete its files: {}", key.group(), e.toString());
     }

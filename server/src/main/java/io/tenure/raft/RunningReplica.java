@@ -346,6 +346,9 @@ final class RunningReplica {
       refillMarker.update(
           gate.mayStand() || gate.wasOpenedByOperator(), standing().log(), committedIndex());
     }
+    if (voter != null && engine.term() < gate.fencedTerm()) {
+      engine.raft.stepDown(gate.fencedTerm(), "an operator has given entries up");
+    }
     if (voter == null && gate.isAdmitted()) {
       context.incarnations().gateOpened();
       engine.raft.stepDown(gate.fencedTerm(), "let in");

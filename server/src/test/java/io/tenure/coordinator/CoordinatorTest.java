@@ -1,7 +1,6 @@
 package io.tenure.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
@@ -32,7 +31,7 @@ class CoordinatorTest {
       Planner.firstMap("ours", Stream.of("a", "b", "c").map(CoordinatorTest::info).toList());
 
   private final ManualLoop loop = new ManualLoop();
-  private final MemoryTable table = new MemoryTable();
+  private MemoryTable table = new MemoryTable();
 
   /** The maps of the nodes that run. */
   private final Map<String, ClusterMap> maps = new TreeMap<>();
@@ -87,18 +86,42 @@ class CoordinatorTest {
     assertThat(published).extracting(ClusterMap::getCluster).containsOnly("ours");
   }
 
-  /** Expected to fail: see journal/vouched-coordinators-are-ignored.md. */
   @Test
-  void groupIsEmpty_aNodeThatWasRemovedEarlierIsStillRefused_expectedToFail() {
-    List.of("a", "b", "c").forEach(node -> maps.put(node, version(20)));
-    maps.put("d", withNewcomer(version(10)));
+  void groupIsEmpty_aNodeThatWasRemovedEarlierIsStillRefused() {
+    lead(withNewcomer(FIRST));
+    run(1);
+    List.of("a", "b", "c").forEach(node -> maps.put(node, version(1)));
+    run(20);
+    var wish = Wish.newBuilder().setNode("d").setState(NodeInfo.State.REMOVED);
+    coordinator.receive(Address.admin("b"), Question.newBuilder().setWish(wish).build());
+    run(3);
+    ClusterMap withoutD = published.getLast();
+    assertThat(new Layout(withoutD).node("d")).isEmpty();
 
-    lead(version(20));
+    List.of("a", "b", "c").forEach(node -> maps.put(node, withoutD));
+    maps.put("d", withNewcomer(version(1)));
+    coordinator.leaderChanged("", 2);
+    table = new MemoryTable();
+    lead(withoutD);
     run(5);
 
-    Layout latest = new Layout(published.getLast());
-    assertThatThrownBy(() -> assertThat(latest.node("d")).isEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(published.getLast().getVersion()).isGreaterThan(withoutD.getVersion());
+    assertThat(new Layout(published.getLast()).node("d")).isEmpty();
+  }
+
+  @Test
+  void leaderOfAGroupHasSkippedTerms_theMapKeepsThat() {
+    lead(FIRST);
+    run(1);
+    var led = Report.Led.newBuilder().setGroup(Layout.MAP_GROUP).setRoundedTerm(1_250_000);
+    var report = Report.newBuilder().setNode(info("a")).addLed(led.addVoters("a"));
+
+    coordinator.receive(Address.member("a"), Reports.newBuilder().addReports(report).build());
+    run(1);
+    maps.put("a", version(1));
+    run(2);
+
+    assertThat(published.getLast().getGroups(0).getRoundedTerm()).isEqualTo(1_250_000);
   }
 
   @Test

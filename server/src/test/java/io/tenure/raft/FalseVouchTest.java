@@ -2,14 +2,14 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.raft.log.LogRepair;
 import io.tenure.store.kv.Folders;
+import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -123,22 +123,58 @@ class FalseVouchTest extends GroupTestBase {
     assertCopyHas(lost);
   }
 
-  /** Expected to fail: see journal/replicas-differ-after-a-false-vouch.md. */
   @Test
-  void theHolderIsRetiredBeforeItMeetsTheNewLeader_itsFilesAreKept_expectedToFail()
-      throws IOException {
+  void theHolderIsRetiredBeforeItMeetsTheNewLeader_itsFilesAreKept() throws IOException {
     writeWithoutC();
     group.network.isolate("a");
     goOnWithoutA();
-    Path disk = group.folder("a").getParent();
 
-    group.retire("a");
-    group.stop("a");
+    assertThat(logsKeptByRetiring("a")).singleElement().satisfies(this::assertHasEntries);
+  }
 
-    try (Stream<Path> files = Files.walk(disk)) {
-      boolean hasLog = files.anyMatch(file -> file.endsWith("log"));
-      assertThatThrownBy(() -> assertThat(hasLog).isTrue()).isInstanceOf(AssertionError.class);
-    }
+  @Test
+  void theWordOnlyLowersAFloor_aHolderThatIsRetiredStillKeepsItsFiles() throws IOException {
+    writeWithoutC();
+    group.stop("b");
+    group.wipe("b");
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft && raft.hasCall()
+                ? raft.toBuilder().clearCall().build()
+                : message);
+    group.network.rejoin("c");
+    group.start("b");
+    group.awaitWaitingFor("b", "Catching up");
+    group.network.isolate("a");
+    group.awaitWaitingFor("b", "only a can supply");
+    group.network.tamper(message -> message);
+    group.node("b").vouch();
+    group.saved.subList(1, group.saved.size()).clear();
+    group.write(group.awaitLeader("b"), 1);
+
+    assertThat(logsKeptByRetiring("a")).singleElement().satisfies(this::assertHasEntries);
+  }
+
+  @Test
+  void aReplicaThatHasFollowedTheNewLeaderIsRetired_itsFilesAreDeleted() throws IOException {
+    writeWithoutC();
+    group.network.isolate("a");
+    goOnWithoutA();
+    group.awaitAllSavedOn("c");
+
+    assertThat(logsKeptByRetiring("c")).isEmpty();
+  }
+
+  private List<Path> logsKeptByRetiring(String node) throws IOException {
+    Path disk = group.folder(node).getParent();
+    await().until(() -> group.status("b").roundedTerm() > 0);
+    group.retire(node);
+    group.stop(node);
+    return Folders.list(disk).stream().map(it -> it.resolve("log")).filter(Files::exists).toList();
+  }
+
+  private void assertHasEntries(Path log) throws IOException {
+    assertThat(LogRepair.lastTerm(log).orElse(0)).isPositive();
   }
 
   /** Starts the group again from the copy alone. */

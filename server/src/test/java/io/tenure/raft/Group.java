@@ -143,7 +143,13 @@ final class Group implements AutoCloseable {
   /** The node deletes its replica, and gets a new number if the map names it again. */
   void retire(String node) {
     int number = numbers.remove(node);
-    nodes.get(node).retire(id, it -> it == number);
+    long roundedTerm =
+        nodes.values().stream()
+            .flatMap(replicas -> replicas.status().stream())
+            .mapToLong(ReplicaStatus::roundedTerm)
+            .max()
+            .orElse(0);
+    nodes.get(node).retire(id, roundedTerm, it -> it == number);
   }
 
   private Placement numbered(List<String> members, long revision, List<String> learners) {

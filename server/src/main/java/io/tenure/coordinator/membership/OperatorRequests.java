@@ -8,6 +8,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.ClusterMapOrBuilder;
 import io.tenure.wire.Generations;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.NodeInfo.State;
@@ -20,10 +21,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * The coordinator's dealings with operators. The ids of removed nodes are kept in rows of their
- * own, so that they are refused for ever and yet do not travel with the map.
+ * The coordinator's dealings with operators. The ids of removed nodes are refused for ever. The map
+ * lists them, and they have rows of their own, which is all that an earlier version knows.
  */
 public final class OperatorRequests {
   private final Table table;
@@ -50,7 +52,7 @@ public final class OperatorRequests {
       return Optional.of(WishAnswer.newBuilder().setRefusal("there is no such state").build());
     }
     Optional<NodeInfo> node = layout.node(wish.getNode());
-    boolean wasRemoved = wasRemoved(wish.getNode());
+    boolean wasRemoved = wasRemoved(wish.getNode(), layout);
     if (node.isEmpty() && !wasRemoved) {
       return Optional.of(WishAnswer.newBuilder().setNoSuchNode(true).build());
     }
@@ -67,7 +69,7 @@ public final class OperatorRequests {
   }
 
   private Optional<String> objectionTo(Wish wish, Layout layout, Census census) {
-    if (wasRemoved(wish.getNode())) {
+    if (wasRemoved(wish.getNode(), layout)) {
       return Optional.of(wish.getNode() + " has been removed");
     }
     return layout
@@ -99,6 +101,9 @@ public final class OperatorRequests {
       }
     }
     wishes.clear();
+    Stream.concat(removedIn(map).stream(), removedIn(amended).stream())
+        .filter(node -> !amended.getRemovedList().contains(node))
+        .forEachOrdered(amended::addRemoved);
     return amended.build();
   }
 
@@ -127,25 +132,26 @@ public final class OperatorRequests {
       table.put(rowOf(node), new byte[] {1});
       census.forget(node);
     }
+    map.getRemovedList().forEach(census::forget);
   }
 
   public Optional<String> objectionToReturnOf(String node, Layout layout) {
-    return !layout.isServing(node) && wasRemoved(node)
+    return !layout.isServing(node) && wasRemoved(node, layout)
         ? Optional.of(
             "%s was removed from this cluster. To use the machine again, give it an empty data folder and a new --id"
                 .formatted(node))
         : Optional.empty();
   }
 
-  private boolean wasRemoved(String node) {
-    return table.get(rowOf(node)) != null;
+  private boolean wasRemoved(String node, Layout layout) {
+    return layout.map().getRemovedList().contains(node) || table.get(rowOf(node)) != null;
   }
 
   private static byte[] rowOf(String removed) {
     return ("r" + removed).getBytes(UTF_8);
   }
 
-  private static List<String> removedIn(ClusterMap map) {
+  private static List<String> removedIn(ClusterMapOrBuilder map) {
     return map.getNodesList().stream()
         .filter(node -> node.getState() == State.REMOVED)
         .map(NodeInfo::getId)

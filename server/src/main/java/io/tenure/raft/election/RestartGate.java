@@ -123,6 +123,11 @@ public final class RestartGate {
     return laterTerm - earlierTerm > TERMS_SKIPPED_BY_VOUCH / 2;
   }
 
+  /** A term that elections hardly ever change, but that still shows that skip. */
+  public static long roundedTerm(long term) {
+    return term - term % (TERMS_SKIPPED_BY_VOUCH / 4);
+  }
+
   /** Notes what the map and this replica itself now say. */
   public void update(Placement placement, Testimony own) {
     this.placement = placement;
@@ -193,7 +198,7 @@ public final class RestartGate {
     return wasOpenedByOperator;
   }
 
-  /** The highest term in which it may have voted before this start. */
+  /** The highest term in which it may have voted before this start, or that a vouch has skipped. */
   public long fencedTerm() {
     return highestTerm;
   }
@@ -311,8 +316,8 @@ public final class RestartGate {
     if (!admitted && hasHeldData() && !round.hasWitnesses()) {
       highestTerm = Math.max(highestTerm, logTermAtFirstHearing + TERMS_SKIPPED_WITHOUT_WITNESSES);
     }
-    if (vouched && !admitted) {
-      wasOpenedByOperator = true;
+    if (vouched && (!admitted || highest.isBelow(floor))) {
+      wasOpenedByOperator |= !admitted;
       highestTerm += TERMS_SKIPPED_BY_VOUCH + Math.floorMod(nonce, TERMS_SKIPPED_BY_VOUCH);
     }
     floor = highest;

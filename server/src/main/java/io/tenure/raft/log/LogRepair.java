@@ -7,10 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Checks a closed replica's log. */
 public final class LogRepair {
-  private record Extent(long firstIndex, long nextIndex) {}
+  private record Extent(long firstIndex, long nextIndex, long lastTerm) {}
 
   private LogRepair() {}
 
@@ -30,10 +32,19 @@ public final class LogRepair {
         .isPresent();
   }
 
+  /** The last entry's term, or 0 if the log does not show it. Empty if there never was an entry. */
+  public static OptionalLong lastTerm(Path folder) throws IOException {
+    Optional<Extent> extent = extentIfSound(folder);
+    return extent.filter(log -> log.nextIndex == 1).isPresent()
+        ? OptionalLong.empty()
+        : OptionalLong.of(extent.map(Extent::lastTerm).orElse(0L));
+  }
+
   private static Optional<Extent> extentIfSound(Path folder) throws IOException {
     try (Segments segments = new Segments(folder, Long.MAX_VALUE)) {
-      segments.load(_ -> {});
-      return Optional.of(new Extent(segments.firstIndex(), segments.nextIndex()));
+      AtomicLong lastTerm = new AtomicLong();
+      segments.load(entry -> lastTerm.set(entry.getId().getTerm()));
+      return Optional.of(new Extent(segments.firstIndex(), segments.nextIndex(), lastTerm.get()));
     } catch (DiskException e) {
       if (e.isDamage()) {
         return Optional.empty();
