@@ -18,7 +18,15 @@ This is one design with [the fix for old nodes](old-node-takes-over-the-new-clus
 
 `models/founding.pml` covers this. A first version let a seed agree to a founding while it was still listening. The model has that as `AGREE_WHILE_LISTENING`, and it founds a second cluster.
 
-One case cannot be fixed while a new cluster needs no flag of its own. If no other node runs or gets through in those 3 s, the seeds see exactly what the seeds of a new cluster see. A store among their seeds rules that out, since every seed must answer.
+## What remains impossible
+
+If no other node runs or gets through in those 3 s, the seeds found a second cluster. No fix exists while a new cluster starts with the flags that a restart has.
+In one run, three seeds are started for the first time, and no other node exists. In another, they have lost their disks, and the other nodes are down or cut off. The seeds have the same flags, the same empty
+folders and the same messages in both, for as long as that lasts. They must found a cluster in the first run, so they do in the second. To listen for longer only moves the limit.
+
+Nor can the second cluster give way when an old node calls later. It has acknowledged writes of its own by then. And that call is just what a new cluster gets from a node that was left over, which must not be able to stop it.
+
+Only something that outlasts the seeds' disks can tell the two runs apart. A store among their seeds is such a thing, since every seed must answer before a cluster is founded.
 
 ## Cost
 

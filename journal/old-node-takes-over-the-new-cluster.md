@@ -14,15 +14,21 @@ A node without a map hears a peer that names a cluster only if that process has 
 
 A coordinator with `--await-restore` ignores callers, which [other seeds heed](emptied-coordinators-found-a-second-cluster.md). Any node with that flag joins a cluster that serves only on the word of two seeds, since one may be an old node at a reused address.
 
-One case is still open. A new store, host or edge without the flag believes a single seed, as it must while the others are down. If that seed is an old node, it joins the old cluster, and its folder has to be emptied again.
+A node without the flag believed the first seed that answered. It now asks the others too (`SeedAnswers`), and joins at once if two name the same cluster.
+It takes the word of a single seed only when the others have answered or had 3 s to, none of them awaits a restore, and none is of another cluster. Otherwise `/readyz` says which seed is in doubt.
+
+## What remains impossible
+
+If a node without the flag reaches only old seeds, it sees just what it would see if the old cluster were sound and its other seeds down. It must join then, or no emptied store could refill while two seeds are away.
+And two old seeds look like the majority of a sound cluster, with or without the flag.
 
 ## Cost
 
-An emptied node hears its peers only once it has a map. An emptied node that still has `--await-restore` waits until two other seeds answer, and says so. Older nodes ignore the second hello, and do not send it.
+An emptied node hears its peers only once it has a map. An emptied node that still has `--await-restore` waits until two other seeds answer, and says so. A node that joins fetches the map from two seeds, and waits 3 s or a little more if only one runs. `MapOffered` has a new field. Older nodes ignore the second hello, and do not send it.
 
 ## Tests
 
 `ClusterFilterTest`, `JoiningTest` and `models/founding.pml`. `ClusterFilterTest` failed with the old rule, by which a node without a cluster admits all. `checks/defects/old-node-takes-over-the-new-cluster.js` passes.
 
 An independent review made the flag count on every node, and found that a second hello could have 64 MiB, where the first has 4 KiB. A node without a map kept up to 256 of them, so an edge's key could fill its heap. Such a hello now closes the connection.
-`JoiningTest.storeAwaitsARestore_…` and `ClusterFilterTest.secondHelloIsHuge_…` failed without these fixes. `JoiningTest.onlyTheCoordinatorsAwaitARestore_…` shows the open case, and is expected to fail.
+`JoiningTest.storeAwaitsARestore_…` and `ClusterFilterTest.secondHelloIsHuge_…` failed without these fixes. `JoiningTest.onlyTheCoordinatorsAwaitARestore_…` was an expected failure until nodes asked a second seed. `models/joining.pml` checks that rule.

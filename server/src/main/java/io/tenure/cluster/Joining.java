@@ -2,13 +2,11 @@ package io.tenure.cluster;
 
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Generations;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,8 +20,7 @@ import java.util.TreeSet;
  * nobody has called any of them, and otherwise take the map of their {@link Callers}.
  *
  * <p>A coordinator that awaits a restore has been told that the old cluster is lost. It ignores
- * callers. Any node that awaits one joins a cluster that serves only on the word of two seeds,
- * since one may be an old node that has come back at its address.
+ * callers. An old node may also be at a seed's address: see {@link SeedAnswers}.
  */
 final class Joining {
   private static final int REGIONS_NEEDED = 3;
@@ -39,7 +36,7 @@ final class Joining {
   private final Member.Owner owner;
   private final Callers callers;
   private final Map<String, NoMap> seedsWithoutMap = new TreeMap<>();
-  private final Map<String, String> clustersOfSeeds = new HashMap<>();
+  private final SeedAnswers seedAnswers;
   private final long startedNanos;
   private long askNanos;
   private int turn;
@@ -49,6 +46,7 @@ final class Joining {
     this.context = context;
     this.owner = owner;
     this.callers = new Callers(context, owner);
+    this.seedAnswers = new SeedAnswers(context, owner);
     this.startedNanos = context.nanoTime();
     this.askNanos = startedNanos;
     this.turn = context.random().nextInt(1 << 16);
@@ -60,6 +58,8 @@ final class Joining {
     } else if (context.nanoTime() - askNanos >= 0 && !owner.seedsMet().isEmpty()) {
       askNanos = context.nanoTime() + ANSWER_NANOS;
       askNextSeed(0);
+    } else {
+      seedAnswers.nextToConfirm().ifPresent(seed -> ask(seed, 0));
     }
   }
 
@@ -75,6 +75,7 @@ final class Joining {
     return MapOffered.newBuilder()
         .setNode(context.self())
         .setWasCalled(wasCalled())
+        .setAwaitsRestore(owner.awaitsRestore())
         .setIsListening(isCoordinator() && context.nanoTime() - startedNanos < LISTEN_NANOS)
         .build();
   }
@@ -89,8 +90,10 @@ final class Joining {
     long nowNanos = context.nanoTime();
     askNanos = nowNanos + Math.min((nowNanos - startedNanos) / 20, ANSWER_NANOS);
     NodeInfo seed = answer.getNode();
+    if (isSeed(seed.getId())) {
+      seedAnswers.hasNoMap(seed.getId(), answer.getAwaitsRestore());
+    }
     if (isCoordinator() && !founding && isSeed(seed.getId())) {
-      clustersOfSeeds.remove(seed.getId());
       seedsWithoutMap.put(seed.getId(), new NoMap(answer, nowNanos));
       seedsWithoutMap.values().removeIf(word -> nowNanos - word.heardNanos() > ANSWER_NANOS);
       if (seedsWithoutMap.size() == owner.seedCount()) {
@@ -109,24 +112,7 @@ final class Joining {
       return callers.mayTake(map);
     }
     seedsWithoutMap.remove(sender);
-    clustersOfSeeds.put(sender, map.getCluster());
-    if (!owner.awaitsRestore() || Generations.awaitsRestore(map) || isConfirmed(map)) {
-      return true;
-    }
-    owner.waitsBecause(
-        ("only the seed %s has a map, and it may be of the lost cluster. Stop that node if it is"
-                + " an old one, or else start this one without --await-restore")
-            .formatted(sender));
-    return false;
-  }
-
-  private boolean isConfirmed(ClusterMap map) {
-    long unable =
-        owner.seedsMet().stream()
-            .filter(it -> it.getId().equals(context.self().getId()) || !Member.mayPassOnMap(it))
-            .count();
-    long agreeing = clustersOfSeeds.values().stream().filter(map.getCluster()::equals).count();
-    return agreeing >= Math.min(2, owner.seedCount() - unable);
+    return seedAnswers.mayTake(sender, map);
   }
 
   private void goOnWithoutSeeds(List<MapOffered> answers) {

@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The seeds are the coordinators a, b and c. Nodes that have a map already are started with it. */
 class JoiningTest {
@@ -216,13 +218,47 @@ class JoiningTest {
     assertThat(store.outcome()).isEqualTo("old");
   }
 
-  /** Expected to fail: see journal/old-node-takes-over-the-new-cluster.md. */
   @Test
-  void onlyTheCoordinatorsAwaitARestore_aStoreAvoidsTheOldSeed_expectedToFail() {
+  void onlyTheCoordinatorsAwaitARestore_aStoreAvoidsTheOldSeed() {
     Node store = storeBesideAnOldSeed(false);
 
-    assertThatThrownBy(() -> assertThat(store.outcome()).isEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(store.outcome()).isEmpty();
+    assertThat(store.whyItWaits).contains("only the seed c has a map");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theRestoreIsOver_andOneSeedIsAnOldNode_aStoreJoinsTheOtherTwo(int oldSeed) {
+    for (NodeInfo seed : SEEDS) {
+      new Node(seed, seed.equals(SEEDS.get(oldSeed)) ? OLD : mapOf("new", "a", "b", "c"));
+    }
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+
+    loop.runFor(500);
+
+    assertThat(store.outcome()).isEqualTo("new");
+  }
+
+  @Test
+  void twoSeedsDisagree_andTheThirdIsDown_aStoreJoinsNeither() {
+    new Node(SEEDS.get(0), OLD);
+    new Node(SEEDS.get(1), mapOf("new", "a", "b", "c"));
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+
+    loop.runFor(20_000);
+
+    assertThat(store.outcome()).isEmpty();
+    assertThat(store.whyItWaits).contains("different clusters");
+  }
+
+  @Test
+  void twoSeedsAreDown_aStoreBelievesTheThirdAfterAWhile() {
+    new Node(SEEDS.getFirst(), OLD);
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+
+    loop.runFor(12_000);
+
+    assertThat(store.outcome()).isEqualTo("old");
   }
 
   /** Expected to fail: see journal/emptied-coordinators-found-a-second-cluster.md. */
