@@ -15,11 +15,16 @@ Saving dismissals would not do, since they go back with the disk, and a peer may
 
 The first number is taken from the wall clock, but safety does not depend on that: a peer that knows a higher one says so, and the replica takes the next.
 
+The transport took the process that was connected for the right one. So a replaced process that woke in a partition got its successor dismissed there, and both exited when the partition ended.
+A hello now says when its process started, and whether it is *established*: a store has dismissed another process in its favour, or peers have heard it for 10 s.
+The later process is never dismissed for having been out of reach, and an established one displaces an earlier one (`IncarnationGuard`). One that was given a running node's id by mistake is dismissed before it is established.
+Wrong wall clocks can change which of the two is left, and nothing else.
+
 ## Cost
 
 Protocol and speed. Every Raft message grows by about 20 bytes for each replica of the group, learners included. We did not measure the effect. Replicas that restart together need one more round of probes, a quarter of a second.
 A process of the earlier version sends no incarnations and is always heeded, so a rolling upgrade works, and the fix holds once it is over.
-The transport still takes the process that is connected for the right one. So a replaced process that wakes in a partition can get its successor dismissed there. Both then exit when the partition ends, and the operator starts the successor again.
+`Hello` has two new fields, which an older node ignores. It then goes by who came first, as before.
 
 ## What remains impossible
 
@@ -29,4 +34,4 @@ Likewise, if both peers restart on disks that lack a write, and both hear the re
 ## Tests
 
 `models/incarnations.pml` forks with `HEED_ANY_PROCESS`, and with each rule taken out. `ReplacedProcessTest` fails without the fix, and `IncarnationsTest` has each rule. The script exited with 0 five times in a row, and so did its control once.
-An independent review read the rules against moves and restarts, which the model lacks or bounds, and found no fork. It showed the dismissal of a successor, which is open, in `IncarnationGuardTest.replacedProcessWakesWhileItsSuccessorIsCutOff_…`, which is expected to fail.
+An independent review read the rules against moves and restarts, which the model lacks or bounds, and found no fork. It showed the dismissal of a successor in `IncarnationGuardTest.replacedProcessWakesWhileItsSuccessorIsCutOff_…`, which was an expected failure until that was fixed.

@@ -17,7 +17,9 @@ import io.tenure.wire.KeepAlive;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Relayed;
+import io.tenure.wire.Role;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -50,6 +52,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private String peer;
   private String peerCluster;
   private long peerProcess;
+  private long peerStartedMillis;
+  private boolean isPeerEstablished;
   private boolean hasNamedCluster;
   private boolean isConfirmed;
   private long roundTripNanos;
@@ -77,6 +81,21 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   @Override
   public long process() {
     return peerProcess;
+  }
+
+  @Override
+  public long startedMillis() {
+    return peerStartedMillis;
+  }
+
+  @Override
+  public boolean isEstablished() {
+    return isPeerEstablished;
+  }
+
+  @Override
+  public void close() {
+    channel.close();
   }
 
   @Override
@@ -185,7 +204,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private void heed(Frame frame) {
     if (!isConfirmed) {
       isConfirmed = true;
-      transport.incumbencyOf(peer).confirmed(this, System.nanoTime());
+      transport.ownClaim.heardAt(System.nanoTime());
+      transport
+          .incumbencyOf(peer)
+          .confirmed(this, System.nanoTime())
+          .ifPresent(this::tellOfPredecessor);
     }
     switch (frame.message()) {
       // It may be kept, so it must be as small as the first.
@@ -198,6 +221,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       case LossNotice _ -> transport.reportLoss(peer, trafficClass);
       case Relayed relayed -> heardRelayed(relayed);
       default -> deliver(frame);
+    }
+  }
+
+  private void tellOfPredecessor(long process) {
+    List<Role> roles = transport.hello().getNode().getRolesList();
+    // With certificates, the peer would log this as forbidden if an edge or a host said it.
+    if (roles.contains(Role.STORE) || roles.contains(Role.COORDINATOR)) {
+      send(Frame.of(Dismissal.newBuilder().setProcess(process).build()));
     }
   }
 
@@ -255,6 +286,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     peer = hello.getNode().getId();
     noteCluster(hello);
     peerProcess = hello.getProcess();
+    peerStartedMillis = hello.getStartedMillis();
+    isPeerEstablished = hello.getIsEstablished();
     if (transport.isPeer(hello)) {
       switch (transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {

@@ -14,6 +14,11 @@ import java.util.SequencedSet;
  *
  * <p>A hello may come late, from a process that is long dead, and must not cost its successor
  * anything. So a process is dismissed only once another has proved to be alive after it began.
+ *
+ * <p>In a partition, two processes may each be heard by some of their peers. If all went by who
+ * came first, both would be dismissed. So the one that started later is never dismissed for having
+ * been out of reach, and once it is {@linkplain Hello#getIsEstablished established} it displaces
+ * the other. Wrong clocks can only change which of the two is left.
  */
 final class IncarnationGuard {
   enum Verdict {
@@ -28,6 +33,15 @@ final class IncarnationGuard {
     /** {@link Hello#getProcess}. */
     long process();
 
+    /** {@link Hello#getStartedMillis}, which is 0 for an earlier version. */
+    long startedMillis();
+
+    /** {@link Hello#getIsEstablished}. */
+    boolean isEstablished();
+
+    /** Closes its connection, so that nothing more is heard from it. */
+    void close();
+
     /** When its connection was opened. */
     long sinceNanos();
 
@@ -41,14 +55,23 @@ final class IncarnationGuard {
   private final SequencedSet<Long> dismissed = new LinkedHashSet<>();
   private OptionalLong incumbent = OptionalLong.empty();
   private long incumbentSinceNanos;
+  private long incumbentStartedMillis;
 
   Verdict judge(Claim claim) {
     if (dismissed.contains(claim.process())) {
       return Verdict.DISMISSED;
     }
-    List<Claim> others = admitted.stream().filter(it -> it.process() != claim.process()).toList();
-    others.forEach(other -> other.challenge(claim.process()));
     boolean mayBeStale = wouldReplace(claim) && claim.sinceNanos() - incumbentSinceNanos < 0;
+    if (claim.isEstablished()) {
+      for (Claim other : rivalsOf(claim)) {
+        if (startedLater(claim.startedMillis(), other.startedMillis())) {
+          admitted.remove(other);
+          other.close();
+        }
+      }
+    }
+    List<Claim> others = rivalsOf(claim);
+    others.forEach(other -> other.challenge(claim.process()));
     if (!others.isEmpty() || mayBeStale) {
       return Verdict.UNDECIDED;
     }
@@ -56,15 +79,23 @@ final class IncarnationGuard {
     return Verdict.ADMITTED;
   }
 
-  /** An admitted process has answered our hello. This comes before anything it says is heeded. */
-  void confirmed(Claim claim, long nowNanos) {
-    if (wouldReplace(claim)) {
-      dismiss(incumbent.getAsLong());
-    } else if (incumbent.isPresent()) {
-      return;
+  /**
+   * An admitted process has answered our hello. This comes before anything it says is heeded.
+   * Returns the process that is dismissed in its favour, if there is one.
+   */
+  OptionalLong confirmed(Claim claim, long nowNanos) {
+    if (incumbent.isPresent() && !wouldReplace(claim)) {
+      return OptionalLong.empty();
     }
+    OptionalLong replaced =
+        startedLater(incumbentStartedMillis, claim.startedMillis())
+            ? OptionalLong.empty()
+            : incumbent;
+    replaced.ifPresent(this::dismiss);
     incumbent = OptionalLong.of(claim.process());
     incumbentSinceNanos = nowNanos;
+    incumbentStartedMillis = claim.startedMillis();
+    return replaced;
   }
 
   void ended(Claim claim) {
@@ -76,6 +107,14 @@ final class IncarnationGuard {
     if (dismissed.size() > MOST_REMEMBERED) {
       dismissed.removeFirst();
     }
+  }
+
+  private List<Claim> rivalsOf(Claim claim) {
+    return admitted.stream().filter(it -> it.process() != claim.process()).toList();
+  }
+
+  private static boolean startedLater(long millis, long thanMillis) {
+    return thanMillis != 0 && millis > thanMillis;
   }
 
   private boolean wouldReplace(Claim claim) {

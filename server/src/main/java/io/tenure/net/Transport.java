@@ -70,6 +70,7 @@ public final class Transport {
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Map<String, NodeInfo> nodes = new ConcurrentHashMap<>();
   private final Map<String, IncarnationGuard> incumbencies = new HashMap<>();
+  final OwnClaim ownClaim = new OwnClaim();
   private final long process = new SecureRandom().nextLong();
   private final CompletableFuture<String> dismissal = new CompletableFuture<>();
   private String lastStranger = "";
@@ -258,6 +259,8 @@ public final class Transport {
         .setNode(self)
         .setCluster(clusters.own())
         .setProcess(process)
+        .setStartedMillis(ownClaim.startedMillis)
+        .setIsEstablished(ownClaim.isEstablished(System.nanoTime()))
         .setPreface(handshakes.preface().line())
         .build();
   }
@@ -297,6 +300,8 @@ public final class Transport {
       dismissal.complete(
           "another process has the id %s, says %s; every node needs an --id of its own"
               .formatted(self.getId(), peer));
+    } else {
+      ownClaim.replacedAnother();
     }
   }
 

@@ -1,7 +1,6 @@
 package io.tenure.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +11,7 @@ import io.tenure.wire.Hello;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Ping;
+import io.tenure.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +26,10 @@ class IncarnationGuardTest {
   private static final long SECOND = 2;
 
   private final Transport transport =
-      new Transport(node("self"), new EmbeddedChannel().eventLoop(), _ -> 0);
+      new Transport(
+          node("self").toBuilder().addRoles(Role.STORE).build(),
+          new EmbeddedChannel().eventLoop(),
+          _ -> 0);
   private final Inbox inbox = new Inbox();
 
   /** The far end of one connection. */
@@ -34,7 +37,7 @@ class IncarnationGuardTest {
     final EmbeddedChannel channel = new EmbeddedChannel(new Connection(transport, null));
 
     Peer greet(long process) {
-      return say(Hello.newBuilder().setNode(node("peer")).setProcess(process).build());
+      return say(hello(process).build());
     }
 
     Peer say(Message message) {
@@ -164,18 +167,57 @@ class IncarnationGuardTest {
     assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
   }
 
-  /**
-   * Expected to fail: see journal/replaced-store-wakes-and-forks-a-shard.md. This node has started
-   * since the first process was replaced, so only its peers know to dismiss that one.
-   */
+  /** This node has started since the first process was replaced, so it cannot know that. */
   @Test
-  void replacedProcessWakesWhileItsSuccessorIsCutOff_theSuccessorStays_expectedToFail() {
+  void replacedProcessWakesWhileItsSuccessorIsCutOff_theSuccessorStays() {
     established(SECOND).channel.close();
     established(FIRST).channel.close();
 
-    boolean isDismissed = isDismissed(SECOND);
+    assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
+    assertThat(isDismissed(FIRST)).isTrue();
+  }
 
-    assertThatThrownBy(() -> assertThat(isDismissed).isFalse()).isInstanceOf(AssertionError.class);
+  @Test
+  void replacedProcessIsStillConnectedWhenThePartitionEnds_itsSuccessorDisplacesIt() {
+    Peer replaced = established(FIRST);
+
+    Peer successor = new Peer().say(hello(SECOND).setIsEstablished(true).build());
+
+    assertThat(replaced.isHeard()).isFalse();
+    assertThat(successor.isHeard()).isTrue();
+    assertThat(isDismissed(FIRST)).isTrue();
+  }
+
+  @Test
+  void replacedProcessWasEstablishedToo_itDoesNotDisplaceItsSuccessor() {
+    Peer successor = established(SECOND);
+
+    assertThat(new Peer().say(hello(FIRST).setIsEstablished(true).build()).isHeard()).isFalse();
+    successor.answerChallenge();
+
+    assertThat(isDismissed(FIRST)).isTrue();
+  }
+
+  @Test
+  void processReplacesAnother_itIsTold_andWhoeverIsToldSoIsEstablished() {
+    established(FIRST).channel.close();
+    Dismissal notice = Dismissal.newBuilder().setProcess(FIRST).build();
+
+    Peer successor = established(SECOND);
+
+    assertThat(successor.received()).contains(notice);
+    assertThat(transport.hello().getIsEstablished()).isFalse();
+    successor.say(notice);
+    assertThat(transport.hello().getIsEstablished()).isTrue();
+  }
+
+  @Test
+  void peersHaveHeardThisProcessForTenSeconds_itIsEstablished() {
+    established(FIRST);
+
+    long laterNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
+
+    assertThat(transport.ownClaim.isEstablished(laterNanos)).isTrue();
   }
 
   @Test
@@ -188,6 +230,11 @@ class IncarnationGuardTest {
 
     peer.say(Dismissal.newBuilder().setProcess(own).build());
     assertThat(transport.dismissal().getNow("")).contains("another process has the id self");
+  }
+
+  /** The first process has started before the second. */
+  private static Hello.Builder hello(long process) {
+    return Hello.newBuilder().setNode(node("peer")).setProcess(process).setStartedMillis(process);
   }
 
   private static NodeInfo node(String id) {
