@@ -6,7 +6,8 @@
  * off. One disk, at any moment, becomes empty or goes back to any earlier state, and that may
  * bring back a replica that had been deleted. With DISK_FAULTS, so many disks do, provided that each
  * leaves some voter with the whole log. With MISSING_VOLUMES they only become empty, but they may
- * take every copy with them: the group must then stop.
+ * take every copy with them: the group must then stop. With FORMER_LOGS too, a replica may instead
+ * lose only its checkpoint. It starts empty, but can still pass on the log that it has set aside.
  *
  * Elections, commits and rounds of probes are single steps here, and logs hold only committed
  * entries, so a log is just its length. joint.pml and restart.pml look inside those steps. Each
@@ -69,7 +70,7 @@ byte leader = 0;
 /* ---- The replicas ---- */
 
 byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS, lost;
-byte length[REPLICAS], floor[REPLICAS];
+byte length[REPLICAS], floor[REPLICAS], former[REPLICAS];
 #ifndef DISK_FAULTS
 #define DISK_FAULTS 1
 #endif
@@ -95,7 +96,7 @@ byte chosen, highest, i; /* scratch: zero between steps */
 #define clearScratch chosen = 0; highest = 0; i = 0
 
 inline forget(r) {
-  admitted = admitted & ~only(r); length[r] = 0; floor[r] = 0;
+  admitted = admitted & ~only(r); length[r] = 0; floor[r] = 0; former[r] = 0;
   leader = (leader == r -> NOBODY : leader)
 }
 
@@ -117,7 +118,7 @@ inline choose(among) {
 }
 
 inline catchUp(r) {
-  length[r] = last; floor[r] = 0
+  length[r] = last; floor[r] = 0; former[r] = 0
 }
 
 /* The leader appends an entry, and the chosen replicas are the ones that get it. */
@@ -208,6 +209,19 @@ proctype Group() {
 #define isEmptied(set) (count((set & emptied)) >= 2)
 #endif
 
+#ifdef FORMER_LOG_IS_ENOUGH
+#define hasLostLog(r) (isEmpty(r) && former[r] == 0)
+#else
+#define hasLostLog(r) (isEmpty(r) && (former[r] == 0 || former[r] > held))
+#endif
+
+#define isEmptiedPair(n) (count(voters[n]) == 2 && oldVoters[n] == 0 && (voters[n] & ~those(isEmpty)) == 0)
+
+/* FormerLog.lendTo */
+#define lendTo(peer) d_step { \
+    length[peer] > 0 && length[peer] < former[r] -> \
+    length[peer]++; floor[peer] = (length[peer] >= floor[peer] -> 0 : floor[peer]) }
+
 #ifdef TRUST_RESTARTED_PEERS
 #define mayTrustRound(r) true
 #else
@@ -230,7 +244,7 @@ proctype Group() {
 #endif
 
 proctype Replica(byte r) {
-  byte three, sure, emptied;
+  byte three, sure, emptied, holders, held;
   do
 #ifdef SHRINK
   :: d_step {
@@ -285,7 +299,28 @@ proctype Replica(byte r) {
 #ifndef MISSING_VOLUMES
        do :: length[r] < highest -> length[r]++ :: break od;
 #endif
+#ifdef FORMER_LOGS
+       if :: former[r] = highest :: skip fi;
+#endif
        printf("%d restarts from a disk with %d entries\n", r, length[r]);
+       clearScratch
+     }
+#ifdef FORMER_LOGS
+  :: lendTo(0) :: lendTo(3) :: lendTo(C)
+#endif
+  /* EmptiedPair: the third stands as a partial voter, for which it needs both, and passes its log on. */
+  :: d_step {
+       has(admitted, r) && floor[r] == 0 && has(members, r) && isEmptiedPair(length[r]) ->
+       for (i : 0 .. REPLICAS - 1) {
+         chosen = (has(admitted, i) && floor[i] <= length[r] -> chosen | only(i) : chosen)
+       }
+       if
+       :: isQuorum(chosen, length[r]) ->
+          printf("%d passes on %d entries of %d\n", r, length[r], last);
+          promise(NOTHING_LOST, length[r] == last);
+          for (i : 0 .. REPLICAS - 1) { if :: has(voters[last], i) -> catchUp(i) :: else fi }
+       :: else
+       fi;
        clearScratch
      }
   /* The gate hears from the chosen replicas, and goes by the voters of the highest log. */
@@ -293,23 +328,24 @@ proctype Replica(byte r) {
        has(running, r) && !has(admitted, r) ->
        choose((running & ~only(r)));
        d_step {
-         highest = length[r]; sure = witnesses; emptied = those(isEmpty);
+         highest = length[r]; sure = witnesses;
          for (i : 0 .. REPLICAS - 1) {
            if :: has(chosen, i) && length[i] > highest -> highest = length[i] :: else fi
          }
+         /* ProbeRound.highestAmongVoters */
+         holders = chosen & (voters[highest] | oldVoters[highest] | (isEmptiedPair(highest) -> members : 0));
+         held = length[r];
+         for (i : 0 .. REPLICAS - 1) { held = (has(holders, i) && length[i] > held -> length[i] : held) }
+         emptied = those(hasLostLog);
          if
          :: highest > 0 && hasHeardEnough(voters[highest]) && hasHeardEnough(oldVoters[highest]) &&
             mayTrustRound(r) ->
             printf("%d hears from %x, and is let in\n", r, chosen);
-            /* ProbeRound.highestAmongVoters */
-            chosen = chosen & (voters[highest] | oldVoters[highest]);
-            for (i : 0 .. REPLICAS - 1) {
-              floor[r] = (has(chosen, i) && length[i] > length[r] && length[i] > floor[r] -> length[i] : floor[r])
-            }
+            floor[r] = (held > length[r] -> held : 0);
             admitted = admitted | only(r)
          :: else
          fi;
-         sure = 0; emptied = 0; clearScratch
+         sure = 0; emptied = 0; holders = 0; held = 0; clearScratch
        }
      }
   :: d_step { leader != NOBODY && has(admitted, r) && has(listed, r) -> catchUp(r) }

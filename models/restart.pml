@@ -212,8 +212,14 @@ inline append(t) {
     r != B && t >= term[r] && has(askedByB[t], log) -> vote(B, t, log) }
 #define onAppend(t) d_step { takesPart(r) && isAppend(t) -> append(t) }
 
+/* FormerLog: a follower may be given any higher log, even one from before its own term. */
+#define onLoan(t) d_step { \
+    takesPart(r) && role[r] == follower && written[t] != 0 && t > lastTerm[r] -> \
+    follow(r, t); take(t) }
+
 proctype Replica(byte r) {
   do
+  :: onLoan(1) :: onLoan(2) :: onLoan(3)
   :: d_step { mayStand(r) && term[r] < LAST_TERM -> stand() }
   /* All that a refusal can do, or the request of a replica that has since given up. */
   :: d_step { takesPart(r) && term[r] < highestTerm -> follow(r, term[r] + 1) }

@@ -47,7 +47,7 @@ enum TrafficClass {
     if (!(message instanceof RaftMessage raft)) {
       return GENERAL;
     }
-    if (raft.getCall().getHasEntries()) {
+    if (raft.getCall().getHasEntries() || raft.hasFormerEntries()) {
       return RAFT_LOG;
     }
     return raft.getCheckpoint().hasPiece() ? CHECKPOINTS : RAFT_CONTROL;

@@ -52,6 +52,7 @@ public final class Engine implements AutoCloseable {
   final CheckpointTransfers transfers;
   private final CheckpointSchedule schedule;
   final Slack slack = new Slack();
+  FormerLog formerLog;
   private VoteFile vote;
   private RaftLog log;
   private Applier applier;
@@ -84,6 +85,7 @@ public final class Engine implements AutoCloseable {
     Folders.sync(checkpoints);
     CheckpointFiles.checkLengths(checkpoints);
     vote = new VoteFile(context.folder().resolve("meta"), latch);
+    formerLog = new FormerLog(context);
     log =
         new RaftLog(
             context.folder().resolve("log"),
@@ -162,6 +164,9 @@ public final class Engine implements AutoCloseable {
     transfers.close();
     if (applier != null) {
       applier.close();
+    }
+    if (formerLog != null) {
+      formerLog.close();
     }
     if (log != null) {
       log.close();

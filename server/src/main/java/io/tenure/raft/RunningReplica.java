@@ -2,10 +2,12 @@ package io.tenure.raft;
 
 import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.CommittedEntries.Mark;
+import io.tenure.raft.election.EmptiedPair;
 import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
 import io.tenure.raft.election.OrderlyStop;
 import io.tenure.raft.election.RestartGate;
+import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.election.Testimony.Memory;
@@ -46,6 +48,7 @@ final class RunningReplica {
   private final CommitMarkFile commitMarks;
   private final CommittedEntries committed;
   private final LoneSurvivor loneSurvivor;
+  private final EmptiedPair emptiedPair;
   private final OrderlyStop orderlyStop;
   private final Replay replay = new Replay();
   private Voter voter;
@@ -86,6 +89,7 @@ final class RunningReplica {
     context.incarnations().begin(System.currentTimeMillis());
     this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
     this.loneSurvivor = new LoneSurvivor(context.self());
+    this.emptiedPair = new EmptiedPair(context.self());
     this.orderlyStop = new OrderlyStop(context.self());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
   }
@@ -119,6 +123,7 @@ final class RunningReplica {
         }
       }
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
+      case FORMER_ENTRIES -> LentEntries.take(engine, message.getFormerEntries(), committedIndex());
       case CONTENT_NOT_SET -> {}
     }
   }
@@ -151,7 +156,11 @@ final class RunningReplica {
     if (now - probedNanos >= PROBE_EVERY_NANOS) {
       probedNanos = now;
       probe(
-          Stream.of(gate.nextProbes(), probesForAPartner(), probesBeforeStopping())
+          Stream.of(
+                  gate.nextProbes(),
+                  probesForAPartner(),
+                  probesOfTheThird(),
+                  probesBeforeStopping())
               .flatMap(List::stream)
               .map(ReplicaId::node)
               .distinct()
@@ -233,6 +242,12 @@ final class RunningReplica {
     return loneSurvivor.nextProbes(standing(), placement.get().wantedVoters());
   }
 
+  private List<ReplicaId> probesOfTheThird() {
+    return engine.raft.knowsLeader()
+        ? List.of()
+        : emptiedPair.pairIn(standing(), placement.get().wantedVoters());
+  }
+
   private List<ReplicaId> probesBeforeStopping() {
     return context.shared().stopping().get()
         ? orderlyStop.nextProbes(placement.get().wantedVoters())
@@ -240,7 +255,7 @@ final class RunningReplica {
   }
 
   private void standAmong(List<ReplicaId> voters) {
-    if (gate.mayStand() && engine.raft.overrideVoters(voters)) {
+    if (gate.mayStand() && engine.raft.overrideVoters(voters, List.of())) {
       LOG.warn(
           "Group {}: at an operator's word, {} stands among {}",
           context.group(),
@@ -297,6 +312,7 @@ final class RunningReplica {
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision());
+    engine.formerLog.end().map(Position::toLogEnd).ifPresent(answer::setFormerLogEnd);
     if (!engine.latch.isBlown()) {
       context.send(peer.node(), RaftMessage.newBuilder().setAnswer(answer));
     }
@@ -308,8 +324,17 @@ final class RunningReplica {
         Math.max(
             heardRevision, Math.max(answer.getNewestRevision(), answer.getPlacementRevision()));
     updateGate();
-    gate.heard(peer, answer.getNonce(), Testimony.in(message));
+    Testimony testimony = Testimony.in(message);
+    gate.heard(peer, answer.getNonce(), testimony);
     updateGate();
+    if (gate.waitsForLostLogs()) {
+      engine.formerLog.lendTo(peer, testimony.standing().log(), context.loop().nanoTime());
+    }
+    List<ReplicaId> wanted = placement.get().wantedVoters();
+    List<ReplicaId> pair = emptiedPair.pairIn(standing(), wanted);
+    if (emptiedPair.heard(peer, testimony, pair) && gate.mayStand()) {
+      engine.raft.overrideVoters(wanted, pair);
+    }
     orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {
@@ -342,6 +367,9 @@ final class RunningReplica {
       // Its log has those entries again, or they have been given up.
       markedIndex = 0;
     }
+    if (gate.mayStand() || gate.wasOpenedByOperator()) {
+      engine.formerLog.forget();
+    }
     if (gate.isAdmitted()) {
       refillMarker.update(
           gate.mayStand() || gate.wasOpenedByOperator(), standing().log(), committedIndex());
@@ -363,7 +391,12 @@ final class RunningReplica {
 
   private Testimony testimony() {
     Memory memory = refillMarker.isEmptied() ? Memory.EMPTIED : Memory.UNPROVEN;
-    return new Testimony(standing(), memory, committedIndex(), context.incarnations().newest());
+    return new Testimony(
+        standing(),
+        memory,
+        committedIndex(),
+        context.incarnations().newest(),
+        engine.formerLog.end());
   }
 
   private long committedIndex() {

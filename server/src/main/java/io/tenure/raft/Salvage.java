@@ -33,6 +33,7 @@ final class Salvage {
     if (!LogRepair.covers(hasCheckpoint ? index : 0, index, folder.resolve("log"))) {
       Folders.delete(ReplicaFolders.damaged(folder));
       Folders.rename(folder, ReplicaFolders.damaged(folder));
+      FormerLog.noteIfWhole(folder, index);
       return false;
     }
     // To build it again takes about as long as to check it.

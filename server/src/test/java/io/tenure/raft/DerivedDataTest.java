@@ -2,19 +2,20 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a and b have the last writes, and both suffer the same damage. Nothing may be lost. */
 class DerivedDataTest extends GroupTestBase {
@@ -139,26 +140,100 @@ class DerivedDataTest extends GroupTestBase {
     assertNothingIsLost();
   }
 
-  /** Expected to fail: see journal/damaged-tables-discard-sound-logs.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sharedFilesAreDamagedAfterTheLogsWereCut_theThirdGetsTheLastEntriesFromThoseLogs(
+      boolean thirdRestarts) throws IOException {
+    cutAllLogs();
+    group.network.isolate("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles();
+    if (thirdRestarts) {
+      group.stop("c");
+      group.start("c");
+    }
+    group.network.rejoin("c");
+
+    group.start("a", "b");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
   @Test
-  void sharedFilesAreDamagedAfterTheLogsWereCut_theGroupGoesOn_expectedToFail() throws IOException {
+  void sharedFilesAreDamaged_andTheThirdHasEntriesThatWereNeverCommitted_thoseAreReplaced()
+      throws IOException {
+    cutAllLogs();
+    group.network.isolate("a");
+    IntStream.range(0, 8).forEach(line -> group.notebook("a").propose("lost " + line));
+    String leader = group.awaitLeader("b", "c");
+    group.write(leader, 3);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("a", "b", "c");
+    destroyTableFiles("b");
+    // The other holder has lost its whole disk.
+    group.wipe("c");
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("a", "b", "c");
+  }
+
+  @Test
+  void sharedFilesOfTheOnlyTwoVotersAreDamaged_theThirdGetsTheirLogs_andPassesThemBack()
+      throws IOException {
+    cutAllLogs();
+    group.stop("c");
+    group.node("b").stopLeading();
+    await().until(group.node("b")::areReadyToStop);
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles();
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+    await().until(() -> group.status("a").voters().size() == 3);
+    group.write("a", 1);
+  }
+
+  /**
+   * No disk has the entries in between any more: see journal/damaged-tables-discard-sound-logs.md.
+   */
+  @Test
+  void sharedFilesAreDamagedAfterTheLogsWereCutBeyondTheThirds_itIsNotElected() throws IOException {
     group.stop("c");
     while (HOLDERS.stream().anyMatch(node -> Files.exists(group.folder(node).resolve(FIRST_LOG)))) {
       group.writePastCheckpoints("a", 1);
     }
     stopHolders();
-    for (String node : HOLDERS) {
-      for (Path file : files(node, "", ".sst")) {
-        Files.write(file, new byte[] {0});
-      }
-    }
+    destroyTableFiles();
 
     group.start("a", "b", "c");
 
-    // What does hold is that the replica which is behind is not elected.
     group.awaitWaitingFor("c", "which started empty");
-    assertThatThrownBy(() -> assertThat(ReplicaFolders.damaged(group.folder("a"))).doesNotExist())
-        .isInstanceOf(AssertionError.class);
+    group.assertNobodyLeads("a", "b", "c");
+  }
+
+  private void cutAllLogs() {
+    while (Stream.of("a", "b", "c")
+        .anyMatch(node -> Files.exists(group.folder(node).resolve(FIRST_LOG)))) {
+      group.writePastCheckpoints("a", 1);
+    }
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+  }
+
+  private void destroyTableFiles() throws IOException {
+    for (String node : HOLDERS) {
+      destroyTableFiles(node);
+    }
+  }
+
+  private void destroyTableFiles(String node) throws IOException {
+    for (Path file : files(node, "", ".sst")) {
+      Files.write(file, new byte[] {0});
+    }
   }
 
   private void stopHolders() {

@@ -22,16 +22,19 @@ final class ProbeRound {
   private final Map<ReplicaId, Testimony> heard = new TreeMap<>();
   private final Set<ReplicaId> heardBeforeAskingForMap = new HashSet<>();
   private Testimony own;
+  private List<ReplicaId> members;
   private boolean isMapConfirmed;
 
-  ProbeRound(ReplicaId self, Testimony own) {
+  ProbeRound(ReplicaId self, Testimony own, List<ReplicaId> members) {
+    this.members = members;
     this.self = self;
     this.own = own;
   }
 
   /** Drops the answers that came from, or went to, an incarnation that has been superseded. */
-  void update(Testimony own) {
+  void update(Testimony own, List<ReplicaId> members) {
     this.own = own;
+    this.members = members;
     heard
         .entrySet()
         .removeIf(
@@ -82,24 +85,28 @@ final class ProbeRound {
         .isEmpty();
   }
 
-  /** The voters that are known to have lost their logs, if they are a quorum. */
+  /** The voters that are known to have lost logs that no other may match, if they are a quorum. */
   List<ReplicaId> emptiedQuorum() {
-    return quorumOf(
-        voter -> {
-          Testimony testimony = voter.equals(self) ? own : heard.get(voter);
-          return testimony != null && testimony.memory() == Memory.EMPTIED;
-        });
+    Position highest = highestAmongVoters();
+    return quorumOf(voter -> says(voter, it -> it.mayHaveLostMoreThan(highest)));
   }
 
   /**
    * Only voters' copies count toward a commit. A learner may hold entries that every voter has
    * lost, and it can neither pass them on nor stand, so a floor that it set could never be reached.
+   * The third member of an {@link EmptiedPair} can stand, and counts as a voter here.
    */
   Position highestAmongVoters() {
-    return voters()
-        .filter(this::hasHeard)
-        .map(voter -> heard.get(voter).standing().log())
-        .reduce(own.standing().log(), (one, other) -> one.isBelow(other) ? other : one);
+    List<ReplicaId> voters = voters().toList();
+    boolean isEmptiedPair =
+        voters.size() == 2
+            && members.containsAll(voters)
+            && voters.stream().allMatch(voter -> says(voter, it -> it.memory() == Memory.EMPTIED));
+    return (isEmptiedPair ? members : voters)
+        .stream()
+            .filter(this::hasHeard)
+            .map(voter -> heard.get(voter).standing().log())
+            .reduce(own.standing().log(), (one, other) -> one.isBelow(other) ? other : one);
   }
 
   /** Its own wins a tie, so that among empty logs it goes by its own map. */
@@ -108,6 +115,11 @@ final class ProbeRound {
         .map(Testimony::standing)
         .max(Comparator.comparing(Standing::log))
         .orElseThrow();
+  }
+
+  private boolean says(ReplicaId replica, Predicate<Testimony> what) {
+    Testimony testimony = replica.equals(self) ? own : heard.get(replica);
+    return testimony != null && what.test(testimony);
   }
 
   private List<ReplicaId> quorumOf(Predicate<ReplicaId> isChosen) {

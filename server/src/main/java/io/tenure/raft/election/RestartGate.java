@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
+import io.tenure.wire.RaftMessage.LogEnd;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +37,14 @@ public final class RestartGate {
   /** The last entry of a log, ordered as Raft orders logs. */
   public record Position(long term, long index) implements Comparable<Position> {
     public static final Position EMPTY = new Position(0, 0);
+
+    public static Position of(LogEnd end) {
+      return new Position(end.getTerm(), end.getIndex());
+    }
+
+    public LogEnd toLogEnd() {
+      return LogEnd.newBuilder().setTerm(term).setIndex(index).build();
+    }
 
     @Override
     public int compareTo(Position other) {
@@ -113,7 +122,7 @@ public final class RestartGate {
   public RestartGate(ReplicaId self, long nonce, Placement placement, Testimony own) {
     this.self = self;
     this.nonce = nonce;
-    this.round = new ProbeRound(self, own);
+    this.round = new ProbeRound(self, own, placement.wantedVoters());
     update(placement, own);
   }
 
@@ -132,7 +141,7 @@ public final class RestartGate {
   public void update(Placement placement, Testimony own) {
     this.placement = placement;
     this.own = own;
-    round.update(own);
+    round.update(own, placement.wantedVoters());
     known.addAll(placement.replicas());
     note(own);
   }
@@ -211,6 +220,11 @@ public final class RestartGate {
   /** Standing is a vote for its own log. */
   public boolean mayStand() {
     return admitted && floor.equals(Position.EMPTY);
+  }
+
+  /** Whether a quorum has been emptied, so that any log that was set aside may be needed. */
+  public boolean waitsForLostLogs() {
+    return isProbing() && obstacle() == Obstacle.EMPTIED_QUORUM;
   }
 
   /** What keeps it from being a full voter; empty if nothing does. */
@@ -325,7 +339,7 @@ public final class RestartGate {
   }
 
   private void beginRound() {
-    round = new ProbeRound(self, own);
+    round = new ProbeRound(self, own, placement.wantedVoters());
     nonce++;
     probesThisRound = 0;
     vouched = false;

@@ -6,6 +6,7 @@ import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.wire.RaftMessage;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a replica tells a {@link RestartGate} about itself.
@@ -13,9 +14,19 @@ import java.util.Map;
  * @param committedIndex the highest index that it knows to be committed
  * @param incarnations the newest {@linkplain Incarnations incarnation} that it knows of each
  *     replica, itself included. Empty if it runs a version that has none.
+ * @param formerLog where the log ended that it had before it was emptied, if it knows
  */
 public record Testimony(
-    Standing standing, Memory memory, long committedIndex, Map<ReplicaId, Long> incarnations) {
+    Standing standing,
+    Memory memory,
+    long committedIndex,
+    Map<ReplicaId, Long> incarnations,
+    Optional<Position> formerLog) {
+
+  public Testimony(
+      Standing standing, Memory memory, long committedIndex, Map<ReplicaId, Long> incarnations) {
+    this(standing, memory, committedIndex, incarnations, Optional.empty());
+  }
 
   /** How far a replica's log can be taken for all that it ever acknowledged. */
   public enum Memory {
@@ -38,7 +49,8 @@ public record Testimony(
         standing,
         memoryIn(message),
         answer.getCommittedIndex(),
-        Incarnations.numbersIn(message.getIncarnationsList()));
+        Incarnations.numbersIn(message.getIncarnationsList()),
+        Optional.of(Position.of(answer.getFormerLogEnd())).filter(_ -> answer.hasFormerLogEnd()));
   }
 
   private static Memory memoryIn(RaftMessage message) {
@@ -59,6 +71,11 @@ public record Testimony(
 
   private static List<ReplicaId> parse(List<String> replicas) {
     return replicas.stream().map(ReplicaId::parse).toList();
+  }
+
+  /** Whether it is emptied, and may have acknowledged entries that are not in this log. */
+  boolean mayHaveLostMoreThan(Position log) {
+    return memory == Memory.EMPTIED && formerLog.map(log::isBelow).orElse(true);
   }
 
   /** Whether both name the same incarnation of the replica, as far as they know of any. */

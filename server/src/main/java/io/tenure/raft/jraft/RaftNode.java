@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.ReplicatorType;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
@@ -31,6 +32,7 @@ import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
@@ -180,6 +182,25 @@ public final class RaftNode {
     }
   }
 
+  /** For a follower. The entry before these must match, and any that conflict are replaced. */
+  public void appendWithoutLeader(List<LogEntry> entries) {
+    makeRoomForEntries(0);
+    lock.lock();
+    try {
+      if (isFollower() && !entries.isEmpty() && log.hasAvailableCapacityToAppendEntries(1)) {
+        log.appendEntries(
+            new ArrayList<>(entries),
+            new LogManager.StableClosure() {
+              @Override
+              public void run(Status status) {}
+            });
+        Internals.set(node, "conf", log.checkAndSetConfiguration(Internals.field(node, "conf")));
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** 0 if the log does not hold that entry. */
   public long termAt(long index) {
     return log.getTerm(index);
@@ -249,20 +270,23 @@ public final class RaftNode {
   /**
    * Makes a follower without a leader stand among these voters, whatever its log says. If it is
    * elected, its first entry names them. Returns whether anything changed.
+   *
+   * @param oldVoters empty unless it is to stand in a joint configuration
    */
-  public boolean overrideVoters(List<ReplicaId> voters) {
+  public boolean overrideVoters(List<ReplicaId> voters, List<ReplicaId> oldVoters) {
     lock.lock();
     try {
       ConfigurationEntry present = Internals.field(node, "conf");
       Configuration wanted = configuration(voters);
       boolean isInForce =
-          present.isStable() && present.getConf().getPeerSet().equals(wanted.getPeerSet());
+          present.isStable() == oldVoters.isEmpty()
+              && present.getConf().getPeerSet().equals(wanted.getPeerSet());
       if (isInForce || !isFollower() || knowsLeader()) {
         return false;
       }
       // JRaft's resetPeers would alter the log's own record, and cannot end a joint configuration.
       Internals.set(
-          node, "conf", new ConfigurationEntry(present.getId(), wanted, new Configuration()));
+          node, "conf", new ConfigurationEntry(present.getId(), wanted, configuration(oldVoters)));
       return true;
     } finally {
       lock.unlock();

@@ -1,0 +1,151 @@
+package io.tenure.raft;
+
+import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.log.SetAsideLog;
+import io.tenure.store.kv.DiskException;
+import io.tenure.store.kv.Folders;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.FormerEntries;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sound log of a replica that was set aside because its checkpoint was beyond repair.
+ *
+ * <p>That log is useless to its own replica, which starts empty. But if a quorum has been emptied,
+ * it may have the only copy of the last writes, and a peer that is behind may have all that came
+ * before them. So the replica sends its entries to such a peer. And once some voter's log is as
+ * high as the former one, this replica has lost nothing, and no longer counts as emptied.
+ *
+ * <p>Where the log ended is noted in the name of an empty file, until the replica has caught up.
+ * {@code models/moves.pml} and {@code models/restart.pml} check the rules. Only the raft loop calls
+ * this.
+ */
+final class FormerLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FormerLog.class);
+  private static final Pattern MARKER = Pattern.compile("former-log-(\\d{1,18})-(\\d{1,18})");
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final long SEND_AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** When entries were last sent to a peer, and where its log ended then. */
+  private record Sent(Position theirs, long nanos) {}
+
+  private final ReplicaContext context;
+  private final Map<ReplicaId, Sent> sent = new HashMap<>();
+  private Optional<Position> end;
+  private SetAsideLog log;
+  private boolean isUnreadable;
+
+  FormerLog(ReplicaContext context) throws IOException {
+    this.context = context;
+    this.end =
+        Folders.list(context.folder().resolve("meta")).stream()
+            .map(file -> MARKER.matcher(file.getFileName().toString()))
+            .filter(Matcher::matches)
+            .map(it -> new Position(Long.parseLong(it.group(1)), Long.parseLong(it.group(2))))
+            .findAny();
+  }
+
+  /**
+   * Call this once the folder has been set aside. It does nothing unless the log there ends with
+   * the last entry that the replica had acknowledged, as far as its other files can tell.
+   */
+  static void noteIfWhole(Path folder, long checkpointIndex) throws IOException {
+    Path damaged = ReplicaFolders.damaged(folder);
+    long committedIndex = new CommitMarkFile(damaged, Runnable::run, 0).load().index();
+    try (SetAsideLog log = SetAsideLog.open(damaged.resolve("log"))) {
+      var end = new Position(log.termAt(log.lastIndex()), log.lastIndex());
+      if (end.term() > 0
+          && end.index() >= Math.max(checkpointIndex, committedIndex)
+          && !new RefillMarker(damaged, end).isEmptied()) {
+        Folders.create(folder.resolve("meta"));
+        Folders.sync(Files.createFile(markerIn(folder, end)).getParent());
+      }
+    } catch (DiskException e) {
+      if (!e.isDamage()) {
+        throw e;
+      }
+    }
+  }
+
+  Optional<Position> end() {
+    return end;
+  }
+
+  /** Sends the peer the next entries that its log lacks, if the two logs meet. */
+  void lendTo(ReplicaId peer, Position theirs, long nowNanos) {
+    Sent last = sent.get(peer);
+    boolean isOnItsWay =
+        last != null && last.theirs.equals(theirs) && nowNanos - last.nanos < SEND_AGAIN_NANOS;
+    if (end.isEmpty() || theirs.compareTo(end.get()) >= 0 || isOnItsWay || isUnreadable) {
+      return;
+    }
+    sent.put(peer, new Sent(theirs, nowNanos));
+    try {
+      send(peer, theirs, end.get());
+    } catch (IOException | DiskException e) {
+      isUnreadable = true;
+      LOG.warn(
+          "Group {}: cannot read the log that was set aside: {}", context.group(), e.toString());
+    }
+  }
+
+  private void send(ReplicaId peer, Position theirs, Position end) throws IOException {
+    if (log == null) {
+      log = SetAsideLog.open(ReplicaFolders.damaged(context.folder()).resolve("log"));
+    }
+    // The peer's log may end with entries that a later leader has replaced.
+    long index = Math.min(theirs.index(), end.index());
+    while (log.termAt(index) > theirs.term()) {
+      index--;
+    }
+    var previous = new Position(log.termAt(index), index);
+    if (previous.term() > 0 && log.termAt(end.index()) == end.term()) {
+      FormerEntries.Builder entries =
+          FormerEntries.newBuilder()
+              .setPrevious(previous.toLogEnd())
+              .setRecords(log.recordsAfter(index, BATCH_BYTES))
+              .setLogEnd(end.toLogEnd());
+      context.send(peer.node(), RaftMessage.newBuilder().setFormerEntries(entries));
+    }
+  }
+
+  /** The replica has caught up, or an operator has given its old disk up. */
+  void forget() {
+    if (end.isPresent()) {
+      close();
+      try {
+        Path marker = markerIn(context.folder(), end.get());
+        Files.deleteIfExists(marker);
+        Folders.sync(marker.getParent());
+      } catch (IOException e) {
+        throw DiskException.of(e);
+      }
+      end = Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (log != null) {
+        log.close();
+      }
+    } catch (IOException e) {
+      LOG.warn("Could not close a log: {}", e.toString());
+    }
+  }
+
+  private static Path markerIn(Path folder, Position end) {
+    return folder.resolve("meta").resolve("former-log-" + end.term() + "-" + end.index());
+  }
+}

@@ -1,0 +1,70 @@
+package io.tenure.raft.log;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads a log that no replica runs on. One thread may use it. */
+public final class SetAsideLog implements Closeable {
+  private final Segments segments;
+
+  private SetAsideLog(Segments segments) {
+    this.segments = segments;
+  }
+
+  /** Reads all of it, and throws if it is damaged. */
+  public static SetAsideLog open(Path folder) throws IOException {
+    Segments segments = new Segments(folder, Long.MAX_VALUE);
+    try {
+      segments.load(_ -> {});
+    } catch (IOException | RuntimeException e) {
+      segments.close();
+      throw e;
+    }
+    return new SetAsideLog(segments);
+  }
+
+  /** The entries of {@link #recordsAfter}, up to the first that is damaged. */
+  public static List<LogEntry> entriesIn(ByteString records, long afterIndex) throws IOException {
+    List<LogEntry> entries = new ArrayList<>();
+    InputStream in = records.newInput();
+    while (true) {
+      byte[] record = LogRecords.next(in, in.available());
+      LogEntry entry = LogRecords.decode(record, afterIndex + entries.size() + 1);
+      if (entry == null) {
+        return entries;
+      }
+      entries.add(entry);
+    }
+  }
+
+  public long lastIndex() {
+    return segments.nextIndex() - 1;
+  }
+
+  /** 0 if the log does not hold that entry. */
+  public long termAt(long index) throws IOException {
+    LogEntry entry = segments.read(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  /** The entries that follow one that the log holds, until they have passed so many bytes. */
+  public ByteString recordsAfter(long index, int enoughBytes) throws IOException {
+    ByteString records = ByteString.EMPTY;
+    for (long next = index + 1; next <= lastIndex() && records.size() < enoughBytes; next++) {
+      List<LogEntry> entry = List.of(segments.read(next));
+      records = records.concat(ByteString.copyFrom(LogRecords.encode(entry, new int[1])));
+    }
+    return records;
+  }
+
+  @Override
+  public void close() throws IOException {
+    segments.close();
+  }
+}
