@@ -12,17 +12,15 @@ After a failed sync, Linux keeps the pages in memory, marks them clean, and repo
 
 `PartialCheckpoint` notes how much of each file a successful sync has covered. A later attempt cuts each file back to that.
 
-The log cuts its file back after a failed sync. If that fails too, or the sync that opens the log does, the process remembers the file (`FailedSyncs`), and writes it again before it next reads it.
-
-One case is still open. If the process ends before that, and the machine does not, the next process may read entries from memory. A later loss of power then leaves an old disk, which the restart gate allows for.
-To close it, every start would have to write each log's newest file again. A replica on a full disk could then no longer start and answer its peers' gates, on file systems that copy on write.
+The log cuts its file back after a failed sync. That can fail too, and the pages outlast the process. So every start writes each log's newest file again (`UnsyncedPages`).
+If it cannot, as on a full disk that copies on write, the replica still answers its peers' gates, but fails when its own gate opens, and tries again.
 
 ## Cost
 
-After a crash, up to 4 MiB of a download are fetched again. A download that the previous version began starts afresh.
+After a crash, up to 4 MiB of a download are fetched again. A download that the previous version began starts afresh. Each start of a replica writes and syncs up to 16 MiB more. We did not measure that.
 
 ## Tests
 
 `PartialCheckpointTest`. With the old class, the second attempt kept the bytes that no sync had covered. No test makes the kernel drop pages.
 
-An independent review found no fault in the download, and added the fix of the log. `RaftLogTest.syncFailsAndSoDoesTheCutAfterIt_…` failed without it.
+An independent review found no fault in the download, and added the fix of the log. `RaftLogTest.syncFailsAndSoDoesTheCutAfterIt_…` failed without it. The process then remembered the file, which left the case that it ends first. `RaftLogTest.anEarlierProcessMayHaveFailedToSync_…` failed before every start wrote it again.

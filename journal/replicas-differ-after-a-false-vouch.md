@@ -37,4 +37,4 @@ The map and the reports have a new field, `rounded_term`. Files are kept only if
 ## Tests
 
 `FalseVouchTest`. Five cases fail without the checks, and two without the copy; those two start the group again from the copy alone. `theHolderIsRetiredBeforeItMeetsTheNewLeader_…` was an expected failure until retired files were kept. `CoordinatorTest` shows that the map keeps the term.
-An independent review added the copy, and looked by reading for a false stop after a power cut, a salvage, a refill or a rollback. It found one that is left, and did not run it: a table that is newer than the file `meta/vote`, as on a disk that was copied file by file during an election, stops its replica though nothing was lost.
+An independent review added the copy, and looked by reading for a false stop after a power cut, a salvage, a refill or a rollback. It found [one](copied-folder-stops-its-replica.md).

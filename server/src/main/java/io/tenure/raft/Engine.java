@@ -146,6 +146,11 @@ public final class Engine implements AutoCloseable {
     return applier.appliedIndex();
   }
 
+  /** See {@link RaftLog#requireSaved}. */
+  void requireSavedLog() {
+    log.requireSaved();
+  }
+
   void entriesArrive() {
     applier.proposals.entriesArrive();
   }

@@ -28,6 +28,7 @@ final class LentEntries {
         && previous.index() >= Math.min(committedIndex, own.index())
         && previous.term() > 0
         && engine.raft.termAt(previous.index()) == previous.term()) {
+      engine.requireSavedLog();
       if (engine.term() < end.term()) {
         engine.raft.stepDown(end.term(), "a peer has set a log of this term aside");
       }

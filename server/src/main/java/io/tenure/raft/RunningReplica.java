@@ -82,9 +82,7 @@ final class RunningReplica {
     this.markedIndex = saved.index();
     this.committed =
         new CommittedEntries(
-            engine.raft::termAt,
-            saved.within(lastIndex),
-            new Mark(engine.appliedIndex(), engine.term()));
+            engine.raft::termAt, saved.within(lastIndex), engine.appliedIndex(), engine.term());
     this.refillMarker = new RefillMarker(context.folder(), standing().log());
     context.incarnations().begin(System.currentTimeMillis());
     this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
@@ -378,6 +376,7 @@ final class RunningReplica {
       engine.raft.stepDown(gate.fencedTerm(), "an operator has given entries up");
     }
     if (voter == null && gate.isAdmitted()) {
+      engine.requireSavedLog();
       context.incarnations().gateOpened();
       engine.raft.stepDown(gate.fencedTerm(), "let in");
       voter = new Voter(engine, gate, committed, placement);

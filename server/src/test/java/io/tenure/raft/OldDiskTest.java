@@ -3,7 +3,10 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.store.kv.Folders;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +86,35 @@ class OldDiskTest extends GroupTestBase {
   }
 
   /** Only a and b get the write. Then b forgets it, a is cut off, and c comes back. */
+  @Test
+  void folderWasCopiedFileByFileAcrossAnElection_theReplicaCatchesUp() throws IOException {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("c");
+    group.backUp("c");
+    group.start("c");
+    await().until(() -> group.status("c").admitted());
+    group.stop("a");
+    group.write(group.awaitLeader("b", "c"), 3);
+    group.start("a");
+    await().until(() -> group.status("a").admitted());
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("c");
+    group.flushTable("c");
+    group.stop("c");
+    Path table = group.folder("c").resolve("table");
+    Path lateCopy = group.folder("c").getParent().resolveSibling("late-table");
+    Files.move(table, lateCopy);
+    group.rollBack("c");
+    Folders.delete(table);
+    Files.move(lateCopy, table);
+
+    group.start("c");
+
+    group.write("a", 1);
+    group.awaitAllSavedOn("c");
+  }
+
   private void leaveAWriteOnlyOnA() throws IOException {
     group.write("a", 2);
     group.awaitAllSavedOn("b", "c");

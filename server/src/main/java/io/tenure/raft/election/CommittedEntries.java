@@ -35,21 +35,26 @@ public final class CommittedEntries {
   }
 
   private final LongUnaryOperator termAt;
-  private final Mark atStart;
+  private final Mark saved;
+  private final Mark applied;
 
   /**
    * @param termAt gives the term of one of this replica's entries, or 0 if its log lacks that one
    * @param saved what the replica had noted before it started
-   * @param applied what its table had applied by then, which may be ahead of the log
+   * @param appliedIndex what its table had applied by then, which may be ahead of the log
+   * @param termAtStart its term by then. The table may be newer than that, if the replica's files
+   *     were copied one by one, so only the skip of a vouch shows that a term is not the table's.
    */
-  public CommittedEntries(LongUnaryOperator termAt, Mark saved, Mark applied) {
+  public CommittedEntries(
+      LongUnaryOperator termAt, Mark saved, long appliedIndex, long termAtStart) {
     this.termAt = termAt;
-    this.atStart = saved.index >= applied.index ? saved : applied;
+    this.saved = saved;
+    this.applied = new Mark(appliedIndex, termAtStart + RestartGate.TERMS_SKIPPED_BY_VOUCH / 2);
   }
 
   /** The highest index that the replica knew to be committed when it started. */
   public long indexAtStart() {
-    return atStart.index;
+    return Math.max(saved.index, applied.index);
   }
 
   /**
@@ -68,7 +73,7 @@ public final class CommittedEntries {
 
   /** Whether an entry of the present leader's, with this index and term, does. */
   public boolean areContradictedBy(long index, long term, long committedIndex) {
-    if (atStart.rulesOut(index, term)) {
+    if (saved.rulesOut(index, term) || applied.rulesOut(index, term)) {
       return true;
     } else if (index > committedIndex || term == 0) {
       return false;

@@ -73,7 +73,7 @@ public final class GroupCommit {
   /** Syncs what has been written to the file from this offset on, or begins to. */
   void sync(Path path, FileChannel file, long offset) throws IOException {
     if (tookNanos < slowNanos || !mayOverlap.getAsBoolean()) {
-      force(path, file, offset);
+      force(file, offset);
       awaitAll();
       return;
     }
@@ -85,7 +85,7 @@ public final class GroupCommit {
     begunNanos = System.nanoTime();
     all =
         CompletableFuture.allOf(
-            all, CompletableFuture.runAsync(() -> forceAndClose(path, own, offset), background));
+            all, CompletableFuture.runAsync(() -> forceAndClose(own, offset), background));
     latest.add(all);
   }
 
@@ -104,31 +104,31 @@ public final class GroupCommit {
     return !all.isDone() && System.nanoTime() - begunNanos > Stopwatch.STUCK_NANOS;
   }
 
-  private void forceAndClose(Path path, FileChannel file, long offset) {
+  private void forceAndClose(FileChannel file, long offset) {
     try (file) {
-      force(path, file, offset);
+      force(file, offset);
     } catch (IOException e) {
       latch.blow(DiskException.of(e));
     }
   }
 
-  private void force(Path path, FileChannel file, long offset) throws IOException {
+  private void force(FileChannel file, long offset) throws IOException {
     long startedNanos = System.nanoTime();
     try {
       file.force(false);
     } catch (IOException e) {
-      cutBack(path, file, offset);
+      cutBack(file, offset);
       throw e;
     }
     tookNanos = System.nanoTime() - startedNanos;
   }
 
   /** Otherwise the next start could read from memory what never reached the disk. */
-  private static void cutBack(Path path, FileChannel file, long offset) {
+  private static void cutBack(FileChannel file, long offset) {
     try {
       file.truncate(offset);
     } catch (IOException _) {
-      FailedSyncs.note(path);
+      // The next start writes the file again.
     }
   }
 }

@@ -49,6 +49,8 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   /** JRaft reads a whole entry to learn its term, and asks for this one's at every heartbeat. */
   private volatile Last last;
 
+  private IOException notSaved;
+
   public RaftLog(
       Path folder, long segmentBytes, FailureLatch latch, Executor background, GroupCommit syncs) {
     this.segments = new Segments(folder, segmentBytes);
@@ -60,6 +62,21 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     } catch (IOException | DiskException e) {
       close();
       throw failure(e);
+    }
+    try {
+      segments.saveAgain();
+    } catch (IOException e) {
+      notSaved = e;
+    }
+  }
+
+  /**
+   * Call this before the replica acknowledges any entry. One that cannot write its log again, as on
+   * a full disk that copies on write, may still tell its peers what it has.
+   */
+  public void requireSaved() {
+    if (notSaved != null) {
+      throw failure(notSaved);
     }
   }
 

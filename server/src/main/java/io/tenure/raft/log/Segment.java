@@ -51,7 +51,6 @@ final class Segment implements Closeable {
 
   /** Takes in the records up to the first that is torn, damaged or out of place. */
   void load(Consumer<LogEntry> each) throws IOException {
-    FailedSyncs.writeAgainIfNoted(path);
     long fileBytes = writer.size();
     try (InputStream in = new BufferedInputStream(Files.newInputStream(path), 1 << 16)) {
       while (true) {
@@ -110,12 +109,7 @@ final class Segment implements Closeable {
       count = Math.clamp(index - firstIndex, 0, count);
     }
     writer.truncate(sizeBytes());
-    try {
-      writer.force(true);
-    } catch (IOException e) {
-      FailedSyncs.note(path);
-      throw e;
-    }
+    writer.force(true);
   }
 
   @Override

@@ -74,6 +74,15 @@ final class Segments implements Closeable {
     Folders.sync(folder);
   }
 
+  /**
+   * Makes sure that all that was loaded is on the disk. Only the newest file can have {@link
+   * UnsyncedPages}, since the next is begun only once every sync has succeeded.
+   */
+  void saveAgain() throws IOException {
+    UnsyncedPages.writeAgain(newest().path);
+    newest().truncateFrom(nextIndex());
+  }
+
   long firstIndex() {
     return segments.firstKey();
   }

@@ -72,6 +72,18 @@ class RaftLogTest {
   }
 
   @Test
+  void anEarlierProcessMayHaveFailedToSync_everyStartWritesTheNewestFileAgain() throws IOException {
+    Path newest = Folders.list(folder).getLast();
+    FileTime longAgo = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(newest, longAgo);
+
+    reopen();
+
+    assertThat(Files.getLastModifiedTime(newest)).isNotEqualTo(longAgo);
+    assertThat(entries()).hasSize(6).endsWith(data(5, 1), data(6, 1));
+  }
+
+  @Test
   void restarted_everyEntryIsAsItWas() {
     reopen();
 
