@@ -2,9 +2,12 @@ package io.tenure.raft;
 
 import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.CommittedEntries.Mark;
+import io.tenure.raft.election.EmptiedPair;
 import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
+import io.tenure.raft.election.OrderlyStop;
 import io.tenure.raft.election.RestartGate;
+import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.election.Testimony.Memory;
@@ -45,6 +48,8 @@ final class RunningReplica {
   private final CommitMarkFile commitMarks;
   private final CommittedEntries committed;
   private final LoneSurvivor loneSurvivor;
+  private final EmptiedPair emptiedPair;
+  private final OrderlyStop orderlyStop;
   private final Replay replay = new Replay();
   private Voter voter;
   private LeaderDuties leadership;
@@ -77,13 +82,13 @@ final class RunningReplica {
     this.markedIndex = saved.index();
     this.committed =
         new CommittedEntries(
-            engine.raft::termAt,
-            saved.within(lastIndex),
-            new Mark(engine.appliedIndex(), engine.term()));
+            engine.raft::termAt, saved.within(lastIndex), engine.appliedIndex(), engine.term());
     this.refillMarker = new RefillMarker(context.folder(), standing().log());
     context.incarnations().begin(System.currentTimeMillis());
     this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
     this.loneSurvivor = new LoneSurvivor(context.self());
+    this.emptiedPair = new EmptiedPair(context.self());
+    this.orderlyStop = new OrderlyStop(context.self());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
   }
 
@@ -97,7 +102,7 @@ final class RunningReplica {
       return;
     }
     switch (message.getContentCase()) {
-      case PROBE -> answer(peer, message.getProbe());
+      case PROBE -> answer(sender, message.getProbe());
       case ANSWER -> heard(sender, message);
       case CALL -> {
         Responder responder = new Responder(context, engine.latch, peer, message.getCall().getId());
@@ -116,6 +121,7 @@ final class RunningReplica {
         }
       }
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
+      case FORMER_ENTRIES -> LentEntries.take(engine, message.getFormerEntries(), committedIndex());
       case CONTENT_NOT_SET -> {}
     }
   }
@@ -148,7 +154,12 @@ final class RunningReplica {
     if (now - probedNanos >= PROBE_EVERY_NANOS) {
       probedNanos = now;
       probe(
-          Stream.concat(gate.nextProbes().stream(), probesForAPartner().stream())
+          Stream.of(
+                  gate.nextProbes(),
+                  probesForAPartner(),
+                  probesOfTheThird(),
+                  probesBeforeStopping())
+              .flatMap(List::stream)
               .map(ReplicaId::node)
               .distinct()
               .toList());
@@ -167,6 +178,17 @@ final class RunningReplica {
     admitIfReady();
     boolean wasAlone = loneSurvivor.vouch(wasHeldBack);
     return wasHeldBack || wasAlone;
+  }
+
+  /** See {@link OrderlyStop}. */
+  boolean isReadyToStop() {
+    return context.shared().stopping().get()
+        && (!gate.mayStand()
+            || orderlyStop.isReady(
+                standing(),
+                !engine.raft.settledVoters().isEmpty(),
+                placement.get().wantedVoters(),
+                context.loop().nanoTime()));
   }
 
   ReplicaStatus status() {
@@ -218,8 +240,20 @@ final class RunningReplica {
     return loneSurvivor.nextProbes(standing(), placement.get().wantedVoters());
   }
 
+  private List<ReplicaId> probesOfTheThird() {
+    return engine.raft.knowsLeader()
+        ? List.of()
+        : emptiedPair.pairIn(standing(), placement.get().wantedVoters());
+  }
+
+  private List<ReplicaId> probesBeforeStopping() {
+    return context.shared().stopping().get()
+        ? orderlyStop.nextProbes(placement.get().wantedVoters())
+        : List.of();
+  }
+
   private void standAmong(List<ReplicaId> voters) {
-    if (gate.mayStand() && engine.raft.overrideVoters(voters)) {
+    if (gate.mayStand() && engine.raft.overrideVoters(voters, List.of())) {
       LOG.warn(
           "Group {}: at an operator's word, {} stands among {}",
           context.group(),
@@ -231,7 +265,7 @@ final class RunningReplica {
   private void lead(long now) {
     if (engine.raft.leads()) {
       if (leadership == null || leadership.term() != engine.term()) {
-        leadership = new LeaderDuties(engine, now);
+        leadership = new LeaderDuties(engine, orderlyStop, now);
         LOG.info(
             "Group {}: {} leads term {}", context.group(), context.shared().node(), engine.term());
       }
@@ -244,6 +278,7 @@ final class RunningReplica {
       Probe.Builder probe =
           Probe.newBuilder()
               .setNonce(gate.nonce())
+              .setIsStopping(context.shared().stopping().get())
               .setPlacementRevision(placement.get().revision());
       if (engine.raft.leads() && !TwoVoters.pairIn(standing()).isEmpty()) {
         probe.setTwoVotersAtIndex(engine.raft.lastApplied());
@@ -252,7 +287,10 @@ final class RunningReplica {
     }
   }
 
-  private void answer(String peer, Probe probe) {
+  private void answer(ReplicaId peer, Probe probe) {
+    if (probe.getIsStopping()) {
+      orderlyStop.noticeFrom(peer, context.loop().nanoTime());
+    }
     twoVotersAtIndex = Math.max(twoVotersAtIndex, probe.getTwoVotersAtIndex());
     Standing own = standing();
     Answer.Builder answer =
@@ -272,8 +310,9 @@ final class RunningReplica {
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision());
+    engine.formerLog.end().map(Position::toLogEnd).ifPresent(answer::setFormerLogEnd);
     if (!engine.latch.isBlown()) {
-      context.send(peer, RaftMessage.newBuilder().setAnswer(answer));
+      context.send(peer.node(), RaftMessage.newBuilder().setAnswer(answer));
     }
   }
 
@@ -283,8 +322,18 @@ final class RunningReplica {
         Math.max(
             heardRevision, Math.max(answer.getNewestRevision(), answer.getPlacementRevision()));
     updateGate();
-    gate.heard(peer, answer.getNonce(), Testimony.in(message));
+    Testimony testimony = Testimony.in(message);
+    gate.heard(peer, answer.getNonce(), testimony);
     updateGate();
+    if (gate.waitsForLostLogs()) {
+      engine.formerLog.lendTo(peer, testimony.standing().log(), context.loop().nanoTime());
+    }
+    List<ReplicaId> wanted = placement.get().wantedVoters();
+    List<ReplicaId> pair = emptiedPair.pairIn(standing(), wanted);
+    if (emptiedPair.heard(peer, testimony, pair) && gate.mayStand()) {
+      engine.raft.overrideVoters(wanted, pair);
+    }
+    orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {
       leadership.heard(peer, answer, context.loop().nanoTime());
@@ -316,11 +365,18 @@ final class RunningReplica {
       // Its log has those entries again, or they have been given up.
       markedIndex = 0;
     }
+    if (gate.mayStand() || gate.wasOpenedByOperator()) {
+      engine.formerLog.forget();
+    }
     if (gate.isAdmitted()) {
       refillMarker.update(
           gate.mayStand() || gate.wasOpenedByOperator(), standing().log(), committedIndex());
     }
+    if (voter != null && engine.term() < gate.fencedTerm()) {
+      engine.raft.stepDown(gate.fencedTerm(), "an operator has given entries up");
+    }
     if (voter == null && gate.isAdmitted()) {
+      engine.requireSavedLog();
       context.incarnations().gateOpened();
       engine.raft.stepDown(gate.fencedTerm(), "let in");
       voter = new Voter(engine, gate, committed, placement);
@@ -334,7 +390,12 @@ final class RunningReplica {
 
   private Testimony testimony() {
     Memory memory = refillMarker.isEmptied() ? Memory.EMPTIED : Memory.UNPROVEN;
-    return new Testimony(standing(), memory, committedIndex(), context.incarnations().newest());
+    return new Testimony(
+        standing(),
+        memory,
+        committedIndex(),
+        context.incarnations().newest(),
+        engine.formerLog.end());
   }
 
   private long committedIndex() {
