@@ -63,15 +63,6 @@ public final class Homes {
         then);
   }
 
-  /** Like {@link #confirm}, but a generated name is found only once it has been moved. */
-  public void confirmInDirectory(String object, BooleanSupplier wanted, IntConsumer then) {
-    groupClient.ask(
-        context.layout().partitionOf(object),
-        Question.newBuilder().setObject(object).setConfirmHome(Question.Plain.getDefaultInstance()),
-        wanted,
-        answer -> then.accept(answer.getHome()));
-  }
-
   /**
    * Like {@link #confirm}, and after a miss the name stays unused while the lease lasts. Asking
    * again renews the lease, or with a length of 0 releases it.

@@ -145,14 +145,6 @@ public final class Host implements Receiver {
     shared.nodeIsCatchingUp().set(isCatchingUp || admission.standsAside());
   }
 
-  /**
-   * The host then takes no peer's word for the shard of an object that was never written. That
-   * costs a question, and is of use only where certificates limit what peers may do.
-   */
-  public void doubtPeers() {
-    shared.doubtsPeers().set(true);
-  }
-
   /** Why this host cannot serve yet, if it cannot. Any thread may ask. */
   public Optional<String> obstacle() {
     return obstacle;

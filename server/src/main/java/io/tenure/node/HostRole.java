@@ -100,9 +100,6 @@ final class HostRole {
                       memory,
                       lane,
                       EffectCarriers.OF_THIS_PROCESS));
-      if (options.security.tlsFolder != null) {
-        host.doubtPeers();
-      }
       Mailbox mailbox = wiring.newMailbox(loop, host);
       loop.execute(() -> host.watchMailbox(mailbox::length));
       running.add(new Running(host, loop, mailbox));

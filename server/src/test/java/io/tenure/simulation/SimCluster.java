@@ -85,8 +85,8 @@ final class SimCluster {
   /** A test whose nodes lie to each other turns this off. */
   boolean checksLeases = true;
 
-  /** As with certificates, from each host's next start on. */
-  boolean hostsDoubtPeers;
+  /** As with certificates, from each store's next start on. */
+  boolean shardsDoubtPeers;
 
   private final World world;
   private final Weather weather;
@@ -100,6 +100,11 @@ final class SimCluster {
   }
 
   SimCluster(World world, Weather weather, int loopsPerHost) {
+    this(world, weather, loopsPerHost, false);
+  }
+
+  SimCluster(World world, Weather weather, int loopsPerHost, boolean shardsDoubtPeers) {
+    this.shardsDoubtPeers = shardsDoubtPeers;
     this.loopsPerHost = loopsPerHost;
     this.world = world;
     this.weather = weather;
@@ -175,13 +180,16 @@ final class SimCluster {
             members,
             parts ->
                 new Shard(
-                    parts,
-                    weather.keyWindow(),
-                    weather.eventsKept(),
-                    () -> ROOM_FOR_A_FEW_LEASES,
-                    (object, isUsable) ->
-                        layoutAt(network.nodes.get(parts.node())).crew(id).choose(object, isUsable),
-                    new MappedGroups(() -> layoutAt(network.nodes.get(parts.node())))),
+                        parts,
+                        weather.keyWindow(),
+                        weather.eventsKept(),
+                        () -> ROOM_FOR_A_FEW_LEASES,
+                        (object, isUsable) ->
+                            layoutAt(network.nodes.get(parts.node()))
+                                .crew(id)
+                                .choose(object, isUsable),
+                        new MappedGroups(() -> layoutAt(network.nodes.get(parts.node()))))
+                    .doubtingPeers(shardsDoubtPeers),
             (entry, index) -> {
               if (checksLeases) {
                 oracle.committed(entry, index);
@@ -202,9 +210,6 @@ final class SimCluster {
     Address address = Address.host(node.id());
     List<Host> loops =
         IntStream.range(0, loopsPerHost).mapToObj(i -> newHost(node, address, i)).toList();
-    if (hostsDoubtPeers) {
-      loops.forEach(Host::doubtPeers);
-    }
     node.mailboxes.put(address.mailbox(), new HostDispatcher(loops));
     if (node.id().equals(LEARNER)) {
       groups.getFirst().boot(node);

@@ -115,6 +115,13 @@ class SimulationTest {
         LongStream.range(first, first + Long.getLong("seeds", 3000) / 6));
   }
 
+  @Test
+  void withShardsThatDoubtTheirPeers_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_PROOFS;
+    assertTakes(
+        List.of("moved"), LongStream.range(first, first + Long.getLong("seeds", 3000) / 50));
+  }
+
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 

@@ -7,19 +7,28 @@ import com.google.protobuf.Message;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.ClaimResult;
 import io.tenure.wire.MoveRequest;
+import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Question;
+import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whoever has an edge's key names a shard that is not the object's home. */
+/** Whoever has an edge's or a host's key names a shard that is not the object's home. */
 class WrongShardTest {
   private static final int HOME = 2;
   private static final int ELSEWHERE = 3;
@@ -28,12 +37,13 @@ class WrongShardTest {
   private final Workbench bench = new Workbench(1, Club.class);
   private final SimCluster cluster = bench.cluster;
   private final List<Message> answers = new ArrayList<>();
+  private final List<Call> callsHeard = new ArrayList<>();
 
   WrongShardTest() {
-    cluster.hostsDoubtPeers = true;
-    for (SimNode host : cluster.hosts) {
-      host.kill();
-      host.start();
+    cluster.shardsDoubtPeers = true;
+    for (SimNode store : cluster.stores) {
+      store.kill();
+      store.start();
     }
     cluster.edges.getLast().mailboxes.put(FORGER.mailbox(), (_, it) -> answers.add(it));
     bench.world.runFor(5000);
@@ -49,7 +59,8 @@ class WrongShardTest {
 
     forge(Address.host("c-host"), call.build());
 
-    assertThat(answers).extracting(it -> ((Reply) it).getStatus()).containsExactly(Status.NOT_HERE);
+    assertThat(answers).extracting(it -> ((Reply) it).getStatus()).containsExactly(Status.MOVED);
+    assertThat(answers).extracting(it -> ((Reply) it).getMovedTo()).containsExactly(HOME);
     assertIsUnchanged(object);
   }
 
@@ -65,6 +76,62 @@ class WrongShardTest {
     assertIsUnchanged(object);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inAClaim_noLeaseIsGranted(boolean isGenerated) {
+    String object = writtenObject(isGenerated);
+
+    assertThat(forgeClaims(object)).isNotEmpty().allMatch(it -> it.getHolder().isEmpty());
+    assertIsUnchanged(object);
+  }
+
+  @Test
+  void inAClaimOfANameWithNoHome_noLeaseIsGranted() {
+    assertThat(forgeClaims("tape/x"))
+        .allMatch(it -> it.getHolder().isEmpty())
+        .anyMatch(ClaimResult::getHasNoHome);
+  }
+
+  static Stream<Reply.Builder> lies() {
+    return Stream.of(
+        Reply.newBuilder().setStatus(Status.MOVED).setMovedTo(ELSEWHERE).setHome(HOME),
+        Reply.newBuilder().setStatus(Status.NOT_HERE).setHome(ELSEWHERE),
+        Reply.newBuilder().setStatus(Status.NOT_HERE).setHome(999),
+        Reply.newBuilder()
+            .setStatus(Status.REDIRECT)
+            .setHome(HOME)
+            .setHolder("nobody")
+            .setTenancy(1L << 40)
+            .setEpoch(1L << 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("lies")
+  void inAReply_theEdgeFindsTheObjectOnceTheLiarIsGone(Reply.Builder lie) {
+    append("tape/x");
+    cluster.splitEdgesInto(1);
+    misleadEdges(lie);
+
+    // Each edge is called, since the choice among the two is random.
+    for (int i = 0; i < 12; i++) {
+      assertThat(bench.call("tape/x", "read", Map.of())).hasToString("[1]");
+    }
+    callsHeard.clear();
+    bench.call("tape/x", "read", Map.of());
+    assertThat(callsHeard)
+        .as("calls that go by the owner's true hint")
+        .noneMatch(Call::getContests);
+  }
+
+  @Test
+  void inAReplyAboutANewName_itIsCreatedInOneShard() {
+    misleadEdges(Reply.newBuilder().setStatus(Status.NOT_HERE).setHome(ELSEWHERE));
+
+    append("tape/x");
+
+    assertIsUnchanged("tape/x");
+  }
+
   @Test
   void anHonestEdgeMovesAnObjectThatWasNeverWritten_itIsServedWhereItArrives() {
     for (String object : List.of("tape/x", generatedName())) {
@@ -78,6 +145,65 @@ class WrongShardTest {
       append(object);
       assertIsUnchanged(object);
     }
+  }
+
+  /** For a second, every host gives this answer to every call. */
+  private void misleadEdges(Reply.Builder lie) {
+    long endNanos = bench.world.nowNanos() + 1_000_000_000;
+    for (SimNode host : cluster.hosts) {
+      Address address = Address.host(host.id());
+      Receiver honest = host.mailboxes.get(address.mailbox());
+      host.mailboxes.put(
+          address.mailbox(),
+          (from, message) -> {
+            if (message instanceof Call call) {
+              callsHeard.add(call);
+              if (bench.world.nowNanos() < endNanos) {
+                cluster.network.outbox(address).send(from, lie.setId(call.getId()).build());
+                return;
+              }
+            }
+            honest.receive(from, message);
+          });
+    }
+    for (int i = 0; i < 12; i++) {
+      bench.send("tape/x", "read", Map.of(), "", _ -> {});
+    }
+    bench.world.runFor(20_000);
+  }
+
+  /** Takes over a host, and has it claim the name elsewhere again and again. */
+  private List<ClaimResult> forgeClaims(String object) {
+    Address forger = Address.host("b-host");
+    List<Message> heard = new ArrayList<>();
+    cluster
+        .network
+        .nodes
+        .get(forger.node())
+        .mailboxes
+        .put(forger.mailbox(), (_, it) -> heard.add(it));
+    Consumer<Message> send =
+        message -> {
+          for (SimNode store : cluster.stores) {
+            cluster.network.outbox(forger).send(Address.replica(store.id(), ELSEWHERE), message);
+          }
+          bench.world.runFor(600);
+        };
+    OpenTenancy terms = OpenTenancy.newBuilder().setLengthMillis(3000).build();
+    send.accept(Question.newBuilder().setId(7).setOpenTenancy(terms).build());
+    long tenancy =
+        heard.stream()
+            .mapToLong(it -> it instanceof Answer answer ? answer.getTenancy() : 0)
+            .max()
+            .orElseThrow();
+    for (int number = 1; number <= 4; number++) {
+      Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(number);
+      batch.addOperationsBuilder().setObject(object).getClaimBuilder();
+      send.accept(batch.build());
+    }
+    return heard.stream()
+        .flatMap(it -> it instanceof BatchResult result ? result.getClaimsList().stream() : null)
+        .toList();
   }
 
   private String generatedName() {

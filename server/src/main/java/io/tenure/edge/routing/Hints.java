@@ -37,6 +37,11 @@ public final class Hints {
         .merge(object, Hint.homeOnly(to), (old, fresh) -> old.shard() == from ? fresh : old);
   }
 
+  /** The object has never been in this shard. */
+  public void forget(String object, int shard) {
+    cache.asMap().computeIfPresent(object, (_, old) -> old.shard() == shard ? null : old);
+  }
+
   /** Keeps the shard, and keeps any hint that has arrived since. */
   public void evict(String object, Hint stale) {
     cache

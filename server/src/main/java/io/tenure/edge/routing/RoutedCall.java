@@ -34,6 +34,10 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private final Arrival arrival;
   private Consumer<Hint> onHolderCutOff = _ -> {};
   private Predicate<Call.Builder> beforeAttempt = _ -> true;
+
+  /** The hint that the latest attempt went around, because its host is lost. Or else null. */
+  private Hint bypassed;
+
   private int shard;
   private int retries;
   private boolean contests;
@@ -84,6 +88,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     shard = hint == null ? shard : hint.shard();
     boolean isHeld = hint != null && hint.namesHost() && !router.rosters.hasEnded(hint);
     contests = isHeld && router.hosts.isCutOff(hint.host());
+    bypassed = isHeld && !contests ? null : hint;
     if (!isHeld || contests) {
       sendToCandidate(shard, shard);
     } else if (router.isBlocked(hint)) {
@@ -201,6 +206,10 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   private void answeredAtHome(Hint route, Code code, Reply reply) {
+    if (bypassed != null && bypassed.namesHost() && reply.getEpoch() != 0) {
+      // Its epoch is only a host's word, and if that was too high, no true hint would replace it.
+      router.hints.evict(object(), bypassed);
+    }
     if (renewKey(reply)) {
       retry();
     } else if (code != null) {
@@ -223,9 +232,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   /** A host has tried the call on empty state, or has found that the name is in use after all. */
   private void tried(Code code, Reply reply) {
-    if (reply.getHome() != 0) {
+    if (router.context.layout().isShard(reply.getHome())) {
       settle(reply.getHome());
-    } else if (reply.getStatus() == Status.NOT_HERE) {
+    } else if (reply.getHome() != 0 || reply.getStatus() == Status.NOT_HERE) {
       retry();
     } else if (code == null) {
       create();
@@ -265,6 +274,10 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
         && router.context.layout().isShard(reply.getMovedTo())) {
       shard = reply.getMovedTo();
       router.hints.forward(object(), route.shard(), shard);
+    } else if (reply.getStatus() == Status.NEEDS_HOME) {
+      // Whoever named this shard was wrong, so the directory is asked again.
+      router.hints.forget(object(), shard);
+      shard = 0;
     } else if (reply.getStatus() == Status.SHARD_UNREACHABLE) {
       router.candidates.shun(shard, route.host());
       askWhetherItHasMoved(shard);

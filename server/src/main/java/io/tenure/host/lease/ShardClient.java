@@ -135,7 +135,7 @@ public final class ShardClient {
   /** A lease alone does not show it: one that was claimed ahead may lie in the wrong shard. */
   public boolean isKnownHomeOf(String object) {
     Activation activation = tenancy == null ? null : tenancy.activations.get(object);
-    return activation != null && activation.hasBeenCalled() && !activation.isHomeInDoubt();
+    return activation != null && activation.hasBeenCalled();
   }
 
   /** This only saves time, so it is skipped whenever something is amiss. */

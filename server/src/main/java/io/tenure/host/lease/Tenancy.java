@@ -224,8 +224,11 @@ public final class Tenancy {
               .setStatus(Status.MOVED)
               .setMovedTo(claim.getLease().getMovedTo())
               .build());
+    } else if (claim.getHasNoHome()) {
+      activations.remove(activation);
+      activation.close(Reply.newBuilder().setStatus(Status.NEEDS_HOME).build());
     } else if (claim.getHolder().isEmpty()) {
-      // The lease has just become free, or the object is in the last moments of a move.
+      // The claim was put off, the lease has just become free, or a move is in its last moments.
       sendClaim(claim.getObject(), false);
     } else {
       activations.remove(activation);

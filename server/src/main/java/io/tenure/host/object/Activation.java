@@ -48,9 +48,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** Null while its outbox is empty. */
   private OutboxDispatcher outbox;
 
-  /** Null unless the object was never written, and it is not yet proved that it belongs here. */
-  private HomeProof homeProof;
-
   private boolean hasWonClaim;
   private boolean called;
   private boolean retiring;
@@ -86,21 +83,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** Only calls that are sure of the name's home get this far. */
   public boolean hasBeenCalled() {
     return called;
-  }
-
-  /** Whether a call may have been wrong about the name's home, for all that this host knows. */
-  public boolean isHomeInDoubt() {
-    return isGranted() ? homeProof != null : tenancy.shared.doubtsPeers().get();
-  }
-
-  /** If the answer is no, {@link #advance} is called again when that changes. */
-  boolean mayRunHere() {
-    if (homeProof != null && !homeProof.isProved()) {
-      homeProof.seek();
-      return false;
-    }
-    homeProof = null;
-    return true;
   }
 
   private boolean hasCalls() {
@@ -236,9 +218,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
    */
   public void granted(ClaimResult grant, long claimBatch) {
     live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
-    if (grant.getLease().getSequence() == 0 && tenancy.shared.doubtsPeers().get()) {
-      homeProof = new HomeProof(this);
-    }
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = tenancy.shared.context().loop().wallMillis();
     cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());

@@ -94,7 +94,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   void runWaiting() {
     while (!busy
         && !waiting.isEmpty()
-        && activation.mayRunHere()
         && tenancy.mayRun(activation, expectedBytes())
         && keepsTempo()) {
       Request request = waiting.first();

@@ -49,6 +49,7 @@ public final class Shard implements Machine {
   private final AlarmScheduler alarms;
   private final BackupRequests backups;
   private final Moves moves;
+  private final HomeProofs homes;
   private final UnusedNames unused;
   private final TenancyAdmission admission;
   private long lastTickNanos;
@@ -86,13 +87,23 @@ public final class Shard implements Machine {
     this.alarms = new AlarmScheduler(parts, ledger.alarms, ledger.tenancies, hosts);
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
-    this.unused = new UnusedNames(parts, leadership, ledger, batcher);
+    this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
+    this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.queries =
         new Queries(parts.table(), ledger, moves, it -> expiry.isSteady(it, loop.nanoTime()));
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
+  }
+
+  /**
+   * The shard then takes no peer's word that a name lives here: see {@link HomeProofs}. That costs
+   * a question, and is of use only where certificates limit what peers may do.
+   */
+  public Shard doubtingPeers(boolean doubts) {
+    homes.setRequired(doubts);
+    return this;
   }
 
   @Override
@@ -150,7 +161,11 @@ public final class Shard implements Machine {
   private Consumer<List<ClaimResult>> earlyAnswerTo(Address host, Batch batch) {
     long index = parts.table().appliedIndex();
     long lastAppliedBatch = ledger.tenancies.lastBatchOf(batch.getTenancy());
-    return claims -> {
+    // The claim of a name that was never written may have been put off, and is not certain to win.
+    boolean needsCommit = homes.areRequired();
+    return inherited -> {
+      List<ClaimResult> claims =
+          inherited.stream().filter(it -> !needsCommit || it.getLease().getSequence() > 0).toList();
       if (!claims.isEmpty()) {
         BatchResult.Builder early = resultOf(batch, Verdict.INHERITED).addAllClaims(claims);
         parts
@@ -315,6 +330,7 @@ public final class Shard implements Machine {
     String object = claim.getObject();
     ClaimResult.Builder outcome = ledger.describe(object);
     boolean won = outcome.getLease().getTenancy() == claimant;
+    homes.explain(outcome, won);
     if (won && outcome.getLease().getSequence() > 0) {
       outcome.setState(StateRows.inLease(ledger.lease(object)));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
@@ -335,6 +351,7 @@ public final class Shard implements Machine {
     batcher.leaderChanged();
     backups.leaderChanged();
     moves.leaderChanged();
+    homes.leaderChanged();
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));

@@ -19,8 +19,15 @@ final class UnusedNames {
   private final int shard;
   private final Leadership leadership;
   private final Ledger ledger;
+  private final HomeProofs homes;
 
-  UnusedNames(Machine.Parts parts, Leadership leadership, Ledger ledger, ProposalBatcher batcher) {
+  UnusedNames(
+      Machine.Parts parts,
+      Leadership leadership,
+      Ledger ledger,
+      ProposalBatcher batcher,
+      HomeProofs homes) {
+    this.homes = homes;
     this.shard = parts.group();
     this.leadership = leadership;
     this.ledger = ledger;
@@ -47,13 +54,14 @@ final class UnusedNames {
   /** The command that logs a batch, without those of its claims that must wait. */
   Command.Builder commandFor(String host, Batch batch) {
     Command.Builder command = Command.newBuilder().setHost(host);
-    if (!trials.mayHoldAny()) {
+    if (!trials.mayHoldAny() && !homes.areRequired()) {
       return command.setBatch(batch);
     }
     Batch.Builder rest = batch.toBuilder().clearOperations();
     for (Operation operation : batch.getOperationsList()) {
-      if (operation.hasClaim() && mustWait(operation.getObject())) {
-        command.addDeferredClaims(operation.getObject());
+      String object = operation.getObject();
+      if (operation.hasClaim() && (mustWait(object) || !homes.admitsClaim(object))) {
+        command.addDeferredClaims(object);
       } else {
         rest.addOperations(operation);
       }

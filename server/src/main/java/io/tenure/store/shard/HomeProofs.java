@@ -1,0 +1,111 @@
+package io.tenure.store.shard;
+
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Lease;
+import io.tenure.wire.Question;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * Keeps a shard's leader from granting a lease on a name that lives in another shard. An edge or a
+ * host that has been broken into can name any shard, and an instance there would be a second copy.
+ *
+ * <p>A commit under a lease proves that the name belongs here. Until there is one, a claim is put
+ * off while the directory is asked. Any replica's answer will do: a shard that was ever the home
+ * either still is, or has a forwarding record, on which no lease is granted.
+ */
+final class HomeProofs {
+  /** Further claims are put off without a question, until some have been answered. */
+  private static final int MOST_ASKED = 4096;
+
+  /** An answer is kept until its host claims again. One that is dropped is asked for afresh. */
+  private static final int MOST_ANSWERS = 4 * MOST_ASKED;
+
+  private final int shard;
+  private final Ledger ledger;
+  private final GroupLocator groups;
+  private final PeerClient peers;
+  private final Set<String> asked = new HashSet<>();
+
+  /** Each name's shard, or 0 if it has none. The oldest answer is first. */
+  private final SequencedMap<String, Integer> answers = new LinkedHashMap<>();
+
+  private boolean areRequired;
+
+  HomeProofs(int shard, Ledger ledger, GroupLocator groups, PeerClient peers) {
+    this.shard = shard;
+    this.ledger = ledger;
+    this.groups = groups;
+    this.peers = peers;
+  }
+
+  void setRequired(boolean areRequired) {
+    this.areRequired = areRequired;
+  }
+
+  boolean areRequired() {
+    return areRequired;
+  }
+
+  /** Whether a claim of this name may be logged. If not, this sets about finding out. */
+  boolean admitsClaim(String object) {
+    if (!areRequired) {
+      return true;
+    }
+    Lease lease = ledger.lease(object);
+    if (lease.getMovedTo() != 0) {
+      return true;
+    } else if (lease.getIncomingPieces() > 0) {
+      // The move may be aborted before the claim is applied, which would leave an empty lease.
+      return false;
+    } else if (lease.getSequence() > 0 || groups.generatedHome(object) == shard) {
+      return true;
+    }
+    Integer home = answers.get(object);
+    if (home == null) {
+      ask(object);
+    }
+    return home != null && home == shard;
+  }
+
+  /** Adds to a claim's outcome where the name lives instead, if that is why it was put off. */
+  void explain(ClaimResult.Builder outcome, boolean hasWon) {
+    String object = outcome.getObject();
+    Integer home = answers.get(object);
+    if (home == null || (home == shard && !hasWon)) {
+      return;
+    }
+    answers.remove(object);
+    Lease lease = outcome.getLease();
+    if (!hasWon && lease.getSequence() == 0 && !MoveRules.isBlocked(lease)) {
+      outcome.setHasNoHome(home == 0).getLeaseBuilder().setMovedTo(home);
+    }
+  }
+
+  /** The questions were cancelled with the term. */
+  void leaderChanged() {
+    asked.clear();
+    answers.clear();
+  }
+
+  private void ask(String object) {
+    if (asked.size() >= MOST_ASKED || !asked.add(object)) {
+      return;
+    }
+    peers.ask(
+        groups.partitionOf(object),
+        Question.newBuilder().setObject(object).setConfirmHome(Question.Plain.getDefaultInstance()),
+        answer -> {
+          asked.remove(object);
+          // The directory has a generated name only once it has been moved.
+          int home = answer.getHome() != 0 ? answer.getHome() : groups.generatedHome(object);
+          answers.putLast(object, home);
+          if (answers.size() > MOST_ANSWERS) {
+            answers.pollFirstEntry();
+          }
+          return true;
+        });
+  }
+}
