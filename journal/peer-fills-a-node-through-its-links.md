@@ -14,20 +14,17 @@ These were bounded one at a time, or not at all.
 
 `PeerQuotas` allows a peer 128 connections and 192 MiB of buffers for unfinished frames, and all peers together half of the heap. A connection closes when 1,024 of its own frames wait to be sent. Urgent messages other than Raft's count toward the mailboxes' budget, and a call counts at its whole size. Strikes, terms and the time that an edge believes are bounded.
 
+Two more were found later. A batch could clear a million ranges of one object, and a store's work grows with the square of that number. An object clears one range for each of its stored maps, so a batch may now have 1,024 for each object, and a write buffer with that many counts as full.
+An edge could make up any number of subscriptions, and report any number of sockets on them, with any text for an id. These now count against a quota of a quarter of the host's heap for each edge (`EdgeQuotas`), and only well-formed ids reach an object.
+
 ## Still open
 
-None of these has a test that shows a failure.
-
-- A message counts at its encoded size, and one of many tiny fields takes much more once it is decoded. A flood of such batches did not end the node, but an honest write took up to 3.8 s.
-- A commit may have very many `clears`, each of which the store has to carry out.
-- An edge may report any number of sockets' ids for an object with a presence hook.
-
-Revoke the certificate of a peer that does these things.
+A message counts at its encoded size, and one of many tiny fields takes much more once it is decoded. A flood of such batches did not end the node, but an honest write took up to 3.8 s. No test shows that. Revoke the certificate of a peer that does this.
 
 ## Cost
 
-A connection that passes a bound is closed, and its messages are sent again. Each urgent message is counted as it arrives. No format or protocol has changed.
+A connection that passes a bound is closed, and its messages are sent again. An edge beyond its quota gets no further subscription, and loses the one that it reports on. Each urgent message is counted as it arrives. No format or protocol has changed.
 
 ## Tests
 
-`PeerQuotasTest`, and the new cases in `MailboxTest`, `ForgedCallTest` and `ForgedBatchTest`, fail without the fix. `KeyMakerTest` has the forged time. The script exits 1 without the fix, and 0 with it.
+`PeerQuotasTest`, `ForgedPresenceTest`, and the new cases in `MailboxTest`, `ForgedCallTest` and `ForgedBatchTest`, fail without the fix. `KeyMakerTest` has the forged time. The script exits 1 without the fix, and 0 with it.

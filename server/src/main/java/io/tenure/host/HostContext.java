@@ -48,7 +48,7 @@ public record HostContext(
         turns,
         idleRelease,
         new GroupClient(context),
-        new Subscriptions(context),
+        new Subscriptions(context, budget.buffers().subscriptions()),
         new Memory(context, budget),
         budget.buffers(),
         new OutputSizes(),

@@ -19,6 +19,11 @@ public final class SocketIds {
     return HexFormat.of().toHexDigits(id);
   }
 
+  /** Whether {@link #format} could have made this. */
+  public static boolean isWellFormed(String id) {
+    return id.length() == 2 * Long.BYTES && id.chars().allMatch(HexFormat::isHexDigit);
+  }
+
   /** The start of every id on this lane. Now and then two lanes have the same. */
   public static String prefixOf(Address lane) {
     return HexFormat.of().toHexDigits(tagOf(lane));

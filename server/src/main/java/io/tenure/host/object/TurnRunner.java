@@ -370,7 +370,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     reply.setLastDeletedEvent(live.lastDeletedEvent());
     reply.setAdmitsSockets(request.type.hasConnectHook());
     if (request.call.hasSubscribe()) {
-      tenancy.shared.subscriptions().start(request, activation);
+      if (!tenancy.shared.subscriptions().start(request, activation)) {
+        respond(Replies.NO_MEMORY.toBuilder());
+        return;
+      }
       reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
       reply.setWantsIds(request.type.hasPresenceHook());
     }

@@ -4,6 +4,7 @@ import io.tenure.host.object.Activation;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.PresenceReport;
+import io.tenure.wire.Viewer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,7 +15,10 @@ import java.util.Map;
  */
 public final class HostPresence {
   /** A lane that has lost its subscription is usually back by then, with the same sockets. */
-  private static final long GRACE_NANOS = Duration.ofSeconds(5).toNanos();
+  static final long GRACE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Roughly what a socket's id takes in the sets that it is in, or a viewer beside its data. */
+  private static final int BYTES_PER_SOCKET = 200;
 
   private final Activation activation;
   private final Loop loop;
@@ -45,12 +49,20 @@ public final class HostPresence {
     }
   }
 
-  void reported(Subscriptions.Id lane, PresenceReport report) {
+  static long mostBytesAddedBy(PresenceReport report) {
+    return bytesOf(report, report.getJoinedCount());
+  }
+
+  private static long bytesOf(PresenceReport report, long ids) {
+    return (ids + report.getSampleCount()) * BYTES_PER_SOCKET
+        + report.getSampleList().stream().mapToLong(Viewer::getSerializedSize).sum();
+  }
+
+  /** Returns how many bytes are now held for this lane. */
+  long reported(Subscriptions.Id lane, PresenceReport report) {
     lanes.put(lane.edge(), lane);
     views.reported(lane, report);
-    if (roll != null) {
-      roll.reported(lane.edge(), report);
-    }
+    return bytesOf(report, roll == null ? 0 : roll.reported(lane.edge(), report));
   }
 
   public void unsubscribed(Subscriptions.Id lane) {

@@ -11,6 +11,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Reply;
+import io.tenure.wire.SocketIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,7 +62,8 @@ public final class PresenceHook {
     return lanes.isEmpty() && left.isEmpty() && change == null;
   }
 
-  void reported(Address lane, PresenceReport report) {
+  /** Returns how many sockets the lane has now. */
+  int reported(Address lane, PresenceReport report) {
     Set<String> here = lanes.computeIfAbsent(lane, _ -> new LinkedHashSet<>());
     List<String> gone = new ArrayList<>(report.getLeftList());
     if (report.getWhole()) {
@@ -74,7 +76,7 @@ public final class PresenceHook {
       }
     }
     for (String id : report.getJoinedList()) {
-      if (here.add(id) && !left.remove(id)) {
+      if (SocketIds.isWellFormed(id) && here.add(id) && !left.remove(id)) {
         joined.add(id);
       }
     }
@@ -82,6 +84,7 @@ public final class PresenceHook {
       lanes.remove(lane);
     }
     pacer.request();
+    return here.size();
   }
 
   void tell() {

@@ -5,6 +5,8 @@ import io.tenure.cluster.Context;
 import io.tenure.host.Request;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.object.Activation;
+import io.tenure.host.state.EdgeQuotas;
+import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Order;
 import io.tenure.wire.Outbox;
@@ -21,9 +23,15 @@ import java.util.Map;
 public final class Subscriptions {
   public record Id(Address edge, long number) {}
 
+  /** Roughly what the records of one subscription take. */
+  private static final int OVERHEAD_BYTES = 200;
+
   private static final class State {
     final Activation activation;
     long lastCall;
+
+    /** What its last report has left the host holding. */
+    long presenceBytes;
 
     State(Activation activation) {
       this.activation = activation;
@@ -33,26 +41,44 @@ public final class Subscriptions {
   public final RecentCloses recentCloses;
 
   private final Outbox outbox;
+  private final Loop loop;
+  private final EdgeQuotas quotas;
   private final Map<Id, State> all = new LinkedHashMap<>();
 
-  public Subscriptions(Context context) {
+  public Subscriptions(Context context, EdgeQuotas quotas) {
+    this.loop = context.loop();
+    this.quotas = quotas;
     this.outbox = context.outbox();
     this.recentCloses = new RecentCloses(context::nanoTime);
     Gauge.builder("tenure.host.subscriptions", all::size).register(context.meters());
   }
 
-  public void start(Request request, Activation activation) {
+  /** Returns false if the edge has used up its quota. */
+  public boolean start(Request request, Activation activation) {
     remove(new Id(request.edge, request.call.getSubscribe().getReplaces()));
     var id = new Id(request.edge, request.call.getId());
+    remove(id);
+    if (!quotas.hasRoomFor(id.edge().node(), OVERHEAD_BYTES)) {
+      return false;
+    }
+    quotas.charge(id.edge().node(), OVERHEAD_BYTES);
     all.put(id, new State(activation));
     activation.subscribed(id);
+    return true;
   }
 
   public void reported(Address edge, PresenceReport report) {
     var id = new Id(edge, report.getSubscription());
     State state = all.get(id);
-    if (state != null) {
-      state.activation.audience().reported(id, report);
+    if (state == null) {
+      return;
+    }
+    if (quotas.hasRoomFor(edge.node(), HostPresence.mostBytesAddedBy(report))) {
+      long bytes = state.activation.audience().reported(id, report);
+      quotas.charge(edge.node(), bytes - state.presenceBytes);
+      state.presenceBytes = bytes;
+    } else {
+      end(id);
     }
   }
 
@@ -80,6 +106,11 @@ public final class Subscriptions {
     State state = all.remove(id);
     if (state != null) {
       state.activation.unsubscribed(id);
+      quotas.charge(id.edge().node(), -OVERHEAD_BYTES);
+      long keptBytes = state.presenceBytes;
+      if (keptBytes > 0) {
+        loop.after(HostPresence.GRACE_NANOS, () -> quotas.charge(id.edge().node(), -keptBytes));
+      }
     }
   }
 

@@ -9,9 +9,14 @@ import io.tenure.flow.ByteBudget;
  * @param output commits, results and events that wait for their batch to be applied
  * @param reads pages of state and recorded results that are on their way from storage
  * @param effectResults those that wait for their hook
+ * @param subscriptions with what their edges report of sockets
  */
 public record HostBudgets(
-    ByteBudget calls, ByteBudget output, ByteBudget reads, ByteBudget effectResults) {
+    ByteBudget calls,
+    ByteBudget output,
+    ByteBudget reads,
+    ByteBudget effectResults,
+    EdgeQuotas subscriptions) {
   private static final long RESERVED_BYTES = 512 << 10;
 
   public static HostBudgets ofHeap() {
@@ -23,6 +28,7 @@ public record HostBudgets(
         new ByteBudget(RESERVED_BYTES, 256 << 20, heapBytes / 8),
         new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 8),
         new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16),
-        new ByteBudget(RESERVED_BYTES, heapBytes / 6, heapBytes / 6));
+        new ByteBudget(RESERVED_BYTES, heapBytes / 6, heapBytes / 6),
+        new EdgeQuotas(heapBytes / 4));
   }
 }

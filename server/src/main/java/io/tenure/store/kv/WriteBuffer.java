@@ -42,6 +42,9 @@ final class WriteBuffer {
   private static final int BYTES_PER_CHAIN = 64;
   private static final int FIRST_BYTES = 4 << 10;
 
+  /** Each further range in a series, and each read of it, is compared with all of these. */
+  private static final int MOST_RANGES_IN_SERIES = 1 << 10;
+
   @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
   record Range(byte[] from, byte[] to) {
     boolean contains(byte[] key) {
@@ -70,6 +73,7 @@ final class WriteBuffer {
   private final Map<ByteString, List<Range>> deletedInSeries = new HashMap<>();
 
   private ByteBuffer rows = ByteBuffer.allocate(FIRST_BYTES).position(FIRST_ROW);
+  private boolean hasManyRanges;
 
   WriteBuffer(int fullBytes) {
     this.fullBytes = fullBytes;
@@ -84,7 +88,7 @@ final class WriteBuffer {
 
   /** It takes more all the same, since an entry's rows have to stay together. */
   boolean isFull() {
-    return rows.position() >= fullBytes;
+    return rows.position() >= fullBytes || hasManyRanges;
   }
 
   /** A null value deletes the row. */
@@ -123,6 +127,7 @@ final class WriteBuffer {
     // An object may clear the same map in every turn.
     ranges.removeIf(range -> Arrays.equals(range.from(), from) && Arrays.equals(range.to(), to));
     ranges.add(new Range(from, to));
+    hasManyRanges |= ranges.size() >= MOST_RANGES_IN_SERIES;
     for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
       if (isWithin(row, series, from, to)) {
         rows.put(row + KIND, DELETION);
@@ -219,6 +224,7 @@ final class WriteBuffer {
     Arrays.fill(newestByHash, NONE);
     deletedRanges.clear();
     deletedInSeries.clear();
+    hasManyRanges = false;
   }
 
   private void makeRoom(int bytes) {

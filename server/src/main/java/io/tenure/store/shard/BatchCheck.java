@@ -7,6 +7,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.KeyRange;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Operation;
@@ -14,7 +15,11 @@ import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +40,12 @@ final class BatchCheck {
   /** They stay in the lease, and so are part of the answer to each claim. */
   private static final int LARGEST_STRIKES_BYTES = 4 << 10;
 
+  /**
+   * An object clears one range for each of its stored maps. A store's work grows with the square of
+   * this number, and a batch of a million ranges would stop every replica for an hour.
+   */
+  private static final int MOST_RANGES_PER_OBJECT = 1 << 10;
+
   /** As in a UUIDv7. */
   private static final long LATEST_MILLIS = 1L << 48;
 
@@ -44,7 +55,24 @@ final class BatchCheck {
   static boolean mayBeLogged(Batch batch) {
     return batch.getOperationsCount() <= MOST_OPERATIONS
         && batch.getSerializedSize() <= LARGEST_BATCH_BYTES
-        && all(batch.getOperationsList(), BatchCheck::mayBeLogged);
+        && all(batch.getOperationsList(), BatchCheck::mayBeLogged)
+        && clearsFewRanges(batch);
+  }
+
+  private static boolean clearsFewRanges(Batch batch) {
+    Map<String, Set<KeyRange>> cleared = new HashMap<>();
+    for (Operation operation : batch.getOperationsList()) {
+      List<KeyRange> clears = operation.getCommit().getClearsList();
+      if (clears.size() > MOST_RANGES_PER_OBJECT) {
+        return false;
+      } else if (!clears.isEmpty()) {
+        Set<KeyRange> ranges = cleared.computeIfAbsent(operation.getObject(), _ -> new HashSet<>());
+        if (ranges.addAll(clears) && ranges.size() > MOST_RANGES_PER_OBJECT) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /**

@@ -119,6 +119,22 @@ class ForgedBatchTest {
   }
 
   @Test
+  void aBatchClearsThousandsOfRangesOfOneObject_itIsRefused() {
+    Operation[] commits = new Operation[4];
+    for (int i = 0; i < commits.length; i++) {
+      Operation.Builder operation = commit(Commit.newBuilder()).toBuilder();
+      Commit.Builder commit = operation.getCommitBuilder().setSequence(i + 1);
+      for (int range = 0; range < 500; range++) {
+        commit.addClearsBuilder().setTo(ByteString.copyFromUtf8(i + "/" + range));
+      }
+      commits[i] = operation.build();
+    }
+
+    assertThat(send(batch(1, 2, commits))).isEqualTo(Verdict.FENCED);
+    assertThat(send(batch(1, 2, commits[0]))).isEqualTo(Verdict.APPLIED);
+  }
+
+  @Test
   void theLogHoldsAnOperationOfALaterVersion_theReplicaStops() {
     assertThatThrownBy(() -> applyLogged(batch(1, 2, OF_A_LATER_VERSION)))
         .hasMessageContaining("later version");
