@@ -11,6 +11,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
 import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -95,6 +96,12 @@ public final class Layout {
 
   public List<NodeInfo> nodesIn(String region) {
     return Collections.unmodifiableList(nodesByRegion.getOrDefault(region, List.of()));
+  }
+
+  /** Whether the node is a store or a coordinator, whose word the cluster takes for anything. */
+  public static boolean isTrusted(NodeInfo node) {
+    return node.getRolesList().contains(Role.STORE)
+        || node.getRolesList().contains(Role.COORDINATOR);
   }
 
   /** A group with no members and no hosts if it is not in this version of the map. */

@@ -66,6 +66,7 @@ public final class ReportCheck {
         kept.addDistancesBuilder()
             .setFromRegion(node.getRegion())
             .setToRegion(distance.getToRegion())
+            .setIsUnverified(distance.getIsUnverified() || !Layout.isTrusted(node))
             .setRoundTripMillis(Math.min(millis, LONGEST_ROUND_TRIP_MILLIS));
       }
     }
@@ -76,7 +77,7 @@ public final class ReportCheck {
               (shard, calls) ->
                   kept.putTraffic(shard, Math.clamp(calls, 0, MOST_CALLS_PER_SECOND)));
     }
-    if (!roles.contains(Role.STORE) && !roles.contains(Role.COORDINATOR)) {
+    if (!Layout.isTrusted(node)) {
       kept.clearLed().clearCatchingUp();
     }
     return kept.build();

@@ -14,6 +14,9 @@ import java.util.TreeMap;
 /**
  * Measures the round trips from this node's region that the map does not have yet. Until the
  * cluster is laid out, it also tries to better those that the map has.
+ *
+ * <p>Either end can falsify a measurement. So edges and hosts take part only in a region that has
+ * no {@linkplain Layout#isTrusted trusted} node.
  */
 final class Surveyor {
   /** The first sample pays for the connection, and any may meet a pause, so the least counts. */
@@ -21,7 +24,7 @@ final class Surveyor {
 
   private static final int SURVEYORS_PER_REGION = 2;
 
-  private record Samples(int count, long leastNanos) {}
+  private record Samples(int count, long leastNanos, boolean areVerified) {}
 
   private final Context context;
   private final Map<String, Samples> byRegion = new TreeMap<>();
@@ -34,7 +37,7 @@ final class Surveyor {
     Layout layout = context.layout();
     for (String region : layout.regions()) {
       if (isWanted(region) && !isMeasured(region) && isOurTurn(layout)) {
-        List<NodeInfo> there = layout.nodesIn(region);
+        List<NodeInfo> there = surveyorsIn(region);
         send(Address.member(there.get(context.random().nextInt(there.size())).getId()));
       }
     }
@@ -42,10 +45,19 @@ final class Surveyor {
 
   /** A new region's first node must not be measured by a thousand at once. */
   private boolean isOurTurn(Layout layout) {
-    int here = layout.nodesIn(context.self().getRegion()).size();
+    List<NodeInfo> here = surveyorsIn(context.self().getRegion());
     // Any number of nodes may be waiting to get into the map.
-    return layout.node(context.self().getId()).isPresent()
-        && context.random().nextDouble() * here < SURVEYORS_PER_REGION;
+    return layout.node(context.self().getId()).filter(here::contains).isPresent()
+        && context.random().nextDouble() * here.size() < SURVEYORS_PER_REGION;
+  }
+
+  private List<NodeInfo> surveyorsIn(String region) {
+    List<NodeInfo> all = context.layout().nodesIn(region);
+    return hasTrustedNode(region) ? all.stream().filter(Layout::isTrusted).toList() : all;
+  }
+
+  private boolean hasTrustedNode(String region) {
+    return context.layout().nodesIn(region).stream().anyMatch(Layout::isTrusted);
   }
 
   void receive(Address from, Echo echo) {
@@ -55,15 +67,19 @@ final class Surveyor {
     }
     String region = context.layout().regionOf(from.node());
     long roundTripNanos = context.nanoTime() - echo.getSentNanos();
-    if (region.isEmpty() || roundTripNanos < 0) {
+    boolean isVerified = context.layout().node(from.node()).filter(Layout::isTrusted).isPresent();
+    if (region.isEmpty() || roundTripNanos < 0 || (!isVerified && hasTrustedNode(region))) {
       // No echo of ours comes back like this.
       return;
     }
     byRegion.merge(
         region,
-        new Samples(1, roundTripNanos),
+        new Samples(1, roundTripNanos, isVerified),
         (old, fresh) ->
-            new Samples(old.count() + 1, Math.min(old.leastNanos(), fresh.leastNanos())));
+            old.areVerified() != isVerified
+                ? fresh
+                : new Samples(
+                    old.count() + 1, Math.min(old.leastNanos(), fresh.leastNanos()), isVerified));
     if (!isMeasured(region)) {
       send(from);
     }
@@ -80,6 +96,7 @@ final class Surveyor {
                     .setFromRegion(context.self().getRegion())
                     .setToRegion(region)
                     .setRoundTripMillis(millis)
+                    .setIsUnverified(!samples.areVerified())
                     .build());
           }
         });
@@ -100,6 +117,9 @@ final class Surveyor {
   }
 
   private boolean isMeasured(String region) {
-    return byRegion.containsKey(region) && byRegion.get(region).count() >= SAMPLES;
+    Samples samples = byRegion.get(region);
+    return samples != null
+        && samples.count() >= SAMPLES
+        && (samples.areVerified() || !hasTrustedNode(region));
   }
 }

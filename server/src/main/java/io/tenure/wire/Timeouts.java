@@ -31,7 +31,11 @@ public record Timeouts(long tenancyNanos) {
             ? DEFAULT_SETTING.toMillis()
             : map.getFailureTimeoutMillis();
     long roundTripMillis =
-        map.getDistancesList().stream().mapToLong(Distance::getRoundTripMillis).max().orElse(0);
+        map.getDistancesList().stream()
+            .filter(it -> !it.getIsUnverified())
+            .mapToLong(Distance::getRoundTripMillis)
+            .max()
+            .orElse(0);
     long millis =
         Math.clamp(
             ROUND_TRIPS_PER_TENANCY * roundTripMillis, settingMillis, LONGEST_SETTING.toMillis());

@@ -1,10 +1,13 @@
 package io.tenure.coordinator.membership;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.Policy;
 import io.tenure.coordinator.placement.Seats;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Distance;
+import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
 import java.time.Duration;
@@ -12,11 +15,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Keeps the round trips between regions in the map. The first to be measured are between the seeds,
  * while every other node is calling on them, and may be mostly queueing. So until the cluster is
  * laid out a shorter one replaces a longer. After that they stay, so that noise moves no replica.
+ *
+ * <p>An edge or a host may have been broken into, and say anything. A distance that rests on such a
+ * node counts only while one of its two regions has neither a store nor a coordinator.
  */
 public final class Distances {
   /** A small cluster has no such rush, and does not wait. */
@@ -36,18 +43,27 @@ public final class Distances {
     boolean isLaidOut = Layout.isLaidOut(map);
     // The nodes that could measure better may be yet to come.
     boolean isInDoubt = !hasLooked || storesIn(map) < policy.initialStores();
+    Set<String> trusted =
+        map.getNodesList().stream()
+            .filter(Layout::isTrusted)
+            .map(NodeInfo::getRegion)
+            .collect(toSet());
+    Predicate<Distance> counts = it -> !it.getIsUnverified() || !trusted.containsAll(ends(it));
+    List<Distance> kept = map.getDistancesList().stream().filter(counts).toList();
+    map.clearDistances().addAllDistances(kept);
     Map<Set<String>, Distance.Builder> known = new HashMap<>();
     map.getDistancesBuilderList().forEach(it -> known.put(ends(it.build()), it));
     for (Report report : census.reports()) {
       for (Distance found : report.getDistancesList()) {
         Distance.Builder mapped = known.get(ends(found));
         int millis = found.getRoundTripMillis();
-        if (mapped == null) {
+        boolean isVerified = !found.getIsUnverified();
+        if (mapped == null && counts.test(found)) {
           known.put(ends(found), map.addDistancesBuilder().mergeFrom(found));
-          isInDoubt = true;
-        } else if (!isLaidOut && millis < mapped.getRoundTripMillis()) {
-          isInDoubt |= millis < mapped.getRoundTripMillis() - Seats.TOLERANCE_MILLIS;
-          mapped.setRoundTripMillis(millis);
+          isInDoubt |= isVerified;
+        } else if (counts.test(found) && !isLaidOut && millis < mapped.getRoundTripMillis()) {
+          isInDoubt |= isVerified && millis < mapped.getRoundTripMillis() - Seats.TOLERANCE_MILLIS;
+          mapped.setRoundTripMillis(millis).setIsUnverified(!isVerified);
         }
       }
     }
