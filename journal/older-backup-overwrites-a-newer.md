@@ -13,7 +13,7 @@ The command looked for a manifest once, at its start, and wrote its own with a r
 The manifest is created only if there is none. In a folder that is a hard link, or on a file system without links an exclusive empty file that is then replaced. On S3 it is a put with `If-None-Match: *`. The command reads the manifest back,
 since the SDK may repeat a put that succeeded. The backup that loses deletes its files and exits with 1.
 
-The command also looks just before the put. On a store that ignores the condition, that leaves only two backups that end in the same moment.
+The command also looks just before the put. On a store that ignores the condition, that left two backups that end in the same moment, which [a claim now keeps apart](two-backups-end-in-the-same-moment.md).
 
 ## Cost
 

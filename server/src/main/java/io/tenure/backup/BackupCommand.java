@@ -42,7 +42,7 @@ public final class BackupCommand implements Callable<Integer> {
       if (!(mibPerSecond > 0)) {
         throw new BackupException("--rate must be positive");
       }
-      if (storage.read(Manifest.FILE).isPresent()) {
+      if (storage.isTaken(Manifest.FILE)) {
         throw new BackupException(
             storageOptions.place + " already holds a backup; name a new place");
       }

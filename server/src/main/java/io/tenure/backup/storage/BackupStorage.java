@@ -18,6 +18,11 @@ public interface BackupStorage extends AutoCloseable {
    */
   boolean create(String name, byte[] content) throws IOException;
 
+  /** Whether {@link #create} would fail just now. */
+  default boolean isTaken(String name) throws IOException {
+    return read(name).isPresent();
+  }
+
   /** Empty if there is no such file. */
   Optional<byte[]> read(String name) throws IOException;
 

@@ -2,9 +2,13 @@ package io.tenure.backup.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -20,6 +24,11 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public final class S3Storage implements BackupStorage {
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
+
+  /** A rival needs three more requests to finish or to give way. */
+  private static final int MOST_LOOKS = 150;
+
+  private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final S3Client client;
   private final String bucket;
@@ -52,12 +61,67 @@ public final class S3Storage implements BackupStorage {
     }
   }
 
-  /** The first look is for stores that ignore the condition or lack it, and is all they offer. */
+  /**
+   * Some stores ignore the condition on a put, or lack it. So each writer first puts a claim, and
+   * goes on only once a listing shows no other. Of two writers, at least one sees the other's
+   * claim. The one whose claim sorts last gives way.
+   *
+   * <p>After a failure the claim stays, since the put that failed may yet arrive.
+   */
   @Override
   public boolean create(String name, byte[] content) throws IOException {
-    if (read(name).isPresent()) {
-      return false;
+    String claim = claimsOn(name) + UUID.randomUUID();
+    write(claim, new byte[0]);
+    boolean isCreated = awaitRivals(name, claim) && read(name).isEmpty() && put(name, content);
+    try {
+      delete(claim);
+    } catch (IOException _) {
+      // It does no harm beside the file.
     }
+    return isCreated;
+  }
+
+  @Override
+  public boolean isTaken(String name) throws IOException {
+    return read(name).isPresent() || !list(claimsOn(name)).isEmpty();
+  }
+
+  private static String claimsOn(String name) {
+    return name + ".claim-";
+  }
+
+  /** Returns whether this claim is now the only one. */
+  private boolean awaitRivals(String name, String claim) throws IOException {
+    for (int look = 0; look < MOST_LOOKS; look++) {
+      List<String> rivals = list(claimsOn(name)).stream().filter(it -> !it.equals(claim)).toList();
+      if (rivals.isEmpty() || rivals.stream().anyMatch(it -> it.compareTo(claim) < 0)) {
+        return rivals.isEmpty();
+      }
+      try {
+        Thread.sleep(PAUSE);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+    }
+    return false;
+  }
+
+  private List<String> list(String start) throws IOException {
+    try {
+      return client
+          .listObjectsV2(it -> it.bucket(bucket).prefix(prefix + start))
+          .contents()
+          .stream()
+          .map(object -> object.key().substring(prefix.length()))
+          .toList();
+    } catch (SdkException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** The condition is for writers of an earlier version, which put no claim. */
+  private boolean put(String name, byte[] content) throws IOException {
     try {
       client.putObject(
           it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
