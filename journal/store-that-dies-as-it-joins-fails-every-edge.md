@@ -14,15 +14,15 @@ Once three regions serve, a further region without a shard holds up only its own
 
 A shard that was never founded has taken no names. If one of its members is gone or draining, and the others report that they are stuck, it begins again with a successor. All its replicas get new numbers, so that they cannot mix with old ones that had elected a leader unreported. The dead founder may be removed.
 
-A partition of the directory that never had a leader is still not repaired. That concerns only a cluster which has never been ready.
+A partition of the directory begins again in the same way. That is safe only if it holds no name, so no shard gets hosts until every partition has had a leader. If d105f5d5 has already given a shard hosts, the partition may hold names, and waits for its founder.
 
 ## Cost
 
-None.
+A new cluster serves no name until its whole directory has leaders. Its edges were not ready before then anyway.
 
 ## Tests
 
 `ReadinessTest`, and cases of `StuckStoreTest` and `OperatorRequestsTest`, which failed without the fix. `checks/defects/store-that-dies-as-it-joins-fails-every-edge.js` passes.
 
 An independent review looked for data in a shard that was never founded, and found no honest way in, since edges and restores choose only founded shards. Stores do not check that choice, so a stolen edge's key could put an object there in the second before the first leader is reported.
-`StuckStoreTest.founderOfAPartitionIsGone_…` shows the open case, and is expected to fail.
+`StuckStoreTest.founderOfAPartitionIsGone_itIsReplaced` and `aPartitionHasHadNoLeader_…` fail without the repair of partitions.

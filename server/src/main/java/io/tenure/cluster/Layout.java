@@ -126,9 +126,21 @@ public final class Layout {
     return !partitions.isEmpty() && !openShards.isEmpty();
   }
 
-  /** Such a shard has never been given a name, and so holds nothing. */
-  public static boolean isUnfoundedShard(GroupOrBuilder group) {
-    return group.getKind() == Group.Kind.SHARD && !group.getFounded();
+  /** Whether the group has never been given a name, and so holds nothing. */
+  public boolean isUnused(GroupOrBuilder group) {
+    return !group.getFounded()
+        && (group.getKind() == Group.Kind.SHARD
+            || (group.getKind() == Group.Kind.PARTITION && awaitsDirectory(map)));
+  }
+
+  /**
+   * No shard gets hosts before every partition has had a leader, so until then no name is placed.
+   * Earlier versions did not wait, and their partitions may hold names before they are founded.
+   */
+  public static boolean awaitsDirectory(ClusterMapOrBuilder map) {
+    List<Group> all = map.getGroupsList();
+    return all.stream().anyMatch(it -> it.getKind() == Group.Kind.PARTITION && !it.getFounded())
+        && all.stream().allMatch(it -> it.getHostsCount() == 0);
   }
 
   public boolean hasOpenShardIn(String region) {

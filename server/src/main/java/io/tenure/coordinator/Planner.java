@@ -91,7 +91,7 @@ public final class Planner {
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     new Refuges(workforce).name(map);
     // A shard without hosts runs no object, so nothing sees a restore that is half done.
-    if (!Generations.awaitsRestore(map)) {
+    if (!Generations.awaitsRestore(map) && !Layout.awaitsDirectory(map)) {
       new Staffing(workforce).assignHosts(map);
     }
 

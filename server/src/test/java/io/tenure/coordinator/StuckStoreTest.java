@@ -2,7 +2,6 @@ package io.tenure.coordinator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Census;
@@ -16,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A shard on a1, b1 and c1, some of whose replicas are stuck. c2 is spare. */
+/** A shard on a1, b1 and c1, some of whose replicas are stuck. c2 is spare, and a9 is a host. */
 class StuckStoreTest {
   private static final List<String> MEMBERS = List.of("a1", "b1", "c1");
 
@@ -96,29 +95,72 @@ class StuckStoreTest {
     assertThat(group().getRevision()).isZero();
   }
 
-  /** Expected to fail: see journal/store-that-dies-as-it-joins-fails-every-edge.md. */
   @Test
-  void founderOfAPartitionIsGone_itIsReplaced_expectedToFail() {
-    beUnfounded();
-    map = map.toBuilder().setGroups(0, group().toBuilder().setKind(Group.Kind.PARTITION)).build();
+  void founderOfAPartitionIsGone_itIsReplaced() {
+    beUnfoundedPartition();
     running.remove("c1");
 
     run(65, "a1", "b1");
 
-    assertThatThrownBy(() -> assertThat(group().getMembersList()).contains("c2"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(ReplicaNumbers.of(group()))
+        .containsOnlyKeys("a1", "b1", "c2")
+        .doesNotContainValue(0);
   }
 
-  /** Expected to fail: see journal/store-with-a-failed-disk-is-never-replaced.md. */
   @Test
-  void replicaWorksNowAndThen_itIsReplaced_expectedToFail() {
-    for (int round = 0; round < 10; round++) {
+  void anEarlierVersionHasGivenAShardHosts_thePartitionMayHoldNamesAndKeepsItsReplicas() {
+    beUnfoundedPartition();
+    addHostAndShard();
+    map = map.toBuilder().setGroups(1, map.getGroups(1).toBuilder().addHosts("a9")).build();
+    running.remove("c1");
+
+    run(65, "a1", "b1");
+
+    assertThat(group().getRevision()).isZero();
+  }
+
+  @Test
+  void aPartitionHasHadNoLeader_noShardGetsHostsUntilItHas() {
+    beUnfoundedPartition();
+    addHostAndShard();
+
+    run(20);
+    assertThat(map.getGroups(1).getHostsList()).isEmpty();
+
+    isLed = true;
+    run(2);
+    assertThat(map.getGroups(1).getHostsList()).containsExactly("a9");
+  }
+
+  @Test
+  void replicaWorksNowAndThen_itIsReplaced() {
+    for (int round = 0; round < 3; round++) {
       run(30, "c1");
       run(2);
     }
 
-    assertThatThrownBy(() -> assertThat(group().getMembersList()).contains("c2"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(group().getMembersList()).contains("c2");
+  }
+
+  @Test
+  void replicaIsStuckOnceInAWhile_itStays() {
+    for (int round = 0; round < 10; round++) {
+      run(30, "c1");
+      run(150);
+    }
+
+    assertThat(group().getRevision()).isZero();
+  }
+
+  private void beUnfoundedPartition() {
+    beUnfounded();
+    map = map.toBuilder().setGroups(0, group().toBuilder().setKind(Group.Kind.PARTITION)).build();
+  }
+
+  private void addHostAndShard() {
+    running.add("a9");
+    Group.Builder shard = group().toBuilder().setId(1).setKind(Group.Kind.SHARD).setFounded(true);
+    map = map.toBuilder().addNodes(store("a9")).addGroups(shard).build();
   }
 
   private void beUnfounded() {
@@ -157,7 +199,7 @@ class StuckStoreTest {
     return NodeInfo.newBuilder()
         .setId(id)
         .setRegion(id.substring(0, 1))
-        .addRoles(Role.STORE)
+        .addRoles(id.endsWith("9") ? Role.HOST : Role.STORE)
         .build();
   }
 }

@@ -58,7 +58,7 @@ record Removal(Layout layout, Census census, NodeInfo node) {
     List<String> behind = others.stream().filter(other -> isCatchingUp(other, group)).toList();
     Role role = group.getKind() == Group.Kind.MAP ? Role.COORDINATOR : Role.STORE;
     boolean areWaiting = others.stream().allMatch(other -> isStuck(other, group));
-    if (Layout.isUnfoundedShard(group) && areWaiting && hasSuccessor(group, role)) {
+    if (layout.isUnused(group) && areWaiting && hasSuccessor(group, role)) {
       // It holds nothing, and will begin again without this node.
       return Optional.empty();
     } else if (silent.isPresent()) {

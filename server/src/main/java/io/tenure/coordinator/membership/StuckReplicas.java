@@ -6,6 +6,7 @@ import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,9 +19,17 @@ import java.util.stream.Collectors;
 public final class StuckReplicas {
   private record Replica(int group, String node) {}
 
+  /** A replica has to work for this many seconds to make up for one in which it was stuck. */
+  private static final int RECOVERY_FACTOR = 4;
+
   private final Duration repairAfter;
-  private Map<Replica, Long> stuckSinceNanos = Map.of();
+  private Set<Replica> stuck = Set.of();
+
+  /** For how long each has been stuck, less what it has made up for since. */
+  private final Map<Replica, Long> stuckNanos = new HashMap<>();
+
   private Census census;
+  private long notedNanos;
 
   public StuckReplicas(Duration repairAfter) {
     this.repairAfter = repairAfter;
@@ -28,22 +37,37 @@ public final class StuckReplicas {
 
   /** To be called before each plan. A new census begins the count afresh. */
   public void note(Census latest) {
-    Map<Replica, Long> before = latest.equals(census) ? stuckSinceNanos : Map.of();
+    if (latest.equals(census)) {
+      count(latest.nowNanos() - notedNanos);
+    } else {
+      stuckNanos.clear();
+    }
     census = latest;
-    stuckSinceNanos = new HashMap<>();
+    notedNanos = census.nowNanos();
+    stuck = new HashSet<>();
     for (Report report : census.reports()) {
       String node = report.getNode().getId();
       for (ReplicaTrouble trouble : report.getVitals().getTroubledReplicasList()) {
         if (trouble.getStuck() && census.isAlive(node)) {
-          var replica = new Replica(trouble.getGroup(), node);
-          stuckSinceNanos.put(replica, before.getOrDefault(replica, census.nowNanos()));
+          stuck.add(new Replica(trouble.getGroup(), node));
         }
       }
     }
   }
 
+  /** The count is capped, so that a long outage is not held against a replica for even longer. */
+  private void count(long elapsedNanos) {
+    stuck.forEach(replica -> stuckNanos.putIfAbsent(replica, 0L));
+    stuckNanos.replaceAll(
+        (replica, nanos) ->
+            stuck.contains(replica)
+                ? Math.min(nanos + elapsedNanos, repairAfter.toNanos())
+                : nanos - elapsedNanos / RECOVERY_FACTOR);
+    stuckNanos.values().removeIf(nanos -> nanos <= 0);
+  }
+
   public boolean isStuck(GroupOrBuilder group, String member) {
-    return stuckSinceNanos.containsKey(new Replica(group.getId(), member));
+    return stuck.contains(new Replica(group.getId(), member));
   }
 
   /** Whether this member is stuck, while the others are sound and one of them leads. */
@@ -56,11 +80,12 @@ public final class StuckReplicas {
         && others.stream().anyMatch(other -> leads(group, other));
   }
 
-  /** Whether it is stuck alone, and has been stuck for as long as a silent node is waited for. */
+  /**
+   * Whether it is stuck alone, and has been stuck in all for as long as a silent node is awaited.
+   */
   public boolean hasFailed(GroupOrBuilder group, String member) {
     return isStuckAlone(group, member)
-        && census.nowNanos() - stuckSinceNanos.get(new Replica(group.getId(), member))
-            > repairAfter.toNanos();
+        && stuckNanos.getOrDefault(new Replica(group.getId(), member), 0L) >= repairAfter.toNanos();
   }
 
   public Set<String> nodesWithFailed(List<Group> groups) {

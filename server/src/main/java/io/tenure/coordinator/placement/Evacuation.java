@@ -3,7 +3,6 @@ package io.tenure.coordinator.placement;
 import static java.util.Comparator.comparing;
 
 import io.tenure.cluster.Duties;
-import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
@@ -46,7 +45,7 @@ public final class Evacuation {
     groups.stream().filter(Moves::isMoving).forEach(this::keepBothVoters);
     groups.stream().filter(Group.Builder::getFounded).forEach(this::repair);
     groups.stream().filter(Group.Builder::getFounded).forEach(this::drain);
-    groups.stream().filter(Layout::isUnfoundedShard).forEach(this::beginAgain);
+    groups.stream().filter(workforce.layout::isUnused).forEach(this::beginAgain);
   }
 
   /** Calls off a move that began just as the group shrank, if it would replace one of the two. */
@@ -68,7 +67,7 @@ public final class Evacuation {
   }
 
   /**
-   * A shard that waits in vain for a founder has no leader who could change its voters. It has
+   * A group that waits in vain for a founder has no leader who could change its voters. It has
    * taken no names, so it begins again with a successor. All its replicas get new numbers, in case
    * the old ones have elected a leader who has not been reported.
    */
