@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has replicas that cannot stand in for a peer."
           description: "Its /readyz says what they wait for. Do not restart another region meanwhile."
+      - alert: TenureDiskFillingUp
+        expr: tenure_store_disk_free_bytes / tenure_store_disk_size_bytes < 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than a fifth of its disk left."
+          description: "Enlarge the disk, or add stores. A shard stops when two of its three disks are full."
       - alert: TenureRepeatedFailovers
         expr: >-
           sum by (instance) (increase(tenure_host_tenancies_lost_total[30m])) > 0

@@ -58,6 +58,7 @@ final class ReplicaRoles {
     this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
     measure(wiring.meters);
+    DiskSpace.measure(folder.getParent(), wiring.meters);
   }
 
   private void measure(MeterRegistry meters) {

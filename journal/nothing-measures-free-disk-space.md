@@ -1,0 +1,34 @@
+# Nothing measured free disk space
+
+## How it showed
+
+By reading. An operator first heard of a full disk when its replicas stopped, and nobody had tried what happens when all disks fill up.
+
+`checks/full-disks/run.js` now tries that, with each store on a small tmpfs and eight writers that retry under their keys:
+
+| | Clients | `status` |
+|---|---|---|
+| One disk is full | every write is acknowledged | exits with 1, and says `No space left on device` with the node and the group |
+| All three are full | 503 `unavailable` with `applied: "no"`, or 504 `timeout` with `applied: "unknown"`. Both may be retried. Reads get 503 too | the same, and names the groups that are out of service |
+| The stores are killed, and started on full disks | the same, but for a few writes that found room | the same. The processes keep running |
+| Room is made | every writer is answered within 2.4 s in one run and 9.9 s in another, with no restart | |
+
+None of the 3,338 and 3,390 writes of the two runs was lost or doubled.
+
+## Cause
+
+No metric covered the disk.
+
+## Fix
+
+A node with replicas exports `tenure_store_disk_free_bytes` and `tenure_store_disk_size_bytes`, and the alert `TenureDiskFillingUp` fires when less than a fifth is left.
+
+A client is not told that a disk is the cause. To its edge, a shard with two full disks looks like any other that has lost its quorum. Nor are writes refused early to keep a reserve: a leader knows only its own disk, and must not refuse what its two peers can store.
+
+## Cost
+
+None.
+
+## Tests
+
+`DiskSpaceTest` has the metrics. The check above needs a mount namespace, so CI does not run it. The torture fault `full-disk` covers one disk.
