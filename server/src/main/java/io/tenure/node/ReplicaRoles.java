@@ -58,6 +58,7 @@ final class ReplicaRoles {
     this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
     measure(wiring.meters);
+    DiskSpace.measure(folder.getParent(), wiring.meters);
   }
 
   private void measure(MeterRegistry meters) {
@@ -119,11 +120,13 @@ final class ReplicaRoles {
       case SHARD ->
           parts ->
               new Shard(
-                  parts,
-                  options.store.keyWindow,
-                  () -> leaseBytesPerShard,
-                  (object, isUsable) -> layout.get().crew(parts.group()).choose(object, isUsable),
-                  new MappedGroups(layout));
+                      parts,
+                      options.store.keyWindow,
+                      () -> leaseBytesPerShard,
+                      (object, isUsable) ->
+                          layout.get().crew(parts.group()).choose(object, isUsable),
+                      new MappedGroups(layout))
+                  .doubtingPeers(options.security.tlsFolder != null);
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }
