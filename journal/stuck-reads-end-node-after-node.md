@@ -14,21 +14,19 @@ Only a new process gets such threads back, so the node exited to be started agai
 
 No node exits for this. Its host stands aside instead (`Host.standAside`):
 
-- It gives up its objects, and later any object for which it refuses a call. Its node is not ready, and says why.
-- Its replies tell edges to choose other hosts, as those of a stopping host do. An edge that has no other host now chooses such a one, which
+- It gives up its objects, and later any object for which it refuses a call. `status` and `/readyz` say why.
+- It [declines to claim objects](restarted-host-is-chosen-too-early.md), as a host that is catching up does. If every host declines, one takes the object, and
   goes on serving every method but the stuck ones. Leaving for good would have let the same caller take all hosts out of service.
-- If enough of the stuck turns end, it tells the edges so and is ready again.
-- It takes no object back on an edge's old hint. An independent review found that it did, so that the object kept failing there beside sound hosts.
+- If enough of the stuck turns end, it takes objects again.
 
-That review also found, by reading, that a shard may still send an object's alarm to such a host, which then takes the object. That is open.
+Reviews found three faults in the first version, which told edges that the host was stopping. Old hints brought objects back to it, and so did alarms.
+And its node was not ready, so a caller who impaired every host left a load balancer with no node, although all of them served. The node now stays ready.
 
 ## Cost
 
-Availability. A host whose turns never end needs an operator's restart. If that happens to all hosts, no node passes `/readyz`, though all serve.
-A load balancer should ask `/readyz/edge`; the Kubernetes manifest's probe asks `/readyz`, so its service then has no pods until one is restarted.
-The protocol is unchanged, but an edge of version d105f5d5 finds no host while all stand aside.
+Availability. A host whose turns never end needs an operator's restart. An edge of version d105f5d5 goes on choosing such a host.
 
 ## Tests
 
-`StandingAsideTest`, and `CodeRepairTest`, whose two cases that demanded the exit now demand the report.
+`StandingAsideTest`, `DecliningHostsTest` for the alarms, and `CodeRepairTest`, whose two cases that demanded the exit now demand the report.
 `checks/defects/stuck-reads-end-node-after-node.js` lost a node after 768 reads without the fix. With it all three hosts stood aside, and writes went on.

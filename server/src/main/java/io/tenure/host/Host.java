@@ -50,6 +50,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -63,6 +64,9 @@ public final class Host implements Receiver {
 
   /** One shard that cannot be reached must not keep the host from the others for longer. */
   private static final Duration LONGEST_START = Duration.ofSeconds(4);
+
+  /** The region's stores may be gone for good. */
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
   /** A call is checked just before its turn. This finds those that wait behind something stuck. */
   private static final Duration EXPIRY_SWEEP = Duration.ofMillis(200);
@@ -122,7 +126,7 @@ public final class Host implements Receiver {
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
     this.guesses = new GuessCheck(shared, this::residenceOf);
-    this.wakeUps = new WakeUps(shared, types, it -> residenceOf(it.call.getShard()).offer(it));
+    this.wakeUps = new WakeUps(shared, types, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
     context
@@ -137,12 +141,21 @@ public final class Host implements Receiver {
     admission.mailboxLength = length;
   }
 
+  /** A node whose replicas are catching up has no cores to spare, so its host declines claims. */
+  public void watchNode(BooleanSupplier isCatchingUp) {
+    shared.claimPolicy().watchNode(isCatchingUp);
+  }
+
   /**
-   * A node whose replicas are catching up has neither cores nor bandwidth to spare, so its host is
-   * handed no objects meanwhile. Call it on the host's loop.
+   * For a host whose node has no store. Its whole region may have restarted with it, and the only
+   * sign that the stores there have caught up is that they lead again. It declines claims until
+   * then. Call it on the host's loop, at the start.
    */
-  public void setNodeIsCatchingUp(boolean isCatchingUp) {
-    shared.nodeIsCatchingUp().set(isCatchingUp || admission.standsAside());
+  public void awaitHomeLeaders() {
+    shared.claimPolicy().awaitHomeLeaders(true);
+    context
+        .loop()
+        .after(LONGEST_WAIT.toNanos(), () -> shared.claimPolicy().awaitHomeLeaders(false));
   }
 
   /**
@@ -165,30 +178,37 @@ public final class Host implements Receiver {
   }
 
   /**
-   * While a host stands aside, edges choose it only if they have no other. It gives up its objects
-   * at the start, and later any for which it refuses a call. Call it on the host's loop.
+   * While a host stands aside it declines claims. It gives up its objects at the start, and later
+   * any for which it refuses a call. Call it on the host's loop.
    */
   public void standAside(boolean standsAside) {
-    if (standsAside != admission.standsAside()) {
-      admission.standAside(standsAside);
-      if (standsAside) {
-        shared.nodeIsCatchingUp().set(true);
-        releaseObjects();
-      }
+    boolean begins = standsAside && !shared.claimPolicy().isImpaired();
+    shared.claimPolicy().setImpaired(standsAside);
+    if (begins) {
+      releaseObjects();
     }
   }
 
   private void finish(Address edge, Call call, Reply.Builder reply) {
-    if (admission.standsAside() && reply.getStatus() == Status.OVERLOADED) {
+    if (shared.claimPolicy().isImpaired() && reply.getStatus() == Status.OVERLOADED) {
       // Not at once, since the object is in the middle of answering.
       context.loop().execute(() -> release(call.getObject()));
     }
-    admission.finish(edge, call, reply);
+    admission.finish(edge, call, withLag(reply));
   }
 
-  private boolean holdsObjectOf(Call call) {
-    Activations activations = activationsIn(call.getShard());
-    return activations != null && activations.get(call.getObject()) != null;
+  private Reply.Builder withLag(Reply.Builder reply) {
+    return reply.getStatus() == Status.DECLINED
+        ? reply.setLagMillis(shared.claimPolicy().lagMillis())
+        : reply;
+  }
+
+  /** A call that names no shard is a trial, which any host can run. */
+  private Optional<Status> refusalToClaimFor(Call call) {
+    ShardClient shard = residences.get(call.getShard());
+    return shard != null
+        ? shard.refusalToClaimFor(call)
+        : ClaimPolicy.refusalOf(call).filter(_ -> shared.claimPolicy().declines());
   }
 
   private void release(String object) {
@@ -286,8 +306,11 @@ public final class Host implements Receiver {
     ObjectType type = types.apply(typeName).orElse(null);
     Reply.Builder mistake = mistakeIn(call, typeName, type);
     TurnPlan plan = call.hasOrigin() ? planFor(call, mistake) : null;
+    Optional<Status> declined = refusalToClaimFor(call);
     if (mistake != null && !needsKeyCheck(call, mistake) && plan == null) {
       admission.send(edge, call, mistake);
+    } else if (declined.isPresent()) {
+      admission.send(edge, call, withLag(Reply.newBuilder().setStatus(declined.get())));
     } else if (!admission.admit(call)) {
       admission.send(
           edge,
@@ -304,9 +327,6 @@ public final class Host implements Receiver {
         guesses.takeAsNew(request);
       } else if (call.getGuessed()) {
         guesses.take(request);
-      } else if (admission.standsAside() && !call.getChosen() && !holdsObjectOf(call)) {
-        // The edge has followed an old hint, and will now choose another host if there is one.
-        request.reply(Status.NOT_HERE);
       } else {
         residenceOf(call.getShard()).offer(request);
       }
@@ -437,6 +457,7 @@ public final class Host implements Receiver {
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(
         residences.values().stream().mapToLong(ShardClient::commitDelayNanos).max().orElse(0));
+    admission.describeQueueTo(shared.claimPolicy(), shared.isFull());
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {

@@ -15,9 +15,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntSupplier;
 
 /**
@@ -49,12 +47,9 @@ final class HostAdmission {
   private final Limiter limiter;
   private final PauseDetector pauses;
 
+  private long lagNanos;
   private long delayNanos;
   private boolean isStopping;
-  private boolean standsAside;
-
-  /** The edges that have heard that this host stands aside. */
-  private final Set<Address> warnedEdges = new LinkedHashSet<>();
 
   HostAdmission(HostContext shared) {
     this.subscriptions = shared.subscriptions();
@@ -72,8 +67,13 @@ final class HostAdmission {
   /** The delay is how much longer than usual the slowest shard takes to commit. */
   void tick(long commitDelayNanos) {
     pauses.observe(context.nanoTime());
-    delayNanos = Math.max(lag.sampleNanos(), commitDelayNanos / COMMIT_TOLERANCE);
+    lagNanos = lag.sampleNanos();
+    delayNanos = Math.max(lagNanos, commitDelayNanos / COMMIT_TOLERANCE);
     overload.observe(mailboxLength.getAsInt() + limiter.calls(), delayNanos, context.nanoTime());
+  }
+
+  void describeQueueTo(ClaimPolicy policy, boolean isStanding) {
+    policy.observeQueue(isStanding, mailboxLength.getAsInt() + limiter.calls(), lagNanos);
   }
 
   private int pressure() {
@@ -90,7 +90,6 @@ final class HostAdmission {
 
   void linkLost(String node) {
     edgeClocks.keySet().removeIf(clock -> clock.node().equals(node));
-    warnedEdges.removeIf(edge -> edge.node().equals(node));
   }
 
   /** Every reply from now on says so. */
@@ -100,19 +99,6 @@ final class HostAdmission {
 
   boolean isStopping() {
     return isStopping;
-  }
-
-  /** Edges hear of this as they do of a stop. They then send no calls, so its end is announced. */
-  void standAside(boolean standsAside) {
-    this.standsAside = standsAside;
-    Reply toNoCall =
-        Reply.newBuilder().setStatus(Status.NOT_HERE).setHostIsStopping(isStopping).build();
-    warnedEdges.forEach(edge -> context.outbox().send(edge, toNoCall));
-    warnedEdges.clear();
-  }
-
-  boolean standsAside() {
-    return standsAside;
   }
 
   boolean admit(Call call) {
@@ -135,11 +121,7 @@ final class HostAdmission {
 
   /** For a call that was never admitted. */
   void send(Address edge, Call call, Reply.Builder reply) {
-    reply.setId(call.getId()).setHostPressure(pressure());
-    reply.setHostIsStopping(isStopping || standsAside);
-    if (standsAside) {
-      warnedEdges.add(edge);
-    }
+    reply.setId(call.getId()).setHostPressure(pressure()).setHostIsStopping(isStopping);
     context.outbox().send(edge, reply.build());
     if (reply.getStatus() == Status.OVERLOADED || reply.getStatus() == Status.EXPIRED) {
       (reply.getStatus() == Status.EXPIRED ? expiries : refusals).increment();

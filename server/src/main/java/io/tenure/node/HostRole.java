@@ -23,6 +23,7 @@ import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
+import io.tenure.wire.Role;
 import io.tenure.yjs.Yjs;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,8 @@ final class HostRole {
       Wiring wiring,
       Application types,
       HeapMonitor heap,
-      BooleanSupplier isCatchingUp) {
+      BooleanSupplier isCatchingUp,
+      boolean hasRestarted) {
     this.types = types;
     this.builtInTypes =
         Map.of(
@@ -105,10 +107,13 @@ final class HostRole {
       }
       Mailbox mailbox = wiring.newMailbox(loop, host);
       loop.execute(() -> host.watchMailbox(mailbox::length));
+      if (options.has(Role.STORE)) {
+        loop.execute(() -> host.watchNode(isCatchingUp));
+      } else if (hasRestarted) {
+        loop.execute(host::awaitHomeLeaders);
+      }
       running.add(new Running(host, loop, mailbox));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));
-      loop.every(
-          Duration.ofSeconds(1), () -> host.setNodeIsCatchingUp(isCatchingUp.getAsBoolean()));
     }
     heap.asLastResort(this::reloadCode);
     repair =
@@ -133,9 +138,12 @@ final class HostRole {
   }
 
   Optional<String> obstacle() {
-    return repair
-        .impairment()
-        .or(() -> running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst());
+    return running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst();
+  }
+
+  /** This is no obstacle: the node goes on serving, and all nodes may be impaired at once. */
+  Optional<String> impairment() {
+    return repair.impairment();
   }
 
   /** Begins to give up every object. The result says whether that is done. */

@@ -32,7 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,11 +41,13 @@ final class Node implements NodeControls {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
   private static final String DRAINING = "this node is draining";
   private static final Duration WARMING_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(250);
 
   private final NodeOptions options;
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final HeapMonitor heap = HeapMonitor.watch();
+  private final CatchUpWatch catchUp = new CatchUpWatch(System.nanoTime());
   private final AppReloader reloader;
   private final Optional<Application> application;
   private final NodeSecurity security;
@@ -99,7 +101,7 @@ final class Node implements NodeControls {
                 meters,
                 new TrafficMeter(
                     meters, () -> host.map(HostRole::hottestObjects).orElse(List.of())),
-                this::troubles,
+                () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
                 () -> application.map(Application::digest).orElse("")));
   }
 
@@ -112,8 +114,11 @@ final class Node implements NodeControls {
     // Both ports first, so that a node which cannot have them has touched no replica.
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
-    BooleanSupplier isCatchingUp = () -> replicas.filter(ReplicaRoles::isCatchingUp).isPresent();
-    host = application.map(types -> new HostRole(options, wiring, types, heap, isCatchingUp));
+    boolean hasRestarted = folder.savedMap().getVersion() > 0;
+    host =
+        application.map(
+            types ->
+                new HostRole(options, wiring, types, heap, catchUp::isCatchingUp, hasRestarted));
     host.ifPresent(role -> reloader.watch(role::deploy));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
@@ -126,6 +131,7 @@ final class Node implements NodeControls {
     }
     cluster = Optional.of(membership.startEnvoy());
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
+    new NettyLoop(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
     return refusal
@@ -162,7 +168,16 @@ final class Node implements NodeControls {
   @Override
   public List<String> warnings() {
     Reachability reach = reachability();
-    return reach.servesMost() ? reach.outages() : List.of();
+    List<String> outages = reach.servesMost() ? reach.outages() : List.of();
+    return Stream.concat(outages.stream(), impairment().stream()).toList();
+  }
+
+  private Optional<String> impairment() {
+    return host.flatMap(HostRole::impairment);
+  }
+
+  private void watchCatchUp() {
+    replicas.ifPresent(own -> own.describeTo(catchUp));
   }
 
   private boolean isDraining() {
@@ -178,6 +193,8 @@ final class Node implements NodeControls {
     List<String> troubles = new ArrayList<>(edgeTroubles());
     if (!isStopping) {
       replicas.map(ReplicaRoles::obstacles).ifPresent(troubles::addAll);
+      // A node that says that it is ready must not go on declining objects.
+      watchCatchUp();
       host.flatMap(HostRole::obstacle).ifPresent(troubles::add);
       if (!troubles.isEmpty()) {
         troubles.addAll(membership.unreachedSeeds());

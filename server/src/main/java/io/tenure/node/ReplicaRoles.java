@@ -149,9 +149,10 @@ final class ReplicaRoles {
     return health.observe(replicas.status(), System.nanoTime());
   }
 
-  /** Whether any replica is fetching a checkpoint, or is far behind with its leader's log. */
-  boolean isCatchingUp() {
-    return replicas.status().stream().anyMatch(replica -> replica.catchUp().isPresent());
+  void describeTo(CatchUpWatch watch) {
+    if (layout.get().node(options.id).isPresent()) {
+      watch.observe(replicas.status(), System.nanoTime());
+    }
   }
 
   List<String> obstacles() {

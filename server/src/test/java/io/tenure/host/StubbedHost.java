@@ -83,6 +83,7 @@ public final class StubbedHost {
   public boolean cutsSmallPagesShort;
   public Duration mailboxLag = Duration.ZERO;
   public boolean saidItIsFull;
+  public boolean gaveUpShares;
 
   /** The keys that have been looked up. Such questions get no answer. */
   public final List<String> keysLookedUp = new ArrayList<>();
@@ -135,7 +136,7 @@ public final class StubbedHost {
   }
 
   public void setNodeIsCatchingUp(boolean isCatchingUp) {
-    host.setNodeIsCatchingUp(isCatchingUp);
+    host.watchNode(() -> isCatchingUp);
   }
 
   public void hear(Message fromShard) {
@@ -211,6 +212,7 @@ public final class StubbedHost {
 
   private BatchResult applied(Batch batch) {
     saidItIsFull = batch.getHostIsFull();
+    gaveUpShares |= batch.getOperationsList().stream().anyMatch(Operation::hasGiveUpShares);
     lastAppliedBatch = batch.getNumber();
     return resultOf(batch);
   }

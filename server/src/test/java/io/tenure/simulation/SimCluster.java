@@ -135,6 +135,11 @@ final class SimCluster {
     return (Lane) edge.mailboxes.get(Address.edgeLane(edge.id(), lane).mailbox());
   }
 
+  static List<Host> loopsOf(SimNode host) {
+    var dispatcher = (HostDispatcher) host.mailboxes.get(Address.host(host.id()).mailbox());
+    return dispatcher.hosts().stream().map(Host.class::cast).toList();
+  }
+
   /** Each call then goes to one of so many lanes, which share no hints. */
   void splitEdgesInto(int lanes) {
     lanesPerEdge = lanes;

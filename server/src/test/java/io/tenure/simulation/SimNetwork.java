@@ -42,6 +42,9 @@ final class SimNetwork {
   /** What each wire between two regions carries, unless this is 0. */
   long bytesPerSecond;
 
+  /** By node: how much longer everything takes that it sends to others, or they to it. */
+  final Map<String, Long> extraDelayNanos = new TreeMap<>();
+
   Forger forger = (_, _, message) -> message;
 
   private final World world;
@@ -74,6 +77,10 @@ final class SimNetwork {
       }
       Wire wire = wire(from.node(), to.node());
       long delayNanos = oneWayNanos(nodes.get(from.node()), nodes.get(to.node()));
+      if (!from.node().equals(to.node())) {
+        delayNanos += extraDelayNanos.getOrDefault(from.node(), 0L);
+        delayNanos += extraDelayNanos.getOrDefault(to.node(), 0L);
+      }
       if (bytesPerSecond > 0 && from.node().charAt(0) != to.node().charAt(0)) {
         long sendingNanos = message.getSerializedSize() * 1_000_000_000L / bytesPerSecond;
         wire.freeNanos = Math.max(wire.freeNanos, world.nowNanos()) + sendingNanos;

@@ -2,23 +2,45 @@ package io.tenure.edge.routing;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Crew;
+import io.tenure.wire.Shares;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Picks the host that should claim an object. Every edge that sees the same hosts alive picks the
  * same one, so hundreds of edges cause one claim; edges that disagree cost only a redirect.
+ *
+ * <p>A host may decline, and is then passed over for a moment. After that it is picked for more and
+ * more {@linkplain Shares shares} of the names, until it has all or declines again. If no host is
+ * left, the first in line that is not far behind the others has to take the object.
  */
 final class Candidates {
   private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long DECLINE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Shunned(int shard, String host) {}
+  /** All at once, the claims would swamp the host before it could say so. */
+  private static final long RAMP_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** A whole region may have restarted, and a call has no time to ask dozens of hosts in turn. */
+  private static final int MOST_DECLINES_PER_REGION = 3;
+
+  /** About what the way to another region costs. */
+  private static final long LAG_TOLERANCE_MILLIS = 150;
+
+  record Candidate(String host, boolean mayDecline) {}
+
+  private record Seat(int shard, String host) {}
+
+  private record Decline(long nanos, long lagMillis) {}
 
   private final Context context;
   private final Hosts hosts;
-  private final Map<Shunned, Long> shunnedSinceNanos = new HashMap<>();
+  private final Map<Seat, Long> shunnedSinceNanos = new HashMap<>();
+  private final Map<Seat, Decline> declines = new HashMap<>();
 
   Candidates(Context context, Hosts hosts) {
     this.context = context;
@@ -27,20 +49,69 @@ final class Candidates {
 
   /** The host is running, but cannot reach this shard. */
   void shun(int shard, String host) {
-    shunnedSinceNanos.put(new Shunned(shard, host), context.nanoTime());
+    shunnedSinceNanos.put(new Seat(shard, host), context.nanoTime());
   }
 
-  /** A host that says that it is stopping may only stand aside, so it is better than none. */
-  Optional<String> choose(String object, int shard) {
+  void declined(int shard, String host, int lagMillis) {
+    var decline = new Decline(context.nanoTime(), Integer.toUnsignedLong(lagMillis));
+    declines.put(new Seat(shard, host), decline);
+  }
+
+  /** The decliners are the hosts that have declined this very call. */
+  Optional<Candidate> choose(String object, int shard, List<String> decliners) {
     Crew crew = context.layout().crew(shard);
-    return crew.choose(object, host -> isUsable(shard, host) && !hosts.isStopping(host))
-        .or(() -> crew.choose(object, host -> isUsable(shard, host)))
-        .filter(host -> !hosts.isDown(host));
+    long pauseNanos = DECLINE_NANOS + RAMP_NANOS * Shares.of(object) / Shares.COUNT;
+    Predicate<String> isWilling =
+        host -> !hasDeclinedWithin(pauseNanos, shard, host) && isWorthAsking(host, decliners);
+    return crew.choose(object, host -> isUsable(shard, host) && isWilling.test(host))
+        .map(host -> new Candidate(host, true))
+        .or(() -> lastResort(object, shard).map(host -> new Candidate(host, false)))
+        .filter(candidate -> !hosts.isDown(candidate.host()));
+  }
+
+  private Optional<String> lastResort(String object, int shard) {
+    long leastLagMillis =
+        context.layout().group(shard).getHostsList().stream()
+            .filter(host -> isUsable(shard, host) && declines.containsKey(new Seat(shard, host)))
+            .mapToLong(host -> lagMillisOf(shard, host))
+            .min()
+            .orElse(0);
+    long limitMillis = leastLagMillis + LAG_TOLERANCE_MILLIS;
+    return context
+        .layout()
+        .crew(shard)
+        .choose(object, host -> isUsable(shard, host) && lagMillisOf(shard, host) <= limitMillis);
+  }
+
+  /** What it last said, less the time that it has had since to work that off. */
+  private long lagMillisOf(int shard, String host) {
+    Decline decline = declines.get(new Seat(shard, host));
+    if (decline == null) {
+      return 0;
+    }
+    long sinceMillis = Duration.ofNanos(context.nanoTime() - decline.nanos()).toMillis();
+    return Math.max(0, decline.lagMillis() - sinceMillis / 4);
   }
 
   private boolean isUsable(int shard, String host) {
-    Long sinceNanos = shunnedSinceNanos.get(new Shunned(shard, host));
+    Long sinceNanos = shunnedSinceNanos.get(new Seat(shard, host));
     return (sinceNanos == null || context.nanoTime() - sinceNanos > SHUN_NANOS)
-        && !hosts.isGivenUp(host);
+        && !hosts.isGivenUp(host)
+        && !hosts.isStopping(host);
+  }
+
+  private boolean hasDeclinedWithin(long nanos, int shard, String host) {
+    Decline decline = declines.get(new Seat(shard, host));
+    return decline != null && context.nanoTime() - decline.nanos() <= nanos;
+  }
+
+  private boolean isWorthAsking(String host, List<String> decliners) {
+    if (decliners.isEmpty()) {
+      return true;
+    }
+    String region = context.layout().regionOf(host);
+    long neighbours =
+        decliners.stream().filter(it -> context.layout().regionOf(it).equals(region)).count();
+    return !decliners.contains(host) && neighbours < MOST_DECLINES_PER_REGION;
   }
 }

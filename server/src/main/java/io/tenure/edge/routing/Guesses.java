@@ -3,6 +3,7 @@ package io.tenure.edge.routing;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.edge.Invocation;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -39,7 +40,9 @@ final class Guesses {
     int shard = likelyHome(invocation.object());
     Optional<String> host =
         candidates
-            .choose(invocation.object(), shard)
+            .choose(invocation.object(), shard, List.of())
+            .filter(Candidates.Candidate::mayDecline)
+            .map(Candidates.Candidate::host)
             .filter(chosen -> context.layout().regionOf(chosen).equals(here));
     host.ifPresent(_ -> made.increment());
     return host.map(chosen -> new Hint(shard, chosen, 0, 0));

@@ -11,9 +11,11 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One call's way to its object: by hint, guess or directory, by redirect, and again if need be. */
 public final class RoutedCall extends PendingCall implements Hosts.Listener {
@@ -38,6 +40,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private int retries;
   private boolean contests;
   private boolean hasAskedDirectory;
+
+  /** The shard among whose hosts the latest attempt's was chosen. */
+  private int crewShard;
+
+  private List<String> decliners = List.of();
 
   /** With {@code subscribe} not null, the call starts a subscription where it arrives. */
   public RoutedCall(Router router, Invocation invocation, Subscribe subscribe, Arrival arrival) {
@@ -89,14 +96,16 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     } else if (router.isBlocked(hint)) {
       router.park(this, hint);
     } else {
-      send(hint);
+      send(hint, /* mayDecline= */ false);
     }
   }
 
   private void guessOrAsk() {
-    Optional<Hint> guess = retries == 0 ? router.guesses.make(invocation) : Optional.empty();
+    Optional<Hint> guess =
+        retries == 0 && decliners.isEmpty() ? router.guesses.make(invocation) : Optional.empty();
     if (guess.isPresent()) {
-      send(guess.get());
+      crewShard = guess.get().shard();
+      send(guess.get(), /* mayDecline= */ true);
     } else {
       router.homes.find(object(), () -> !isFinished(), this::found);
     }
@@ -136,20 +145,23 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   private void sendToCandidate(int servingShard, int callShard) {
-    Optional<String> host = router.candidates.choose(object(), servingShard);
-    if (host.isPresent()) {
-      send(new Hint(callShard, host.get(), 0, 0));
+    Optional<Candidates.Candidate> chosen =
+        router.candidates.choose(object(), servingShard, decliners);
+    if (chosen.isPresent()) {
+      crewShard = servingShard;
+      send(new Hint(callShard, chosen.get().host(), 0, 0), chosen.get().mayDecline());
     } else {
       retries = Math.max(retries, PROMPT_RETRIES);
       retry();
     }
   }
 
-  private void send(Hint route) {
+  private void send(Hint route, boolean mayDecline) {
     boolean isNewWork = retries == 0 && route.tenancy() != 0 && !invocation.method().isEmpty();
     Call.Builder call =
         toCall(route.shard(), isNewWork ? Priority.NEW_WORK : Priority.RECOVERY)
             .setChosen(route.tenancy() == 0)
+            .setMayDecline(mayDecline)
             .setContests(contests);
     call.setGuessed(isGuess(route));
     if (subscribe != null) {
@@ -175,12 +187,26 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     Hint route = sent.route();
     sent = null;
     Code code = Code.of(reply.getStatus());
-    if (isGuess(route)) {
+    if (reply.getStatus() == Status.DECLINED) {
+      declinedBy(route, reply);
+    } else if (isGuess(route)) {
       guessAnswered(route, code, reply);
     } else if (route.shard() == 0) {
       tried(code, reply);
     } else {
       answeredAtHome(route, code, reply);
+    }
+  }
+
+  /** Asking the next host is no retry, and needs no pause. Only a faulty host declines twice. */
+  private void declinedBy(Hint route, Reply reply) {
+    if (route.tenancy() != 0 || decliners.contains(route.host())) {
+      router.hints.evict(object(), route);
+      retry();
+    } else {
+      router.candidates.declined(crewShard, route.host(), reply.getLagMillis());
+      decliners = Stream.concat(decliners.stream(), Stream.of(route.host())).toList();
+      route();
     }
   }
 
@@ -245,8 +271,8 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     ClaimAhead claim = ClaimAhead.newBuilder().setShard(proposed).setObject(object()).build();
     router
         .candidates
-        .choose(object(), proposed)
-        .ifPresent(host -> router.context.outbox().send(Address.host(host), claim));
+        .choose(object(), proposed, decliners)
+        .ifPresent(chosen -> router.context.outbox().send(Address.host(chosen.host()), claim));
   }
 
   private void turnedAway(Hint route, Reply reply) {

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.tenure.host.HostContext;
 import io.tenure.host.Request;
 import io.tenure.host.UnknownType;
+import io.tenure.host.lease.ShardClient;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -16,36 +17,42 @@ import io.tenure.wire.WakeUpResult;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Turns a shard's wake-ups into calls of the alarm hook, and tells the shard when they are done.
  *
  * <p>Alarms are the work that can best wait. Each shard has only so many wake-ups open, and a host
- * that is falling behind with its calls declines them all.
+ * that is falling behind with its calls puts them all off.
  */
 public final class WakeUps {
 
   private final HostContext shared;
   private final Function<String, Optional<ObjectType>> types;
-  private final Consumer<Request> offer;
+  private final IntFunction<ShardClient> shards;
   private final Counter turns;
   private final Set<String> beingWoken = new HashSet<>();
 
-  /** {@code offer} passes a request to its object, as for a call from an edge. */
   public WakeUps(
-      HostContext shared, Function<String, Optional<ObjectType>> types, Consumer<Request> offer) {
+      HostContext shared,
+      Function<String, Optional<ObjectType>> types,
+      IntFunction<ShardClient> shards) {
     this.shared = shared;
     this.types = types;
-    this.offer = offer;
+    this.shards = shards;
     this.turns = shared.context().meters().counter("tenure.host.alarms");
   }
 
   public void receive(Address leader, WakeUp wakeUp) {
     shared.messaging().shardClocks.heard(wakeUp);
     var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
-    if (shared.isFull() || !beingWoken.add(wakeUp.getObject())) {
+    ShardClient shard = shards.apply(wakeUp.getShard());
+    if (wakeUp.getMayDecline()
+        && !shard.holds(wakeUp.getObject())
+        && (shard.declinesClaims() || shared.isFull())) {
+      shared.context().outbox().send(leader, result.setDeclined(true).build());
+    } else if (shared.isFull() || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());
     } else {
       new Waking(leader, wakeUp, result).offerTurn();
@@ -76,12 +83,13 @@ public final class WakeUps {
               .setObject(object)
               .setMethod(ObjectType.ALARM_HOOK)
               .setChosen(true)
+              .setMayDecline(wakeUp.getMayDecline())
               .build();
       ObjectType type = types.apply(typeName).orElseGet(UnknownType::new);
       var attempt = new AlarmAttempt(this::nowMillis, this::chosen);
       var request = new Request(null, call, typeName, type, (_, _, reply) -> ended(attempt, reply));
       request.alarm = attempt;
-      offer.accept(request);
+      shards.apply(wakeUp.getShard()).offer(request);
     }
 
     /**
@@ -116,6 +124,8 @@ public final class WakeUps {
       if (reply.getStatus() == Status.REDIRECT) {
         result.setHolder(reply.getHolder());
       }
+      result.setDeclined(
+          reply.getStatus() == Status.DECLINED || reply.getStatus() == Status.SHARD_UNREACHABLE);
       // Without an epoch the turn was turned away, or its commit was abandoned.
       result.setRang(result.getRang() && reply.getEpoch() != 0);
       if (--turnsOpen == 0) {

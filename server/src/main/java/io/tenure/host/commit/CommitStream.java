@@ -13,6 +13,7 @@ import io.tenure.wire.Operation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * The numbered batches that one tenancy sends to its shard. Many are in flight at once, and each is
@@ -37,6 +38,7 @@ public final class CommitStream {
   private final Context context;
   private final Leaders leaders;
   private final int shard;
+  private final BooleanSupplier declinesClaims;
   private final Pacer pacer;
   private final BatchClock batchClock;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
@@ -61,7 +63,8 @@ public final class CommitStream {
   private boolean lossSuspected;
   private boolean wasRefused;
 
-  public CommitStream(HostContext shared, int shard, long tenancy) {
+  public CommitStream(HostContext shared, int shard, long tenancy, BooleanSupplier declinesClaims) {
+    this.declinesClaims = declinesClaims;
     this.shared = shared;
     this.context = shared.context();
     this.leaders = shared.asker().leaders();
@@ -219,7 +222,7 @@ public final class CommitStream {
 
   private void seal() {
     long lastApplied = lastApplied();
-    Batch batch = open.setHostIsFull(shared.isFull() || shared.nodeIsCatchingUp().get()).build();
+    Batch batch = open.setHostIsFull(shared.isFull() || declinesClaims.getAsBoolean()).build();
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
     openIsAwaited = false;

@@ -8,6 +8,7 @@ import io.tenure.wire.Shares;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * A tenancy's side of leases by share. The shard makes it the heir to shares of a lost host's
@@ -19,6 +20,9 @@ final class Inheritance {
   private static final long UNUSED_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final CommitStream stream;
+
+  /** The claims then go to other hosts, and a share would make those wait for this one. */
+  private final BooleanSupplier declinesClaims;
 
   /** Shares that another host has claimed from. Taking one again could starve that host. */
   private final BitSet contested = new BitSet();
@@ -32,13 +36,14 @@ final class Inheritance {
    * A tenancy that follows a lost one inherits from its own host. It gets no burst, since a burst
    * on a slow link may be what ended the last.
    */
-  Inheritance(CommitStream stream, boolean followsLostTenancy) {
+  Inheritance(CommitStream stream, boolean followsLostTenancy, BooleanSupplier declinesClaims) {
+    this.declinesClaims = declinesClaims;
     this.mayBurst = !followsLostTenancy;
     this.stream = stream;
   }
 
   boolean wantsShareOf(String object) {
-    return !contested.get(Shares.of(object));
+    return !contested.get(Shares.of(object)) && !declinesClaims.getAsBoolean();
   }
 
   /**
@@ -66,10 +71,16 @@ final class Inheritance {
     if (holdsShares && nowNanos - usedNanos > UNUSED_NANOS) {
       usedNanos = nowNanos;
       contested.clear();
-      var all = new BitSet();
-      all.set(0, Shares.COUNT);
-      giveUp(all);
+      giveUpAll();
+    } else if (holdsShares && declinesClaims.getAsBoolean() && result.getNumber() >= giveUpBatch) {
+      giveUpAll();
     }
+  }
+
+  private void giveUpAll() {
+    var all = new BitSet();
+    all.set(0, Shares.COUNT);
+    giveUp(all);
   }
 
   private void beginFailover() {
@@ -81,7 +92,7 @@ final class Inheritance {
 
   /** Another host is waiting for one of the leases that this name's share covers. */
   void contest(String object) {
-    if (wantsShareOf(object)) {
+    if (!contested.get(Shares.of(object))) {
       var share = new BitSet();
       share.set(Shares.of(object));
       contested.or(share);

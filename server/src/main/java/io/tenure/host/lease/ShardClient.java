@@ -1,6 +1,8 @@
 package io.tenure.host.lease;
 
 import io.tenure.cluster.Crew;
+import io.tenure.cluster.Layout;
+import io.tenure.host.ClaimPolicy;
 import io.tenure.host.HostContext;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
@@ -8,6 +10,7 @@ import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Generations;
 import io.tenure.wire.OpenTenancy;
@@ -19,6 +22,7 @@ import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +42,7 @@ public final class ShardClient {
   private final HostContext shared;
   private final int shard;
   private final List<Request> awaitingTenancy = new ArrayList<>();
+  private final LateRenewals lateRenewals;
   private Tenancy tenancy;
   private IdleSweep sweep;
   private Rebalancer rebalancer;
@@ -46,6 +51,7 @@ public final class ShardClient {
   private Departure departure;
 
   private boolean hasLostTenancy;
+  private boolean hasSeenHomeLead;
   private boolean opening;
   private long openingSinceNanos;
 
@@ -63,6 +69,7 @@ public final class ShardClient {
     this.shared = shared;
     this.shard = shard;
     this.warnedNanos = nanoTime();
+    this.lateRenewals = new LateRenewals(nanoTime());
   }
 
   public boolean isReady() {
@@ -105,7 +112,40 @@ public final class ShardClient {
     return tenancy == null ? 0 : tenancy.stream.extraDelayNanos();
   }
 
+  /** A claim that is still on its way counts too. */
+  public boolean holds(String object) {
+    return tenancy != null && tenancy.activations.get(object) != null;
+  }
+
+  /** Whether another host would serve a further object of this shard better. */
+  public boolean declinesClaims() {
+    return shared.claimPolicy().declines()
+        || lateRenewals.wereRecent(nanoTime())
+        || (shared.claimPolicy().awaitsHomeLeaders() && !hasSeenHomeLead && isHomeLedFromAfar());
+  }
+
+  private boolean isHomeLedFromAfar() {
+    Layout layout = shared.context().layout();
+    String home = layout.group(shard).getHome();
+    return home.equals(shared.context().self().getRegion())
+        && !home.equals(shared.asker().leaders().guess(shard).map(layout::regionOf).orElse(home));
+  }
+
+  /** Empty unless the call would cause a claim that this host declines. */
+  public Optional<Status> refusalToClaimFor(Call call) {
+    return declinesClaims() && !holds(call.getObject())
+        ? ClaimPolicy.refusalOf(call)
+        : Optional.empty();
+  }
+
   public void offer(Request request) {
+    // The host has asked this already, but the call may have waited for a tenancy or a lookup
+    // since.
+    Optional<Status> refusal = refusalToClaimFor(request.call);
+    if (refusal.isPresent()) {
+      request.reply(refusal.get());
+      return;
+    }
     callCount++;
     Activation activation =
         tenancy == null ? null : tenancy.activations.get(request.call.getObject());
@@ -126,7 +166,10 @@ public final class ShardClient {
       awaitingTenancy.add(request);
       open();
     } else if (!shared.memory().admitsClaim()) {
-      request.reply(Replies.NO_MEMORY.toBuilder());
+      request.reply(
+          ClaimPolicy.refusalOf(request.call)
+              .map(Reply.newBuilder()::setStatus)
+              .orElseGet(Replies.NO_MEMORY::toBuilder));
     } else {
       claim(request.call.getObject(), request.call.getContests()).offer(request);
     }
@@ -142,7 +185,8 @@ public final class ShardClient {
   public void claimAhead(String object) {
     if (isReady()
         && departure == null
-        && tenancy.activations.get(object) == null
+        && !holds(object)
+        && !declinesClaims()
         && shared.memory().makeRoom()) {
       claim(object, /* contests= */ false);
     }
@@ -163,7 +207,7 @@ public final class ShardClient {
   }
 
   private boolean isUnreachable() {
-    if (isReturning) {
+    if (isReturning || lateRenewals.arePersistent()) {
       return true;
     }
     return tenancy != null
@@ -193,8 +237,9 @@ public final class ShardClient {
 
   private void opened(long id, OpenTenancy terms) {
     opening = false;
-    tenancy = new Tenancy(shared, shard, id, terms, hasLostTenancy);
+    tenancy = new Tenancy(shared, shard, id, terms, hasLostTenancy, this::declinesClaims);
     hasLostTenancy = false;
+    lateRenewals.tenancyOpened();
     sweep = new IdleSweep(tenancy);
     rebalancer = new Rebalancer(tenancy, crew());
     tenancy.nextBatch();
@@ -215,7 +260,10 @@ public final class ShardClient {
       case APPLIED -> {
         if (result.getNumber() == next) {
           isReturning = false;
+          hasSeenHomeLead = hasSeenHomeLead || !isHomeLedFromAfar();
           tenancy.applied(result);
+          lateRenewals.answered(
+              tenancy.renewedNanos(), -tenancy.lapsedNanos(), nanoTime(), timeouts());
         } else if (result.getNumber() > next) {
           // The answers in between carried the outcomes of claims.
           suspectLoss();
@@ -309,14 +357,18 @@ public final class ShardClient {
       }
       return;
     }
+    if (tenancy != null && lateRenewals.arePersistent() && !tenancy.isUnused()) {
+      giveUpLateTenancy();
+    }
+    // An empty tenancy is how a late host finds out that its answers are timely again.
+    boolean keepsOne = isAtFront() || lateRenewals.arePersistent();
     if (tenancy == null) {
-      if (isAtFront()) {
+      if (keepsOne) {
         open();
       }
       return;
     }
-    boolean isNeeded =
-        isAtFront() || !tenancy.isUnused() || nanoTime() - lastClaimNanos < STAY_NANOS;
+    boolean isNeeded = keepsOne || !tenancy.isUnused() || nanoTime() - lastClaimNanos < STAY_NANOS;
     tenancy.stream.tick(isNeeded);
     if (!isNeeded && tenancy.stream.isEmpty()) {
       // It holds no lease, so it can simply be left to run out.
@@ -327,6 +379,17 @@ public final class ShardClient {
     } else {
       warnSubscribers();
     }
+  }
+
+  /** It is dead here before the shard is told, since the shard will then wait for no clock. */
+  private void giveUpLateTenancy() {
+    log.warn("Shard {} keeps answering too late: giving up {} objects", shard, activationCount());
+    shared.tenanciesLost().increment();
+    Tenancy ended = tenancy;
+    tenancy = null;
+    hasLostTenancy = true;
+    ended.giveUp();
+    shared.asker().ask(shard, Question.newBuilder().setEndTenancy(ended.id()), () -> true, _ -> {});
   }
 
   private void turnAwayClaimants() {

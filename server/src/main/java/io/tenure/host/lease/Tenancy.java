@@ -56,14 +56,20 @@ public final class Tenancy {
 
   private BatchResult lastResult = BatchResult.getDefaultInstance();
 
-  Tenancy(HostContext shared, int shard, long id, OpenTenancy terms, boolean followsLostOne) {
+  Tenancy(
+      HostContext shared,
+      int shard,
+      long id,
+      OpenTenancy terms,
+      boolean followsLostOne,
+      BooleanSupplier declinesClaims) {
     this.shared = shared;
     this.shard = shard;
     this.id = id;
     this.activations = new Activations(shared.context().random().nextLong());
     this.clock = new TenancyClock(terms.getLengthMillis(), shared.context().loop());
-    this.stream = new CommitStream(shared, shard, id);
-    this.inheritance = new Inheritance(stream, followsLostOne);
+    this.stream = new CommitStream(shared, shard, id, declinesClaims);
+    this.inheritance = new Inheritance(stream, followsLostOne, declinesClaims);
     this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
     this.loads = new Loads(this, shared.memory());
   }
@@ -88,6 +94,11 @@ public final class Tenancy {
   /** How long ago it ceased to be valid. Negative while it is. */
   long lapsedNanos() {
     return clock.lapsedNanos();
+  }
+
+  /** When the batch that renewed it last was first sent. */
+  long renewedNanos() {
+    return clock.renewedNanos();
   }
 
   boolean isUnused() {

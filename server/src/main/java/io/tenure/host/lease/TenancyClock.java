@@ -47,6 +47,10 @@ public final class TenancyClock {
     return wallClockAgrees && clocks.nanoTime() - since.nanos() < reliedOnNanos;
   }
 
+  long renewedNanos() {
+    return renewal.nanos();
+  }
+
   /** By the monotonic clock. */
   long lapsedNanos() {
     return clocks.nanoTime() - renewal.nanos() - reliedOnNanos;

@@ -5,13 +5,13 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Machine;
+import io.tenure.store.shard.WakeUpTargets.Target;
 import io.tenure.wire.Address;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.WakeUp;
 import io.tenure.wire.WakeUpResult;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,25 +34,24 @@ final class AlarmScheduler {
   /** Enough for a claim, a load and a commit between distant regions. */
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** The pause after a host has declined, perhaps because its clock is a little behind. */
+  /** The pause after a host has put a wake-up off, perhaps because its clock is a little behind. */
   private static final long PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A clock may be set right, or the object may get another owner or an earlier alarm. */
   private static final long LONGEST_DEFERRAL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** How long a host without a tenancy is passed over once it has failed to wake an object. */
-  private static final long SUSPICION_NANOS = Duration.ofSeconds(10).toNanos();
+  /** Hosts are asked in turn, and with many of them the first would be asked again for ever. */
+  private static final int MOST_DECLINES = 12;
 
   /** A wake-up that holds a place in the window. The host is empty while it only pauses. */
-  private record Open(String host, long untilNanos) {}
+  private record Open(String host, long untilNanos, boolean mayDecline, int declines) {}
 
   private final Machine.Parts parts;
   private final Loop loop;
   private final AlarmIndex index;
   private final Tenancies tenancies;
-  private final HostChooser hosts;
+  private final WakeUpTargets targets;
   private final Map<String, Open> open = new LinkedHashMap<>();
-  private final Map<String, Long> suspectedNanos = new HashMap<>();
 
   /**
    * Objects whose owner's clock is far behind this one's. They wait outside the window, or they
@@ -68,17 +67,17 @@ final class AlarmScheduler {
     this.loop = parts.loop();
     this.index = index;
     this.tenancies = tenancies;
-    this.hosts = hosts;
+    this.targets = new WakeUpTargets(hosts);
   }
 
   /** Only the leader calls this. */
   void tick() {
     long nowNanos = loop.nanoTime();
-    suspectedNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos > SUSPICION_NANOS);
+    targets.forgetOld(nowNanos);
     for (var wakeUps = open.values().iterator(); wakeUps.hasNext(); ) {
       Open wakeUp = wakeUps.next();
       if (nowNanos - wakeUp.untilNanos >= 0) {
-        suspectedNanos.put(wakeUp.host, nowNanos);
+        targets.suspect(wakeUp.host, nowNanos);
         wakeUps.remove();
       }
     }
@@ -109,10 +108,14 @@ final class AlarmScheduler {
         searchIfNeeded();
       }
     } else if (tenancies.alive().stream().anyMatch(it -> it.getHost().equals(result.getHolder()))) {
-      send(object, result.getHolder());
+      send(object, new Target(result.getHolder(), true), wakeUp.declines);
+    } else if (result.getDeclined() && wakeUp.mayDecline) {
+      targets.declined(host, loop.nanoTime());
+      open.remove(object);
+      wake(List.of(object), wakeUp.declines + 1);
     } else {
-      suspectedNanos.put(host, loop.nanoTime());
-      open.put(object, new Open("", loop.nanoTime() + PAUSE_NANOS));
+      targets.suspect(host, loop.nanoTime());
+      open.put(object, new Open("", loop.nanoTime() + PAUSE_NANOS, false, 0));
     }
   }
 
@@ -123,26 +126,25 @@ final class AlarmScheduler {
     }
   }
 
-  /** A host with a tenancy is known to be alive. Without any, the standbys are tried in turn. */
-  private void wake(List<String> objects) {
+  private void wake(List<String> objects, int declines) {
     Set<String> tenants = tenancies.alive().stream().map(TenancyRecord::getHost).collect(toSet());
     for (String object : objects) {
-      hosts
-          .choose(object, tenants::contains)
-          .or(() -> hosts.choose(object, host -> !suspectedNanos.containsKey(host)))
-          .ifPresentOrElse(host -> send(object, host), suspectedNanos::clear);
+      targets.choose(object, tenants).ifPresent(target -> send(object, target, declines));
     }
   }
 
-  private void send(String object, String host) {
-    open.put(object, new Open(host, loop.nanoTime() + TIMEOUT_NANOS));
+  private void send(String object, Target target, int declines) {
+    boolean mayDecline = target.mayDecline() && declines < MOST_DECLINES;
+    open.put(
+        object, new Open(target.host(), loop.nanoTime() + TIMEOUT_NANOS, mayDecline, declines));
     WakeUp wakeUp =
         WakeUp.newBuilder()
             .setShard(parts.group())
             .setObject(object)
             .setNowMillis(loop.wallMillis())
+            .setMayDecline(mayDecline)
             .build();
-    parts.outbox().send(Address.host(host), wakeUp);
+    parts.outbox().send(Address.host(target.host()), wakeUp);
   }
 
   /** Runs on a reader's thread, since it may wait for the disk. */
@@ -173,7 +175,7 @@ final class AlarmScheduler {
       if (equals(search)) {
         search = null;
         index.lowerBoundTo(first);
-        wake(due);
+        wake(due, 0);
       }
     }
   }

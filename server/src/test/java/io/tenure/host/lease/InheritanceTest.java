@@ -52,6 +52,17 @@ class InheritanceTest {
     assertThat(commitsInOneRoundTrip()).isBetween(1.0, LARGE_POSTS / 2.0);
   }
 
+  @Test
+  void heirBeginsToDeclineClaims_itGivesUpItsSharesUnasked() {
+    orphansStartedEarly();
+    assertThat(host.gaveUpShares).isFalse();
+
+    host.setNodeIsCatchingUp(true);
+    loop.runFor(500);
+
+    assertThat(host.gaveUpShares).isTrue();
+  }
+
   private double commitsInOneRoundTrip() {
     host.inheritsEverything = true;
     loop.runFor(500);

@@ -1,0 +1,22 @@
+# A late host kept leases that it could not use
+
+## How it showed
+
+In `checks/defects/late-host-keeps-leases-it-cannot-use.js` one host's round trips grew to 1.5 s. Its objects took no write for as long as that lasted, although every store and two standbys were sound.
+
+## Cause
+
+A shard counts a tenancy from the arrival of each renewal, and the host from its sending. The renewals arrived often enough for the shard, but each had run out by the time that the host heard of it.
+
+## Fix
+
+The host watches how much time each answer leaves it (`LateRenewals`). If that is next to none, even for a batch that was sent a second after the first late answer, it drops its objects and has the shard end the tenancy, as a stopping host does.
+It then keeps an empty tenancy, and turns all claimants away until an answer to that is timely. For ten more seconds it [takes objects only if no other host will](restarted-host-is-chosen-too-early.md).
+
+## Cost
+
+If a shard is that slow for all its hosts, they all give up their objects, which start from storage afterwards. They could not have served meanwhile.
+
+## Tests
+
+`LateHostTest` tries round trips from 0.9 to 2.4 s, a late standby, an alarm, and the way back.

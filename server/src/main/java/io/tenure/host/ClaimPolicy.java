@@ -1,0 +1,81 @@
+package io.tenure.host;
+
+import io.tenure.wire.Call;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Says whether one loop of a host would serve a further object worse than another host would. It
+ * then declines to claim objects, and whoever chose it goes on to the next host.
+ *
+ * <p>That is only advice. A caller that has no other host left does not allow it, so somebody takes
+ * the object even if every host would rather not.
+ */
+public final class ClaimPolicy {
+  /** A loop that is late with fewer calls than this has paused, or is running one slow turn. */
+  private static final int LEAST_CALLS_WHEN_FULL = 500;
+
+  private static final long LEAST_LAG_WHEN_FULL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Beyond this, even a queue that is draining is longer than the way to another region. */
+  private static final long LONGEST_BURST_NANOS = Duration.ofMillis(250).toNanos();
+
+  private BooleanSupplier nodeIsCatchingUp = () -> false;
+  private boolean isImpaired;
+
+  /** 0 unless the loop is full. */
+  private long lagWhileFullNanos;
+
+  private boolean awaitsHomeLeaders;
+
+  /**
+   * How a host that declines answers a call for an object that it does not hold. Empty if it has to
+   * take the call. An edge that has followed an old hint is made to choose afresh.
+   */
+  public static Optional<Status> refusalOf(Call call) {
+    if (call.getMayDecline()) {
+      return Optional.of(Status.DECLINED);
+    }
+    return call.getChosen() ? Optional.empty() : Optional.of(Status.NOT_HERE);
+  }
+
+  public boolean declines() {
+    return isImpaired || lagWhileFullNanos > 0 || nodeIsCatchingUp.getAsBoolean();
+  }
+
+  /** If all hosts decline, edges go by this. */
+  int lagMillis() {
+    return Math.clamp(Duration.ofNanos(lagWhileFullNanos).toMillis(), 0, Integer.MAX_VALUE);
+  }
+
+  void watchNode(BooleanSupplier isCatchingUp) {
+    nodeIsCatchingUp = isCatchingUp;
+  }
+
+  /** See {@link Host#awaitHomeLeaders}. */
+  public boolean awaitsHomeLeaders() {
+    return awaitsHomeLeaders;
+  }
+
+  void awaitHomeLeaders(boolean awaits) {
+    awaitsHomeLeaders = awaits;
+  }
+
+  /** Whether object code has done damage that only a restart mends. */
+  boolean isImpaired() {
+    return isImpaired;
+  }
+
+  void setImpaired(boolean isImpaired) {
+    this.isImpaired = isImpaired;
+  }
+
+  /** Only the loop's own lag counts, since slow commits would be as slow for any other host. */
+  void observeQueue(boolean isStanding, int calls, long lagNanos) {
+    boolean isLasting = isStanding || lagNanos > LONGEST_BURST_NANOS;
+    boolean isCrowded = lagWhileFullNanos > 0 || (isLasting && calls >= LEAST_CALLS_WHEN_FULL);
+    lagWhileFullNanos = isCrowded && lagNanos > LEAST_LAG_WHEN_FULL_NANOS ? lagNanos : 0;
+  }
+}

@@ -1,0 +1,88 @@
+package io.tenure.host;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Call;
+import io.tenure.wire.Status;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which calls a host declines while its loop is behind. */
+class ClaimPolicyTest {
+  private static final long PROBE = 1;
+
+  private final ManualLoop loop = new ManualLoop();
+  private final Map<Long, Status> replies = new HashMap<>();
+  private final StubbedHost host =
+      new StubbedHost(
+          loop,
+          (_, code, finished, _) ->
+              loop.after(ofMillis(500).toNanos(), () -> finished.accept(code.get())),
+          IdleRelease.after(ofMinutes(10)),
+          1L << 30,
+          reply -> replies.put(reply.getId(), reply.getStatus()));
+
+  @BeforeEach
+  void holdOneObject() {
+    assertThat(answerTo(callTo("held").setChosen(true), 0)).isEqualTo(Status.OK);
+    host.mailboxLag = ofMillis(300);
+  }
+
+  @Test
+  void loopIsBehindWithManyCalls_itDeclinesOnlyClaimsThatAnotherHostCanMake() {
+    work(2);
+
+    assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 2))
+        .isEqualTo(Status.DECLINED);
+    assertThat(answerTo(callTo("new"), 2)).as("after an old hint").isEqualTo(Status.NOT_HERE);
+    assertThat(answerTo(callTo("held").setChosen(true).setMayDecline(true), 2))
+        .isEqualTo(Status.OK);
+    assertThat(answerTo(callTo("new").setChosen(true), 2)).as("as the last").isEqualTo(Status.OK);
+  }
+
+  @Test
+  void loopHasCaughtUp_itClaimsAgain() {
+    work(2);
+    host.mailboxLag = ofMillis(1);
+    work(2);
+
+    assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 2)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void loopIsBehindWithFewCalls_itClaims() {
+    work(0);
+
+    assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 0)).isEqualTo(Status.OK);
+  }
+
+  private Status answerTo(Call.Builder call, int callsPerMilli) {
+    replies.remove(PROBE);
+    host.take(call.setId(PROBE).build());
+    work(callsPerMilli);
+    return replies.get(PROBE);
+  }
+
+  /** Lets a second pass. */
+  private void work(int callsPerMilli) {
+    for (int millis = 0; millis < 1000; millis++) {
+      for (int i = 0; i < callsPerMilli; i++) {
+        host.take(callTo(millis + "-" + i).setChosen(true).build());
+      }
+      loop.runFor(1);
+    }
+  }
+
+  private static Call.Builder callTo(String name) {
+    return Call.newBuilder()
+        .setObject("counter/" + name)
+        .setShard(StubbedHost.SHARD)
+        .setMethod("get");
+  }
+}
