@@ -12,13 +12,9 @@ An edge with a hint relied on the old shard to forward it, and never asked the d
 ## Fix
 
 - A call whose shard is out of reach asks the directory once, and follows a different home. That is safe even if the answer is old, since every former home leads to the object.
+- The directory knows a generated name only once it has moved. It is asked about one in the same way, and also whenever the name's first shard has not answered a lookup within a second.
 - If the object has a key from the future, the old shard looks for the first such key before it sends the last piece, and says that it has none between now and then. Keys in that gap are not looked up there. The gap never begins before the old shard's horizon, below which that shard answers for still earlier homes.
 - A call that has waited two seconds for an earlier home is dropped, as if it had expired, if other calls are waiting too.
-
-## What is open
-
-A generated name is always looked up in its first shard, so an edge that has not heard of its move still needs that shard. While that shard has no quorum, the edge's calls to the object fail with a retryable error.
-`HardMovesTest.oldShardIsDown_anEdgeWithAnOldHintFindsAGeneratedName_expectedToFail` shows it.
 
 ## Cost
 
@@ -26,5 +22,5 @@ A call that meets an unreachable shard makes one more lookup in the directory. A
 
 ## Tests
 
-Three cases of `HardMovesTest`, one for each way. All fail without the fix. The script and its control exit with 0. On a loaded machine each had once failed to set up, because the directory was placed on both of the nodes that the script kills. That happens with d105f5d5 too.
+Three cases of `HardMovesTest`, one for each way, fail without the fix. Two more are for a generated name, with and without a hint; the first was an expected failure before. The script and its control exit with 0. On a loaded machine each had once failed to set up, because the directory was placed on both of the nodes that the script kills. That happens with d105f5d5 too.
 An independent review attacked the gap and the lookup in the directory. It found that the horizon could move into the gap while that was sought, if the leader's wall clock was a whole key window behind. No home was then asked about a key from a still earlier home, so a retry could apply twice. `KeyGapTest` fails without that fix.

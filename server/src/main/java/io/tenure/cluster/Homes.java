@@ -3,6 +3,7 @@ package io.tenure.cluster;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.wire.Question;
 import io.tenure.wire.TrialLease;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.function.IntConsumer;
  * can live in one shard only, so that shard is asked, and nothing has to be recorded for a new one.
  */
 public final class Homes {
+  private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Lookup(String object, boolean creates) {}
 
   private record Waiter(BooleanSupplier wanted, IntConsumer then) {}
@@ -39,6 +42,15 @@ public final class Homes {
     Question.Builder question =
         Question.newBuilder().setFindHome(Question.Plain.getDefaultInstance());
     share(new Lookup(object, false), question, new Waiter(wanted, then));
+  }
+
+  /** Like {@link #find}, but a generated name is found only once it has been moved. */
+  public void findInDirectory(String object, BooleanSupplier wanted, IntConsumer then) {
+    groupClient.ask(
+        context.layout().partitionOf(object),
+        Question.newBuilder().setObject(object).setFindHome(Question.Plain.getDefaultInstance()),
+        wanted,
+        answer -> then.accept(answer.getHome()));
   }
 
   /** Gives the name a home in this shard, unless it has one. */
@@ -90,22 +102,41 @@ public final class Homes {
     if (waiters.size() > 1) {
       return;
     }
-    ask(
-        lookup.object(),
-        question,
+    BooleanSupplier isWanted =
         () -> {
           waiters.removeIf(each -> !each.wanted().getAsBoolean());
           if (waiters.isEmpty()) {
-            inFlight.remove(lookup);
+            inFlight.remove(lookup, waiters);
           }
           return !waiters.isEmpty();
-        },
+        };
+    IntConsumer answer =
         shard -> {
           if (!lookup.creates()) {
             (shard == 0 ? missed : found).increment();
           }
-          inFlight.remove(lookup).forEach(each -> each.then().accept(shard));
-        });
+          List<Waiter> answered = List.copyOf(inFlight.remove(lookup));
+          waiters.clear();
+          answered.forEach(each -> each.then().accept(shard));
+        };
+    ask(lookup.object(), question, isWanted, answer);
+    if (context.layout().generatedHome(lookup.object()) != 0) {
+      context.loop().after(SILENCE_NANOS, () -> askWhetherMoved(lookup.object(), isWanted, answer));
+    }
+  }
+
+  /** A generated name's shard may be down, and the object may have left it. */
+  private void askWhetherMoved(String object, BooleanSupplier wanted, IntConsumer then) {
+    if (wanted.getAsBoolean()) {
+      findInDirectory(
+          object,
+          wanted,
+          home -> {
+            if (home != 0) {
+              then.accept(home);
+            }
+          });
+    }
   }
 
   private void ask(

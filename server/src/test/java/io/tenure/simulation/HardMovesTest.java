@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Client;
@@ -109,9 +108,8 @@ class HardMovesTest {
     assertThat(fresh).map(it -> it.value().toStringUtf8()).containsExactly("2");
   }
 
-  /** Expected to fail: see journal/moved-object-needs-its-old-shard.md. */
   @Test
-  void oldShardIsDown_anEdgeWithAnOldHintFindsAGeneratedName_expectedToFail() {
+  void oldShardIsDown_anEdgeWithAnOldHintFindsAGeneratedName() {
     till = "till/" + bench.cluster.layout.generateName("a", bench.world.random);
     add(inA, "");
     bench.world.runFor(2000);
@@ -120,20 +118,40 @@ class HardMovesTest {
     List<Result> results = add(inA, "");
     bench.world.runFor(11_000);
 
-    assertThatThrownBy(() -> assertThat(results).map(Result::code).containsExactly(Code.OK))
-        .isInstanceOf(AssertionError.class);
+    assertThat(results).map(Result::code).containsExactly(Code.OK);
   }
 
-  /** Expected to fail: see journal/move-over-a-slow-link-never-ends.md. */
   @Test
-  void aPieceTakesTenSecondsToCross_theObjectArrives_expectedToFail() {
+  void oldShardIsDown_anEdgeWithNoHintFindsAGeneratedName() {
+    till = "till/" + bench.cluster.layout.generateName("a", bench.world.random);
+    add(inC, "");
+    bench.world.runFor(2000);
+    moveAndLoseTheOldShard();
+
+    List<Result> results = add(inA, "");
+    bench.world.runFor(11_000);
+
+    assertThat(results).map(it -> it.value().toStringUtf8()).containsExactly("2");
+  }
+
+  @Test
+  void aPieceTakesTenSecondsToCross_theObjectArrives() {
     fillBoard(1, 1_000_000);
     bench.cluster.network.bytesPerSecond = 100_000;
 
     move("board/x", 61_000);
 
-    assertThatThrownBy(() -> assertThat(moves).containsExactly(Code.OK))
-        .isInstanceOf(AssertionError.class);
+    assertThat(moves).containsExactly(Code.OK);
+  }
+
+  @Test
+  void manyPiecesCrossASlowLink_theyAreNotAllSentTwice() {
+    fillBoard(3, 1_000_000);
+    bench.cluster.network.bytesPerSecond = 100_000;
+
+    move("board/x", 90_000);
+
+    assertThat(bench.cluster.regionOf("board/x")).isEqualTo("c");
   }
 
   private void fillBoard(int shapes, int bytes) {

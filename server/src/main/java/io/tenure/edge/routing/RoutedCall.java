@@ -303,9 +303,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
    * names is safe to try, even an older one, because every former home leads to the object.
    */
   private void askWhetherItHasMoved(int unreachable) {
-    if (!hasAskedDirectory && router.context.layout().generatedHome(object()) == 0) {
+    if (!hasAskedDirectory) {
       hasAskedDirectory = true;
-      router.homes.find(
+      router.homes.findInDirectory(
           object(),
           () -> !isFinished(),
           home -> {

@@ -282,7 +282,7 @@ final class OutgoingMove {
 
   private void ask(int group, Question.Builder asked, Predicate<Answer> isDone, Runnable then) {
     isWaiting = true;
-    transferNanos = PeerClient.transferNanos(asked.build());
+    transferNanos = PeerClient.longestTransferNanos(asked.build());
     question =
         moves.peers.ask(
             group,

@@ -22,15 +22,22 @@ final class PeerClient {
   /** After an answer that was not accepted, or from a group that has no leader. */
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** A large question is given as long as it takes at this speed, before it counts as lost. */
+  /** Until a link has proved slower, a question counts as lost after its time at this speed. */
   private static final long SLOW_BYTES_PER_SECOND = 256 << 10;
+
+  private static final long SLOWEST_BYTES_PER_SECOND = 16 << 10;
+  private static final int LEAST_BYTES_TO_MEASURE = 64 << 10;
+
+  private static final int MOST_DOUBLINGS = 4;
 
   private static final class Open {
     int group;
     Question question;
     Predicate<Answer> accept;
     String sentTo = "";
+    long firstSentNanos;
     long resendNanos;
+    int timeouts;
     boolean wasAnswered;
   }
 
@@ -39,6 +46,10 @@ final class PeerClient {
   private final BooleanSupplier maySend;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Map<Integer, String> leaders = new HashMap<>();
+
+  /** By group, the bytes a second that can be relied on. */
+  private final Map<Integer, Long> slowLinks = new HashMap<>();
+
   private long nextId;
 
   PeerClient(Machine.Parts parts, GroupLocator groups, BooleanSupplier maySend) {
@@ -48,8 +59,25 @@ final class PeerClient {
   }
 
   /** What a question may need to cross a slow link, and then the links of the group's log. */
-  static long transferNanos(Question question) {
-    return Duration.ofSeconds(question.getSerializedSize()).toNanos() / SLOW_BYTES_PER_SECOND;
+  private long transferNanos(Open asked) {
+    long bytesPerSecond = slowLinks.getOrDefault(asked.group, SLOW_BYTES_PER_SECOND);
+    return Duration.ofSeconds(asked.question.getSerializedSize()).toNanos() / bytesPerSecond;
+  }
+
+  /** Copies of a question that is still crossing would make a slow link slower yet. */
+  private void noteSpeed(Open asked) {
+    long bytes = asked.question.getSerializedSize();
+    long tookNanos = Math.max(1, parts.loop().nanoTime() - asked.firstSentNanos);
+    if (bytes >= LEAST_BYTES_TO_MEASURE) {
+      long halfSpeed = Duration.ofSeconds(bytes).toNanos() / tookNanos / 2;
+      slowLinks.put(
+          asked.group, Math.clamp(halfSpeed, SLOWEST_BYTES_PER_SECOND, SLOW_BYTES_PER_SECOND));
+    }
+  }
+
+  /** The longest that a question may need for its size, over the slowest link that is of use. */
+  static long longestTransferNanos(Question question) {
+    return Duration.ofSeconds(question.getSerializedSize()).toNanos() / SLOWEST_BYTES_PER_SECOND;
   }
 
   /** Cancels every question. No replica leads twice in one term, so no id is ever used again. */
@@ -64,6 +92,7 @@ final class PeerClient {
     asked.group = group;
     asked.question = question.setId(++nextId).build();
     asked.accept = accept;
+    asked.firstSentNanos = parts.loop().nanoTime();
     open.put(nextId, asked);
     send(asked);
     return asked.question.getId();
@@ -81,6 +110,9 @@ final class PeerClient {
     String named = answer.hasDeclined() ? answer.getDeclined().getNode() : node;
     if (!named.isEmpty()) {
       leaders.put(asked.group, named);
+    }
+    if (!answer.hasDeclined()) {
+      noteSpeed(asked);
     }
     if (!answer.hasDeclined() && asked.accept.test(answer)) {
       open.remove(answer.getId());
@@ -103,6 +135,7 @@ final class PeerClient {
     long nowNanos = parts.loop().nanoTime();
     for (Open asked : open.values()) {
       if (nowNanos - asked.resendNanos >= 0) {
+        asked.timeouts += asked.sentTo.isEmpty() ? 0 : 1;
         passOver(asked);
         send(asked);
       }
@@ -128,7 +161,10 @@ final class PeerClient {
     Address replica = Address.replica(node, asked.group);
     if (parts.outbox().hasRoomFor(replica, asked.question.getSerializedSize())) {
       asked.sentTo = node;
-      asked.resendNanos = parts.loop().nanoTime() + RESEND_NANOS + transferNanos(asked.question);
+      asked.resendNanos =
+          parts.loop().nanoTime()
+              + RESEND_NANOS
+              + (transferNanos(asked) << Math.min(asked.timeouts, MOST_DOUBLINGS));
       parts.outbox().send(replica, asked.question);
     }
   }
