@@ -7,6 +7,7 @@ import io.tenure.host.Request;
 import io.tenure.host.alarms.InterruptedAlarm;
 import io.tenure.host.calls.DeadlockProbe;
 import io.tenure.host.calls.WaitingTurn;
+import io.tenure.host.calls.WriteBarrier;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.OutboxDispatcher;
 import io.tenure.host.rooms.HostPresence;
@@ -122,7 +123,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return hostPresence;
   }
 
-  OutboxDispatcher outbox() {
+  public OutboxDispatcher outbox() {
     outbox = outbox != null ? outbox : new OutboxDispatcher(this);
     return outbox;
   }
@@ -227,6 +228,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
    */
   public void granted(ClaimResult grant, long claimBatch) {
     live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
+    if (grant.getLease().getHasLastingRows()) {
+      live.barrier = new WriteBarrier(this);
+    }
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = tenancy.shared.context().loop().wallMillis();
     cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
