@@ -1,7 +1,10 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
+import io.tenure.wire.Events;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 
 /** One of an object's events, on its way to a room's members. */
@@ -14,6 +17,14 @@ public final class Event {
   public Event(long number, ByteString json) {
     this.number = number;
     this.json = json;
+  }
+
+  public static List<Event> allOf(Events events) {
+    List<Event> all = new ArrayList<>(events.getDataCount());
+    for (int i = 0; i < events.getDataCount(); i++) {
+      all.add(new Event(events.getFirst() + i, events.getData(i)));
+    }
+    return all;
   }
 
   /** Encodes once, however many members there are, unless they speak different protocols. */

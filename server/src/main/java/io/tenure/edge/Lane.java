@@ -8,6 +8,7 @@ import io.tenure.cluster.Homes;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.admission.WaitingCall;
+import io.tenure.edge.rooms.FanOutQueue;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.routing.CallSpans;
@@ -53,6 +54,7 @@ public final class Lane implements Receiver {
   private final Homes homes;
   private final Router router;
   private final Inspector inspector;
+  private final FanOutQueue fanOut;
   private final SharedReads<Consumer<Result>> gets;
   private final Map<String, Room> rooms = new HashMap<>();
 
@@ -65,6 +67,7 @@ public final class Lane implements Receiver {
     homes = new Homes(context, groupClient, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
+    fanOut = new FanOutQueue(context.loop());
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
     ticker = new Ticker(context.loop(), TICK, this::tick);
@@ -125,7 +128,7 @@ public final class Lane implements Receiver {
     ticker.noteWork();
     return rooms
         .computeIfAbsent(
-            object, _ -> new Room(object, router, groupClient, () -> rooms.remove(object)))
+            object, _ -> new Room(object, router, groupClient, fanOut, () -> rooms.remove(object)))
         .join(subscriber, home, after);
   }
 

@@ -24,6 +24,9 @@ public interface Subscriber {
   /** Whether it could take old events now. New ones come regardless. */
   boolean isReady();
 
+  /** While this is set, it is to leave unread what its client sends. */
+  default void pauseInput(boolean isPaused) {}
+
   /** Who it is, for an object that admits sockets. */
   default CallerInfo caller() {
     return CallerInfo.getDefaultInstance();

@@ -106,6 +106,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** Whether they were when the read before it ended, too. */
   private boolean isPaused;
 
+  private boolean isPausedByRoom;
+
   /**
    * Null until the client has to go to another edge. From then on calls are ignored, so all that go
    * unanswered are safe to send again.
@@ -495,12 +497,21 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     isPaused = wasWaiting;
     wasWaiting = seat.isWaiting();
     readIfAllowed();
+    seat.countRead();
+  }
+
+  @Override
+  public void pauseInput(boolean isPaused) {
+    isPausedByRoom = isPaused;
+    if (writer != null) {
+      readIfAllowed();
+    }
   }
 
   private void readIfAllowed() {
     wasWaiting &= seat.isWaiting();
     isPaused &= wasWaiting;
-    holding.throttle.setWanted(!isPaused && unanswered < MAX_UNANSWERED);
+    holding.throttle.setWanted(!isPaused && !isPausedByRoom && unanswered < MAX_UNANSWERED);
   }
 
   private void answer(String id, Result result) {

@@ -2,47 +2,87 @@ package io.tenure.edge.rooms;
 
 import io.tenure.cluster.GroupClient;
 import io.tenure.edge.Event;
-import io.tenure.flow.Limiter;
-import io.tenure.flow.ReadQueue;
+import io.tenure.edge.rooms.EventFetcher.Page;
+import io.tenure.edge.routing.Router;
+import io.tenure.loop.Loop;
 import io.tenure.wire.Events;
-import io.tenure.wire.Question;
-import io.tenure.wire.ReadEvents;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 
 /**
  * Gives each seat of a room every event once, in order. New events come from the owner. Whatever a
  * seat has missed, by joining late or through a failover, comes from storage.
+ *
+ * <p>The work is done in <em>passes</em> over the seats, a few seats at a time, when the lane's
+ * {@link FanOutQueue} says so. Events that come during one pass share the next.
  */
 final class EventFeed {
-  /** Storage ends a page with the event that passes this size. */
-  private static final int PAGE_BYTES = 1 << 20;
+  private static final int MOST_EVENTS_PER_PASS = 64;
 
-  private final String object;
-  private final GroupClient groupClient;
-  private final ReadQueue fetches;
+  private static final class Pass {
+    final Queue<RoomMember> unvisited;
+    final long beganNanos;
+
+    /** Null unless storage has answered since the last pass began. */
+    final Page page;
+
+    List<Event> events;
+    long oldestWanted = Long.MAX_VALUE;
+
+    Pass(Collection<RoomMember> seats, List<Event> events, Page page, long beganNanos) {
+      this.unvisited = new ArrayDeque<>(seats);
+      this.events = events;
+      this.page = page;
+      this.beganNanos = beganNanos;
+    }
+  }
+
+  private final Loop loop;
+  private final FanOutQueue fanOut;
+  private final EventFetcher fetcher;
   private final Set<RoomMember> seats = new LinkedHashSet<>();
+
+  /** Those that have missed an event which the others have been given. */
   private final Set<RoomMember> behind = new LinkedHashSet<>();
 
-  /** New events, kept only while somebody is behind, who would otherwise chase them for ever. */
+  /** New events, until a pass has taken them to every seat. */
+  private final RecentEvents unsent;
+
+  /** Events after that, kept only while somebody is behind, who would otherwise chase for ever. */
   private final RecentEvents recent;
 
   private int shard;
   private long latest;
 
+  /** A seat that lacks an event up to this one after its visit is behind. */
+  private long passedUpTo;
+
   /** The events up to this one are deleted, though this edge or a replica may still have them. */
   private long lastDeleted;
 
-  private boolean fetching;
+  /** Null between passes. */
+  private Pass pass;
 
-  EventFeed(String object, GroupClient groupClient, Limiter keptByLane, ReadQueue fetches) {
-    this.fetches = fetches;
-    this.recent = new RecentEvents(keptByLane);
-    this.object = object;
-    this.groupClient = groupClient;
+  private Page nextPage;
+  private boolean needsCatchUp;
+
+  /** When there was last no new event that waited for a pass. */
+  private long waitingSinceNanos;
+
+  private long deliveries;
+
+  EventFeed(String object, GroupClient groupClient, Router router, FanOutQueue fanOut) {
+    this.loop = router.context.loop();
+    this.fanOut = fanOut;
+    this.unsent = new RecentEvents(router.recentEvents);
+    this.recent = new RecentEvents(router.recentEvents);
+    this.fetcher =
+        new EventFetcher(
+            object, groupClient, router.eventFetches, () -> !behind.isEmpty(), this::fetched);
   }
 
   int size() {
@@ -57,14 +97,35 @@ final class EventFeed {
     return seats;
   }
 
+  /** How often a seat has been given an event, in all. */
+  long deliveries() {
+    return deliveries;
+  }
+
+  /** For how long work has been waiting, or 0 if there is none. */
+  long delayNanos() {
+    if (passedUpTo < latest) {
+      return loop.nanoTime() - waitingSinceNanos;
+    }
+    return pass == null ? 0 : loop.nanoTime() - pass.beganNanos;
+  }
+
   /** The owner has said that the events up to this one are durable. */
   void reached(int shard, long number, long lastDeleted) {
     this.shard = shard;
     deletedUpTo(lastDeleted);
-    if (number > latest) {
-      latest = number;
-      seats.stream().filter(seat -> seat.next <= latest).forEachOrdered(behind::add);
+    advanceTo(number);
+    if (seats.isEmpty() && unsent.isEmpty()) {
+      passedUpTo = latest;
     }
+  }
+
+  private void advanceTo(long number) {
+    if (passedUpTo == latest) {
+      waitingSinceNanos = loop.nanoTime();
+    }
+    latest = Math.max(latest, number);
+    fetcher.locate(shard, latest);
   }
 
   private void deletedUpTo(long number) {
@@ -85,17 +146,19 @@ final class EventFeed {
             || (after > 0 && seat.after.isPresent() && seat.subscriber.resumesAnotherHistory());
     long skipped = mustReload ? latest : Math.max(after, lastDeleted);
     seat.next = skipped + 1;
+    seat.isSeated = true;
     seats.add(seat);
     seat.subscriber.joined(after);
     if (mustReload || skipped > after) {
       seat.subscriber.reset(skipped);
     }
-    if (skipped < latest) {
+    if (skipped < passedUpTo) {
       behind.add(seat);
     }
   }
 
   void remove(RoomMember seat) {
+    seat.isSeated = false;
     seats.remove(seat);
     behind.remove(seat);
     if (behind.isEmpty()) {
@@ -107,100 +170,124 @@ final class EventFeed {
     if (events.getFollowsDeletion()) {
       deletedUpTo(events.getFirst() - 1);
     }
-    for (Event event : unpack(events)) {
-      latest = Math.max(latest, event.number);
-      for (RoomMember seat : seats) {
-        if (!offer(seat, event) && seat.next < event.number) {
-          behind.add(seat);
-        }
-      }
-      if (!behind.isEmpty()) {
-        recent.keep(event);
+    for (Event event : Event.allOf(events)) {
+      if (event.number > passedUpTo) {
+        advanceTo(event.number);
+        unsent.add(event);
       }
     }
     catchUp();
+    // What there is no room for is dropped, and the seats that lack it then get it from storage.
+    unsent.trim();
+    if (pass != null && !pass.events.isEmpty() && !unsent.has(pass.events.getFirst())) {
+      pass.events = List.of();
+    }
   }
 
   void catchUp() {
-    long oldestWanted = Long.MAX_VALUE;
-    for (RoomMember seat : behind) {
-      while (seat.subscriber.isReady() && recent.get(seat.next) != null) {
-        offer(seat, recent.get(seat.next));
+    needsCatchUp = !behind.isEmpty();
+    fanOut.serve(this);
+  }
+
+  /** Gives one seat the new events now, so that something else that it is sent follows them. */
+  void hurry(RoomMember seat) {
+    if (seat.isSeated && seat.next <= latest) {
+      unsent.from(seat.next).forEach(event -> offer(seat, event));
+    }
+  }
+
+  /** Makes about so many deliveries, and returns whether there is more to do. */
+  boolean deliver(int mostDeliveries) {
+    long left = mostDeliveries;
+    while (left > 0 && hasWork()) {
+      pass = pass == null ? beginPass() : pass;
+      long before = deliveries;
+      RoomMember seat = pass.unvisited.poll();
+      if (seat != null && seat.isSeated) {
+        visit(seat);
       }
-      if (seat.subscriber.isReady() && seat.next <= latest) {
-        oldestWanted = Math.min(oldestWanted, seat.next);
+      left -= Math.max(1, deliveries - before);
+      if (pass.unvisited.isEmpty()) {
+        endPass();
       }
     }
-    behind.removeIf(seat -> seat.next > latest);
+    return hasWork();
+  }
+
+  private boolean hasWork() {
+    return pass != null || passedUpTo < latest || needsCatchUp || nextPage != null;
+  }
+
+  private Pass beginPass() {
+    List<Event> events = unsent.oldest(MOST_EVENTS_PER_PASS);
+    boolean hasNews = passedUpTo < latest;
+    passedUpTo = events.size() == MOST_EVENTS_PER_PASS ? events.getLast().number : latest;
+    var next = new Pass(hasNews ? seats : behind, events, nextPage, loop.nanoTime());
+    nextPage = null;
+    needsCatchUp = false;
+    return next;
+  }
+
+  private void visit(RoomMember seat) {
+    boolean wasBehind = !behind.isEmpty() && behind.contains(seat);
+    if (wasBehind) {
+      offerMissed(seat);
+    }
+    for (Event event : pass.events) {
+      offer(seat, event);
+    }
+    if (seat.next <= passedUpTo) {
+      // What is kept has not been offered to a seat that has only now fallen behind.
+      needsCatchUp |= behind.add(seat);
+      if (wasBehind && seat.subscriber.isReady()) {
+        pass.oldestWanted = Math.min(pass.oldestWanted, seat.next);
+      }
+    } else if (wasBehind) {
+      behind.remove(seat);
+    }
+  }
+
+  private void offerMissed(RoomMember seat) {
+    Page page = pass.page;
+    if (page != null && seat.subscriber.isReady()) {
+      if (page.first() > page.firstWanted() && seat.next < page.first()) {
+        seat.next = page.first();
+        seat.subscriber.reset(seat.next - 1);
+      }
+      page.events().forEach(event -> offer(seat, event));
+    }
+    while (seat.subscriber.isReady() && recent.get(seat.next) != null) {
+      offer(seat, recent.get(seat.next));
+    }
+  }
+
+  private void endPass() {
+    Pass ended = pass;
+    pass = null;
+    unsent.removeUpTo(passedUpTo);
     if (behind.isEmpty()) {
       recent.clear();
-    } else if (oldestWanted != Long.MAX_VALUE && !fetching) {
-      fetchFrom(oldestWanted, Limiter.SMALL_BYTES);
+    } else {
+      ended.events.forEach(recent::keep);
+    }
+    if (ended.page != null) {
+      fetcher.release();
+    }
+    if (ended.oldestWanted != Long.MAX_VALUE) {
+      fetcher.fetchUnlessBusy(ended.oldestWanted);
     }
   }
 
-  /** Most gaps are small, so a fetch asks for a whole page only if a small one was not enough. */
-  private void fetchFrom(long first, int mostBytes) {
-    fetching = true;
-    fetches.submit(mostBytes, this::keepsFetching, permit -> fetch(first, mostBytes, permit));
-  }
-
-  private boolean keepsFetching() {
-    fetching = !behind.isEmpty();
-    return fetching;
-  }
-
-  private void fetch(long first, int mostBytes, Limiter.Permit permit) {
-    ReadEvents.Builder read = ReadEvents.newBuilder().setAfter(first - 1).setUpTo(latest);
-    read.setMostBytes(mostBytes < PAGE_BYTES ? mostBytes : 0);
-    groupClient.ask(
-        shard,
-        Question.newBuilder().setObject(object).setReadEvents(read),
-        () -> {
-          if (!keepsFetching()) {
-            permit.release();
-          }
-          return fetching;
-        },
-        answer -> {
-          if (answer.getEvents().getIsCutShort()) {
-            fetchFrom(first, PAGE_BYTES);
-          } else {
-            fetched(first, answer.getEvents());
-          }
-          permit.release();
-        });
-  }
-
-  private void fetched(long firstWanted, Events page) {
-    fetching = false;
-    List<Event> events = unpack(page);
-    for (RoomMember seat : behind) {
-      if (seat.subscriber.isReady()) {
-        if (page.getFirst() > firstWanted && seat.next < page.getFirst()) {
-          seat.next = page.getFirst();
-          seat.subscriber.reset(seat.next - 1);
-        }
-        events.forEach(event -> offer(seat, event));
-      }
-    }
+  private void fetched(Page page) {
+    nextPage = page;
     catchUp();
   }
 
-  private static boolean offer(RoomMember seat, Event event) {
-    if (seat.next != event.number) {
-      return false;
+  private void offer(RoomMember seat, Event event) {
+    if (seat.next == event.number) {
+      seat.next++;
+      deliveries++;
+      seat.subscriber.event(event);
     }
-    seat.next++;
-    seat.subscriber.event(event);
-    return true;
-  }
-
-  private static List<Event> unpack(Events events) {
-    List<Event> unpacked = new ArrayList<>(events.getDataCount());
-    for (int i = 0; i < events.getDataCount(); i++) {
-      unpacked.add(new Event(events.getFirst() + i, events.getData(i)));
-    }
-    return unpacked;
   }
 }

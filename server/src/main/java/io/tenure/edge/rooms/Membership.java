@@ -27,10 +27,12 @@ final class Membership {
   private final Map<RoomMember, List<DirectMessage>> applicants = new HashMap<>();
 
   private final Consumer<RoomMember> seat;
+  private final Consumer<RoomMember> hurry;
 
-  /** {@code seat} starts a member's events. */
-  Membership(Consumer<RoomMember> seat) {
+  /** {@code seat} starts a member's events, and {@code hurry} gives it those that are waiting. */
+  Membership(Consumer<RoomMember> seat, Consumer<RoomMember> hurry) {
     this.seat = seat;
+    this.hurry = hurry;
   }
 
   void add(RoomMember member, boolean objectDecides) {
@@ -86,6 +88,7 @@ final class Membership {
 
   /** The owner repeats a close with each new subscription, and the member hears it only once. */
   private void deliver(DirectMessage message, RoomMember member) {
+    hurry.accept(member);
     if (!message.getCloses()) {
       member.subscriber.message(message.getPayload());
     } else if (members.remove(member.id()) != null) {

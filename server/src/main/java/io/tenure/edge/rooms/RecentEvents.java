@@ -2,9 +2,13 @@ package io.tenure.edge.rooms;
 
 import io.tenure.edge.Event;
 import io.tenure.flow.Limiter;
+import java.util.Collection;
+import java.util.List;
 import java.util.TreeMap;
 
-/** A room's latest events, for seats that are catching up. Whatever is dropped is in storage. */
+/**
+ * A room's latest events, for seats that have yet to get them. Whatever is dropped is in storage.
+ */
 final class RecentEvents {
   private static final long MAX_BYTES = 4 << 20;
   private static final int EVENT_OVERHEAD_BYTES = 100;
@@ -22,10 +26,42 @@ final class RecentEvents {
     return events.get(number);
   }
 
+  boolean has(Event event) {
+    return events.containsKey(event.number);
+  }
+
+  boolean isEmpty() {
+    return events.isEmpty();
+  }
+
+  List<Event> oldest(int most) {
+    return events.values().stream().limit(most).toList();
+  }
+
+  Collection<Event> from(long number) {
+    return events.tailMap(number).values();
+  }
+
   void keep(Event event) {
-    if (events.put(event.number, event) == null) {
+    add(event);
+    trim();
+  }
+
+  /** It is kept at least until the next {@link #trim}. */
+  void add(Event event) {
+    if (events.putIfAbsent(event.number, event) == null) {
       charge(sizeOf(event));
     }
+  }
+
+  void removeUpTo(long number) {
+    while (!events.isEmpty() && events.firstKey() <= number) {
+      charge(-sizeOf(events.pollFirstEntry().getValue()));
+    }
+  }
+
+  /** Drops the oldest events for as long as the room or its lane keeps too much. */
+  void trim() {
     while (bytes > MAX_BYTES || (lane.isFull() && bytes > 0)) {
       charge(-sizeOf(events.pollFirstEntry().getValue()));
     }

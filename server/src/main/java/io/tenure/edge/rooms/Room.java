@@ -16,6 +16,7 @@ import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -31,13 +32,14 @@ public final class Room implements Hosts.Listener {
   final EventFeed feed;
   final EdgePresence edgePresence;
   final SocketCalls calls;
+  final CrowdThrottle throttle;
 
   private final Router router;
   private final RoomPace pace;
   private final UnreachableOwnerDetector stranding = new UnreachableOwnerDetector();
   private final Runnable onClose;
   private final Set<RoomMember> joining = new LinkedHashSet<>();
-  private final Membership membership = new Membership(this::seat);
+  private final Membership membership = new Membership(this::seat, this::hurry);
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
 
@@ -46,13 +48,21 @@ public final class Room implements Hosts.Listener {
 
   private boolean closed;
 
-  public Room(String object, Router router, GroupClient groupClient, Runnable onClose) {
+  /** The feed's count of deliveries, as far as the pace has been told of them. */
+  private long pacedDeliveries;
+
+  private boolean isPaceDue;
+
+  public Room(
+      String object, Router router, GroupClient groupClient, FanOutQueue fanOut, Runnable onClose) {
     this.object = object;
     this.router = router;
     this.pace = new RoomPace(router.context.nanoTime());
     this.onClose = onClose;
-    this.feed = new EventFeed(object, groupClient, router.recentEvents, router.eventFetches);
+    this.feed = new EventFeed(object, groupClient, router, fanOut);
     this.edgePresence = new EdgePresence(router.context);
+    this.throttle =
+        new CrowdThrottle(router.context.loop(), feed.seats(), router.calls.admission::lateness);
     this.calls = new SocketCalls(this, router);
   }
 
@@ -69,6 +79,7 @@ public final class Room implements Hosts.Listener {
     joining.remove(seat);
     membership.remove(seat);
     feed.remove(seat);
+    throttle.remove(seat);
     edgePresence.remove(seat);
     proceed();
   }
@@ -155,6 +166,10 @@ public final class Room implements Hosts.Listener {
     }
   }
 
+  private void hurry(RoomMember member) {
+    feed.hurry(member);
+  }
+
   private void pause() {
     long pauseNanos = router.context.random().nextLong(RESUBSCRIBE_NANOS);
     router
@@ -175,12 +190,29 @@ public final class Room implements Hosts.Listener {
       return;
     }
     feed.publish(events);
-    pace.delivered(
-            events.getDataCount(),
-            feed.size(),
-            router.calls.admission.lateness(),
-            router.context.nanoTime())
-        .ifPresent(rate -> router.hosts.pace(subscription, rate));
+    adjustPace();
+  }
+
+  /** A pace lapses unless it is repeated, so it must not depend on events, which it holds back. */
+  private void adjustPace() {
+    int seats = Math.max(1, feed.size());
+    double events = (double) (feed.deliveries() - pacedDeliveries) / seats;
+    pacedDeliveries = feed.deliveries();
+    long nowNanos = router.context.nanoTime();
+    pace.waited(feed.delayNanos());
+    OptionalInt rate = pace.delivered(events, seats, router.calls.admission.lateness(), nowNanos);
+    if (rate.isPresent() && subscription != null) {
+      router.hosts.pace(subscription, rate.getAsInt());
+    }
+    if (!isPaceDue && !closed && (pace.isLimited() || feed.delayNanos() > 0)) {
+      isPaceDue = true;
+      router.context.loop().after(pace.nanosUntilNextWindow(nowNanos), this::paceIsDue);
+    }
+  }
+
+  private void paceIsDue() {
+    isPaceDue = false;
+    adjustPace();
   }
 
   @Override

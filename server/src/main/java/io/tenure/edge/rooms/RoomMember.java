@@ -23,6 +23,9 @@ public final class RoomMember {
   /** The number of the event that it is owed next. */
   long next;
 
+  /** Whether it gets events. */
+  boolean isSeated;
+
   /** Its latest call that may write, and has been sent, by the room's count of calls. */
   long lastWriteSent;
 
@@ -92,6 +95,11 @@ public final class RoomMember {
   public void resume() {
     room.feed.catchUp();
     room.edgePresence.catchUp(this);
+  }
+
+  /** Its connection has been read once more. */
+  public void countRead() {
+    room.throttle.countRead();
   }
 
   public void leave() {

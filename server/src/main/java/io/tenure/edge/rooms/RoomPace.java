@@ -23,8 +23,13 @@ final class RoomPace {
    */
   private static final long CALM_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** How long a room's events may wait to be handed out. */
+  private static final long TARGET_NANOS = Duration.ofMillis(250).toNanos();
+
   private long windowStartNanos;
-  private int events;
+  private double events;
+  private int roomLateness;
+  private int earlierRoomLateness;
   private int earlierLateness;
   private double limit;
   private long crowdedNanos;
@@ -33,8 +38,25 @@ final class RoomPace {
     windowStartNanos = nowNanos;
   }
 
-  /** Returns the events a second to ask for, if it is time to ask. */
-  OptionalInt delivered(int count, int seats, int laneLateness, long nowNanos) {
+  boolean isLimited() {
+    return limit > 0;
+  }
+
+  long nanosUntilNextWindow(long nowNanos) {
+    return windowStartNanos + WINDOW_NANOS - nowNanos;
+  }
+
+  /** Takes how long the room's own events have been waiting to be handed out. */
+  void waited(long delayNanos) {
+    long percent = delayNanos / (TARGET_NANOS / OverloadDetector.ON_TARGET);
+    roomLateness = Math.clamp(percent, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Takes how many more events the average seat has been given. Returns the events a second to ask
+   * for, if it is time to ask.
+   */
+  OptionalInt delivered(double count, int seats, int laneLateness, long nowNanos) {
     events += count;
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return OptionalInt.empty();
@@ -45,8 +67,13 @@ final class RoomPace {
     // One late window may have been a pause.
     int lanePressure = Math.min(laneLateness, earlierLateness);
     earlierLateness = laneLateness;
-    if (lanePressure > OverloadDetector.ON_TARGET && rate * seats > HEAVY_DELIVERIES) {
-      limit = (lanePressure > FAR_BEHIND ? 0.5 : 0.8) * rate;
+    int roomPressure = Math.min(roomLateness, earlierRoomLateness);
+    earlierRoomLateness = roomLateness;
+    // Rooms take turns, so one that is far behind wants more than its share, however small it is.
+    boolean isHeavy = rate * seats > HEAVY_DELIVERIES || (roomPressure > FAR_BEHIND && rate > 0);
+    int pressure = Math.max(lanePressure, roomPressure);
+    if (pressure > OverloadDetector.ON_TARGET && isHeavy) {
+      limit = (pressure > FAR_BEHIND ? 0.5 : 0.8) * rate;
       crowdedNanos = nowNanos;
     } else if (nowNanos - crowdedNanos > CALM_NANOS) {
       limit = 0;

@@ -229,6 +229,10 @@ final class SocketCalls {
     public void answered(Result result, Reply reply) {
       unanswered.remove(this);
       onAnswer.run();
+      if (result.code() == Code.OK) {
+        // A result does not overtake the events that came before it.
+        room.feed.hurry(seat);
+      }
       then.accept(result);
       room.proceed();
     }
