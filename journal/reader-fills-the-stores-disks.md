@@ -15,14 +15,21 @@ A reader's read ignores its key, and the edge treats it as any unkeyed read when
 call commits makes no commit for a reader that would hold only a key's record. A reader's call of a method that writes still has its key looked up, so a
 writer who retries with a narrower token gets the first result.
 
-Opening a socket still creates its object, and runs the application's `onConnect` and `onPresence`, which may write. So a token whose scope has a `*` can leave a
-directory entry and a lease for each name that it opens. A read that calls another object does the same. That is still open, and a case of `RetriedKeysTest` that is expected to fail shows it.
-A socket needs an owner for its presence, its admission and its later events, and refusing it would keep a viewer out of every room that nobody has written yet.
+Opening a socket used to create its object, so a token whose scope has a `*` could leave a directory entry and a lease for each name that it opened.
+Now a room that has only readers creates nothing. If the directory's leader confirms that the name is unused, they are greeted at event 0, and their reads run on empty state as over HTTP.
+The lane polls the directory (`UnusedNameWatch`). Once the name is in use it subscribes, and the events that were missed come from storage.
+
+## What is open
+
+A name still gets a home when a reader makes the application's own code need an owner: if the type overrides `onConnect` or `onPresence`, which may write, or if a read calls another object.
+Running `onConnect` on empty state first would run it twice whenever it does write, and it is promised to run once. A case of `ReadersSocketTest` that is expected to fail shows this.
 
 ## Cost
 
 A reader's repeated read runs again, and may see later state.
+A reader on an unused name gets the first event up to half a second late, or later if its lane has over 1,000 such rooms. It sees no presence until the name is in use, since views come from an owner.
+A reply has a new field. With a host of d105f5d5, a reader's socket creates the object as before.
 
 ## Tests
 
-`RetriedKeysTest.tokenMayOnlyRead_noCallWithAKeyStoresAnything`, which fails without the fix. The script and its control exit with 0.
+`RetriedKeysTest.tokenMayOnlyRead_noCallWithAKeyStoresAnything`, which fails without the fix. So does `tokenMayOnlyRead_itsSocketGivesAnUnusedNameNoHome`, and `ReadersSocketTest` follows such a socket further. The script and its control exit with 0.

@@ -55,6 +55,11 @@ public record Invocation(
     return new Invocation(object, "", ByteString.EMPTY, false, "", home, false);
   }
 
+  /** A {@link #join} for those who may only read. It need not create the object. */
+  public static Invocation joinAsReader(String object, String home) {
+    return join(object, home).by(CallerInfo.newBuilder().setReadOnly(true).build());
+  }
+
   /** An operator's deletion of the object. The key may be empty. */
   public static Invocation delete(String object, String key) {
     return new Invocation(object, Methods.DELETE, ByteString.EMPTY, false, key, "", false);
@@ -68,6 +73,10 @@ public record Invocation(
   /** The same call, with its key counted as this caller's. */
   public Invocation by(CallerInfo who) {
     return new Invocation(object, method, arguments, fromQuery, key, home, quorum, who, span);
+  }
+
+  public boolean isReadersJoin() {
+    return method.isEmpty() && caller.getReadOnly();
   }
 
   public boolean mayWrite() {

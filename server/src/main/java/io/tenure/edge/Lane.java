@@ -11,6 +11,7 @@ import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.FanOutQueue;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.edge.rooms.UnusedNameWatch;
 import io.tenure.edge.routing.CallSpans;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
@@ -55,6 +56,7 @@ public final class Lane implements Receiver {
   private final Router router;
   private final Inspector inspector;
   private final FanOutQueue fanOut;
+  private final UnusedNameWatch unusedNames;
   private final SharedReads<Consumer<Result>> gets;
   private final Map<String, Room> rooms = new HashMap<>();
 
@@ -68,6 +70,7 @@ public final class Lane implements Receiver {
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
     fanOut = new FanOutQueue(context.loop());
+    unusedNames = new UnusedNameWatch(context, homes);
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
     ticker = new Ticker(context.loop(), TICK, this::tick);
@@ -128,7 +131,10 @@ public final class Lane implements Receiver {
     ticker.noteWork();
     return rooms
         .computeIfAbsent(
-            object, _ -> new Room(object, router, groupClient, fanOut, () -> rooms.remove(object)))
+            object,
+            _ ->
+                new Room(
+                    object, router, groupClient, fanOut, unusedNames, () -> rooms.remove(object)))
         .join(subscriber, home, after);
   }
 
@@ -212,6 +218,7 @@ public final class Lane implements Receiver {
       ticker.noteWork();
     }
     calls.tick(untilNext);
+    unusedNames.tick();
     groupClient.tick();
     hosts.tick();
     router.unpark();

@@ -236,14 +236,14 @@ class RetriedKeysTest {
     assertThat(results.getFirst().value().toStringUtf8()).isEqualTo("1");
   }
 
-  /** A known issue. Once it is fixed this fails, and the inner assertion should stand alone. */
   @Test
-  void tokenMayOnlyRead_itsSocketGivesAnUnusedNameNoHome_expectedToFail() {
-    new Guest(bench.cluster, bench.cluster.edges.getFirst(), "till/unused", "", ANN_READING);
+  void tokenMayOnlyRead_itsSocketGivesAnUnusedNameNoHome() {
+    var guest =
+        new Guest(bench.cluster, bench.cluster.edges.getFirst(), "till/unused", "", ANN_READING);
     bench.world.runFor(2000);
 
-    assertThatThrownBy(() -> assertThat(bench.cluster.regionOf("till/unused")).isEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(guest.isAdmitted).isTrue();
+    assertThat(bench.cluster.regionOf("till/unused")).isEmpty();
   }
 
   private void forwardInATurnThatIsLost(CallerInfo caller) {

@@ -5,6 +5,7 @@ import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.loop.Loop;
+import io.tenure.wire.CallerInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class SimSocket implements Subscriber {
   boolean left;
   boolean wasStranded;
   boolean ready = true;
+  CallerInfo caller = CallerInfo.getDefaultInstance();
 
   SimSocket(String object, SimNode edge, OptionalLong after, long startStep) {
     this.object = object;
@@ -101,6 +103,11 @@ final class SimSocket implements Subscriber {
   @Override
   public void stranded() {
     wasStranded = true;
+  }
+
+  @Override
+  public CallerInfo caller() {
+    return caller;
   }
 
   @Override

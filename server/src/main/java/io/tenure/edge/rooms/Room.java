@@ -12,6 +12,7 @@ import io.tenure.wire.Events;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
 import io.tenure.wire.SocketIds;
+import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -24,6 +25,10 @@ import java.util.Set;
  * A lane's sockets on one object, behind a single subscription to its owner. On any trouble it
  * subscribes afresh, and the sockets notice nothing but the wait, unless they are {@link
  * UnreachableOwnerDetector stranded}.
+ *
+ * <p>Subscribing creates the object, which sockets that may only read must not do. If it has no
+ * others and the name is not in use, the room is <em>vacant</em>: it has no subscription and no
+ * events, and its calls are routed one by one, until the {@link UnusedNameWatch} finds the name.
  */
 public final class Room implements Hosts.Listener {
   private static final long RESUBSCRIBE_NANOS = Duration.ofMillis(250).toNanos();
@@ -37,6 +42,7 @@ public final class Room implements Hosts.Listener {
   private final Router router;
   private final RoomPace pace;
   private final UnreachableOwnerDetector stranding = new UnreachableOwnerDetector();
+  private final UnusedNameWatch unusedNames;
   private final Runnable onClose;
   private final Set<RoomMember> joining = new LinkedHashSet<>();
   private final Membership membership = new Membership(this::seat, this::hurry);
@@ -48,16 +54,27 @@ public final class Room implements Hosts.Listener {
 
   private boolean closed;
 
+  /** The name is in use, or somebody here may write. This never changes back. */
+  private boolean needsOwner;
+
+  private boolean wasFoundUnused;
+
   /** The feed's count of deliveries, as far as the pace has been told of them. */
   private long pacedDeliveries;
 
   private boolean isPaceDue;
 
   public Room(
-      String object, Router router, GroupClient groupClient, FanOutQueue fanOut, Runnable onClose) {
+      String object,
+      Router router,
+      GroupClient groupClient,
+      FanOutQueue fanOut,
+      UnusedNameWatch unusedNames,
+      Runnable onClose) {
     this.object = object;
     this.router = router;
     this.pace = new RoomPace(router.context.nanoTime());
+    this.unusedNames = unusedNames;
     this.onClose = onClose;
     this.feed = new EventFeed(object, groupClient, router, fanOut);
     this.edgePresence = new EdgePresence(router.context);
@@ -70,6 +87,7 @@ public final class Room implements Hosts.Listener {
     long id = SocketIds.create(router.context.address(), router.context.random().nextLong());
     var seat = new RoomMember(this, id, subscriber, home, after);
     joining.add(seat);
+    needsOwner |= !subscriber.caller().getReadOnly();
     // Not within this call, so that the caller has its seat before it hears anything.
     router.context.loop().execute(this::proceed);
     return seat;
@@ -91,12 +109,22 @@ public final class Room implements Hosts.Listener {
     }
     if (joining.isEmpty() && feed.isEmpty() && calls.isEmpty()) {
       closed = true;
+      unusedNames.remove(this);
       edgePresence.report();
       unsubscribe();
       onClose.run();
-    } else if (subscription == null || !joining.isEmpty()) {
+    } else if (!joining.isEmpty() || (subscription == null && !isVacant())) {
       askOwner();
     }
+  }
+
+  boolean isVacant() {
+    return wasFoundUnused && !needsOwner;
+  }
+
+  void needOwner() {
+    needsOwner = true;
+    proceed();
   }
 
   /** Joiners share one round trip, begun after they came, so none is told an old event number. */
@@ -110,7 +138,7 @@ public final class Room implements Hosts.Listener {
             : Subscribe.newBuilder().setReplaces(lastSubscriptionId).build();
     new RoutedCall(
             router,
-            Invocation.join(object, home),
+            needsOwner ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
             subscribe,
             (result, reply, shard) -> {
               // A region that does not exist is the mistake only of those who asked for it.
@@ -119,7 +147,9 @@ public final class Room implements Hosts.Listener {
                       .filter(seat -> result.code() != Code.BAD_REQUEST || seat.home.equals(home))
                       .filter(joining::remove)
                       .toList();
-              if (result.code() == Code.OK) {
+              if (result.code() == Code.OK && reply.getStatus() == Status.NEEDS_HOME) {
+                foundUnused(waiting);
+              } else if (result.code() == Code.OK) {
                 ownerAnswered(
                     waiting,
                     reply,
@@ -138,7 +168,17 @@ public final class Room implements Hosts.Listener {
     }
   }
 
+  private void foundUnused(List<RoomMember> joiners) {
+    wasFoundUnused = true;
+    unusedNames.add(this);
+    joiners.forEach(joiner -> membership.add(joiner, /* objectDecides= */ false));
+    asking = false;
+    proceed();
+  }
+
   private void ownerAnswered(List<RoomMember> joiners, Reply reply, Hint route) {
+    needsOwner = true;
+    unusedNames.remove(this);
     stranding.ownerReached();
     if (reply.getSubscribed()) {
       subscription = router.hosts.subscribed(reply.getId(), route, this);

@@ -8,6 +8,7 @@ import io.tenure.edge.routing.CallSpans;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.PendingCall;
+import io.tenure.edge.routing.RoutedCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
 import io.tenure.telemetry.Tracing;
@@ -25,6 +26,9 @@ import java.util.function.Consumer;
  * whatever is still on its way, so the unanswered calls are resent, in order and under their keys.
  */
 final class SocketCalls {
+  private static final Result OVERTAKEN =
+      Result.refusal(Code.UNAVAILABLE, "a later call may already have been applied");
+
   private final Room room;
   private final Router router;
   private final Set<SocketCall> unanswered = new LinkedHashSet<>();
@@ -34,6 +38,7 @@ final class SocketCalls {
   private long lastOrder;
   private long callCount;
   private int waitingMembers;
+  private int routedReads;
 
   /** The host ended the latest subscription because it was overloaded. */
   private boolean wasShed;
@@ -53,7 +58,7 @@ final class SocketCalls {
   }
 
   boolean isEmpty() {
-    return unanswered.isEmpty() && waitingMembers == 0;
+    return unanswered.isEmpty() && waitingMembers == 0 && routedReads == 0;
   }
 
   void subscribed(Hosts.Sent subscription, List<String> readOnlyMethods) {
@@ -88,13 +93,36 @@ final class SocketCalls {
           WaitingCall.of(invocation.arguments().size(), () -> admit(seat, invocation, then), then));
       return;
     }
+    if (room.isVacant() && invocation.caller().getReadOnly()) {
+      route(seat, invocation, admitted);
+      return;
+    }
     var call = new SocketCall(seat, invocation, admitted);
     if (router.calls.admit(call)) {
       unanswered.add(call);
       if (subscription != null) {
         call.sendOrShare();
+      } else if (room.isVacant()) {
+        // The socket has been given a token that may write.
+        room.needOwner();
       }
     }
+  }
+
+  /** Such a read has no place in a subscription's order, so it fails if a write may have passed. */
+  private void route(RoomMember seat, Invocation read, Consumer<Result> then) {
+    long serial = ++callCount;
+    routedReads++;
+    new RoutedCall(
+            router,
+            read,
+            null,
+            (result, _, _) -> {
+              routedReads--;
+              then.accept(seat.lastWriteSent > serial ? OVERTAKEN : result);
+              room.proceed();
+            })
+        .start();
   }
 
   void addWaiting(RoomMember seat, WaitingCall call) {

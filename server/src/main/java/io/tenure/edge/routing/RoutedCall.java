@@ -227,10 +227,21 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       settle(reply.getHome());
     } else if (reply.getStatus() == Status.NOT_HERE) {
       retry();
+    } else if (code == null && invocation.isReadersJoin() && reply.getHasNoSocketHooks()) {
+      router.homes.confirm(object(), () -> !isFinished(), home -> settleIfUsed(home, reply));
     } else if (code == null) {
       create();
     } else {
       finish(code, reply, "");
+    }
+  }
+
+  /** Otherwise the join succeeds with no owner, which its reply shows by still needing a home. */
+  private void settleIfUsed(int home, Reply reply) {
+    if (home != 0) {
+      settle(home);
+    } else {
+      finish(Code.OK, reply, "");
     }
   }
 

@@ -8,6 +8,7 @@ import io.tenure.host.Request;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Methods;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +48,10 @@ public final class Trials {
 
   public void run(Request request) {
     String method = request.call.getMethod();
-    if (method.isEmpty() || Methods.isOperators(method) || request.plan != null) {
+    if (method.isEmpty()) {
+      boolean hasHooks = request.type.hasConnectHook() || request.type.hasPresenceHook();
+      request.reply(Reply.newBuilder().setStatus(Status.NEEDS_HOME).setHasNoSocketHooks(!hasHooks));
+    } else if (Methods.isOperators(method) || request.plan != null) {
       request.reply(Status.NEEDS_HOME);
     } else if (!request.readOnly || request.isKeyed()) {
       checkArguments(request);
