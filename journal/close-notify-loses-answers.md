@@ -1,23 +1,24 @@
-# Over HTTPS, a client that sends close_notify loses the answers that it is owed
-
-This is open.
+# Over HTTPS, a client that sent close_notify lost the answers that it was owed
 
 ## How it showed
 
-A client sends a request over TLS, ends its own side with `close_notify`, and goes on reading. It gets no answer, though the call may have been applied. The same client over plain TCP gets its answer.
+A client sends a request over TLS, ends its own side with `close_notify`, and goes on reading. It got no answer, though the call may have been applied. The same client over plain TCP gets its answer.
 
 ## Cause
 
-It seems that Netty's engine for BoringSSL closes both directions when it reads that alert, as TLS 1.2 demands. It is not new: a node of d105f5d5 applied such a call and gave no answer.
+Netty's engine for BoringSSL closes both directions when it reads that alert, as TLS 1.2 demands.
 
 ## Fix
 
-None yet. A client should keep its side open until it has its answers, or repeat the call under the same key.
+The alert is encrypted and may be padded, so it cannot be recognised from outside. But nothing follows it. So while a connection of HTTP/1.1 is owed an answer, the latest record that has come is kept from the engine (`TlsRecordGate`).
+If that record belongs to a request, the request would have waited for the same answer anyway. The end of the input is passed on after it.
+
+HTTP/2 and WebSockets have their own frames for closing, and are as they were.
 
 ## Cost
 
-None.
+One more decoder in front of TLS, which reads five bytes of each record. It has not been measured.
 
 ## Tests
 
-`TlsHalfCloseTest.theClientEndsItsSide_itGetsItsAnswer_expectedToFail` shows it.
+`TlsHalfCloseTest`. Its case `theClientEndsItsSide_itGetsItsAnswer` was expected to fail before the fix, and did.

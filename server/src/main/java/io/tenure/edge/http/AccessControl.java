@@ -2,6 +2,7 @@ package io.tenure.edge.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -72,7 +73,8 @@ public final class AccessControl {
 
   /** Returns the caller, who is the default instance on a node that asks for no tokens. */
   CallerInfo admitCall(HttpRequest request, String object, Channel channel) throws Refusal {
-    CallerInfo caller = callerOf(tokens == null ? null : verify(bearerIn(request)), object);
+    CallerInfo caller =
+        callerOf(tokens == null ? null : verify(bearerIn(request), channel), object);
     takeFromRate(caller, channel);
     return caller;
   }
@@ -81,15 +83,16 @@ public final class AccessControl {
   void admitAnyClient(HttpRequest request, Channel channel) throws Refusal {
     CallerInfo.Builder caller = CallerInfo.newBuilder();
     if (tokens != null) {
-      caller.setSubject(verify(bearerIn(request)).subject());
+      caller.setSubject(verify(bearerIn(request), channel).subject());
     }
     takeFromRate(caller.build(), channel);
   }
 
   /** The session counts among its caller's sockets until it is ended. */
-  SocketSession admitSocket(HttpRequest request, String query, String object, Channel channel)
+  SocketSession admitSocket(
+      HttpRequest request, String query, String object, Channel channel, CryptoQueue crypto)
       throws Refusal {
-    AccessToken token = tokens == null ? null : verify(socketTokenIn(request, query));
+    AccessToken token = tokens == null ? null : verify(socketTokenIn(request, query), channel);
     CallerInfo caller = callerOf(token, object);
     takeFromRate(caller, channel);
     Object holder = keyOf(caller, channel);
@@ -97,7 +100,7 @@ public final class AccessControl {
       throw new Refusal(Code.OVERLOADED, "this caller has too many sockets open at this edge");
     }
     Runnable release = sockets == null ? () -> {} : () -> sockets.release(holder);
-    return new SocketSession(this, channel, object, token, caller, release);
+    return new SocketSession(this, channel, crypto, object, token, caller, release);
   }
 
   /** Only for a node that asks for tokens. */
@@ -133,13 +136,36 @@ public final class AccessControl {
     }
   }
 
-  AccessToken verify(String token) throws Refusal {
+  /** It errs toward yes, since it does not know which of a request's tokens its path will take. */
+  boolean hasUncheckedToken(HttpRequest request) {
+    if (tokens == null) {
+      return false;
+    } else if (!request.headers().contains(UPGRADE)) {
+      return isUnchecked(bearerIn(request));
+    }
+    try {
+      int mark = request.uri().indexOf('?');
+      String query = mark < 0 ? "" : request.uri().substring(mark + 1);
+      return isUnchecked(bearerIn(request)) || isUnchecked(socketTokenIn(request, query));
+    } catch (Refusal _) {
+      return false;
+    }
+  }
+
+  boolean isUnchecked(String token) {
+    return tokens != null && token != null && !tokens.remembers(token);
+  }
+
+  AccessToken verify(String token, Channel channel) throws Refusal {
     if (token == null) {
       throw new Refusal(Code.UNAUTHENTICATED, "send a token, as in 'Authorization: Bearer TOKEN'");
     }
     try {
       return tokens.verify(token);
     } catch (InvalidTokenException e) {
+      if (!e.isTemporary() && isUnchecked(token)) {
+        CryptoQueue.noteBadToken(channel);
+      }
       throw new Refusal(e.isTemporary() ? Code.UNAVAILABLE : Code.UNAUTHENTICATED, e.getMessage());
     }
   }

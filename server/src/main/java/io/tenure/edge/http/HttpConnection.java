@@ -62,6 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean wantsBody;
   private String corsHeaders = "";
   private int bells;
+  private Runnable whenAllAnswered;
   private AtomicReference<Consumer<Result>> expected;
 
   HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
@@ -102,12 +103,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     serving = true;
     while (!busy && !waiting.isEmpty() && context.channel().isWritable()) {
-      serve(waiting.remove());
+      if (routes.hasUncheckedToken(waiting.element()) && !routes.crypto.tryNow()) {
+        busy = true;
+        routes.crypto.add(context.channel(), this::serveInTurn);
+      } else {
+        serve(waiting.remove());
+      }
     }
     serving = false;
     // A client that sends ahead, or does not read, is slowed down rather than buffered.
     holding.throttle.setWanted(waiting.isEmpty());
     closeIfDone();
+    notifyIfAllAnswered();
+  }
+
+  private void serveInTurn() {
+    if (!waiting.isEmpty()) {
+      serving = true;
+      serve(waiting.remove());
+      serving = false;
+      serveWaiting();
+    }
   }
 
   private void serve(FullHttpRequest request) {
@@ -197,6 +213,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       dropWaiting();
       context.writeAndFlush(last).addListener(whenSent).addListener(_ -> closeGently());
       holding.report();
+      notifyLater();
     }
   }
 
@@ -207,6 +224,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         || inputEnded
         || holding.throttle.hasBacklog()
         || !waiting.isEmpty()
+        || whenAllAnswered != null
         || holding.hasUnsentBytes()) {
       busy = false;
       serveWaiting();
@@ -250,6 +268,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
       closeIfDone();
+    } else if (event instanceof ReadThrottle.BacklogEnded) {
+      notifyIfAllAnswered();
     } else if (event instanceof ConnectionDrainer.Bell
         && ++bells > BELLS_BEFORE_CLOSING
         && isIdle()) {
@@ -260,6 +280,33 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   /** Whether a request has been taken, and its response is not yet known. */
   boolean awaitsAnswer() {
     return busy && !closing;
+  }
+
+  /**
+   * Returns whether any request is unanswered. If so, the task is run later, when that may have
+   * changed. It replaces any earlier task.
+   */
+  boolean notifyWhenAllAnswered(Runnable task) {
+    boolean owesAnswer = owesAnswer();
+    whenAllAnswered = owesAnswer ? task : null;
+    return owesAnswer;
+  }
+
+  private boolean owesAnswer() {
+    return !closing && (busy || !waiting.isEmpty() || holding.throttle.hasBacklog());
+  }
+
+  private void notifyLater() {
+    if (whenAllAnswered != null) {
+      context.channel().eventLoop().execute(whenAllAnswered);
+      whenAllAnswered = null;
+    }
+  }
+
+  private void notifyIfAllAnswered() {
+    if (whenAllAnswered != null && !owesAnswer()) {
+      notifyLater();
+    }
   }
 
   private boolean isIdle() {
@@ -281,6 +328,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   public void handlerRemoved(ChannelHandlerContext context) {
     dropWaiting();
     abandonCall(() -> {});
+    notifyLater();
   }
 
   private void dropWaiting() {

@@ -97,7 +97,10 @@ final class PortGuard {
     channel.pipeline().addFirst(new Http2Detector(() -> beginHttp2(channel, routes)));
     security
         .certificate()
-        .ifPresent(current -> TlsMeter.install(channel, current.get().newHandler(channel.alloc())));
+        .ifPresent(
+            current ->
+                TlsMeter.install(
+                    channel, current.get().newHandler(channel.alloc()), routes.crypto));
   }
 
   private static void count(MeterRegistry meters, String reason, AtomicLong count) {

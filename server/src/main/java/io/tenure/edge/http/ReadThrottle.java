@@ -15,10 +15,13 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
  * until it is wanted. A connection also takes only so many steps before the loop turns to others.
  */
 final class ReadThrottle extends ChannelDuplexHandler {
+  /** Tells the handlers behind that all which has been read has now been decoded. */
+  record BacklogEnded() {}
+
   /** A step is about one request or frame. */
   private static final int STEPS_PER_TURN = 64;
 
-  /** Some steps are dear, such as a request whose token is forged. */
+  /** Some steps are dear, such as a request with many headers. */
   private static final long TURN_NANOS = 500_000;
 
   private BacklogQueue queue;
@@ -144,6 +147,9 @@ final class ReadThrottle extends ChannelDuplexHandler {
       endTurn();
       adjust();
       passOnEnd();
+      if (!hasBacklog) {
+        context.fireUserEventTriggered(new BacklogEnded());
+      }
     }
   }
 

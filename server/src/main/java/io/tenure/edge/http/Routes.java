@@ -52,6 +52,7 @@ final class Routes {
   final EventLoop loop;
   final Holdings holdings;
   final OriginPolicy origins;
+  final CryptoQueue crypto;
 
   private final NodeControls node;
   private final AccessControl access;
@@ -69,6 +70,12 @@ final class Routes {
     this.holdings = new Holdings(budgets.connections(), System::nanoTime);
     this.yjsLoads = new YjsLoadQueue(loop, holdings);
     this.flusher = new Flusher(loop);
+    this.crypto = new CryptoQueue(loop);
+  }
+
+  /** Whether serving it may mean checking a signature. */
+  boolean hasUncheckedToken(FullHttpRequest request) {
+    return access.hasUncheckedToken(request);
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
@@ -220,7 +227,8 @@ final class Routes {
               : new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.setParameters(Inputs.socketParameters(query));
       socket.setHistory(edge, Inputs.generation(query));
-      socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
+      socket.admitted(
+          access.admitSocket(request, query, object, client.context().channel(), crypto));
       socket.seated(edge.join(object, home, after, socket));
       return;
     }

@@ -100,6 +100,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private int unanswered;
   private boolean hasLeft;
 
+  /** Later frames are left unread meanwhile, since they are meant for the new token. */
+  private boolean awaitsTokenCheck;
+
   /** Whether calls were waiting for admission when the last read ended. */
   private boolean wasWaiting;
 
@@ -401,15 +404,18 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       if (!frame.isPing()) {
         session.takeFromRate();
       }
-      if (frame.isAuth()) {
-        answer(frame.id, session.refresh(frame.newToken));
-        return;
-      }
     } catch (Refusal refusal) {
       answer(frame.id, refusal.result());
       return;
     }
-    if (frame.isPing()) {
+    if (frame.isAuth()) {
+      awaitsTokenCheck = session.postponesCheckOf(frame.newToken, () -> refreshToken(frame));
+      if (awaitsTokenCheck) {
+        readIfAllowed();
+      } else {
+        refreshToken(frame);
+      }
+    } else if (frame.isPing()) {
       write(Frames.pong());
     } else if (frame.presence == null) {
       call(frame);
@@ -420,6 +426,16 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
           frame.id,
           Result.refusal(Code.BAD_REQUEST, "for presence, open the socket with ?presence"));
     }
+  }
+
+  private void refreshToken(CallFrame frame) {
+    try {
+      answer(frame.id, session.refresh(frame.newToken));
+    } catch (Refusal refusal) {
+      answer(frame.id, refusal.result());
+    }
+    awaitsTokenCheck = false;
+    readIfAllowed();
   }
 
   private void call(CallFrame frame) {
@@ -511,7 +527,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private void readIfAllowed() {
     wasWaiting &= seat.isWaiting();
     isPaused &= wasWaiting;
-    holding.throttle.setWanted(!isPaused && !isPausedByRoom && unanswered < MAX_UNANSWERED);
+    holding.throttle.setWanted(
+        !isPaused && !isPausedByRoom && !awaitsTokenCheck && unanswered < MAX_UNANSWERED);
   }
 
   private void answer(String id, Result result) {

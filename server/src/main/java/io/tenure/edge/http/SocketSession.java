@@ -21,6 +21,7 @@ final class SocketSession {
 
   private final AccessControl access;
   private final Channel channel;
+  private final CryptoQueue crypto;
   private final String object;
   private final ChannelFutureListener endOnClose = _ -> end();
   private Runnable releaseQuota;
@@ -36,12 +37,14 @@ final class SocketSession {
   SocketSession(
       AccessControl access,
       Channel channel,
+      CryptoQueue crypto,
       String object,
       AccessToken token,
       CallerInfo caller,
       Runnable releaseQuota) {
     this.access = access;
     this.channel = channel;
+    this.crypto = crypto;
     this.object = object;
     this.token = token;
     this.caller = caller;
@@ -75,12 +78,21 @@ final class SocketSession {
     access.takeFromRate(caller, channel);
   }
 
+  /** Returns false if the token may be checked now. Otherwise {@code check} is run in its turn. */
+  boolean postponesCheckOf(String text, Runnable check) {
+    boolean mustWait = access.isUnchecked(text) && !crypto.tryNow();
+    if (mustWait) {
+      crypto.add(channel, check);
+    }
+    return mustWait;
+  }
+
   /** Returns the answer to an "auth" frame. If the new token is refused, the old one stays. */
   Result refresh(String text) throws Refusal {
     if (token == null) {
       return expiring("null");
     }
-    AccessToken next = access.verify(text);
+    AccessToken next = access.verify(text, channel);
     if (!next.subject().equals(token.subject())) {
       throw new Refusal(Code.FORBIDDEN, "a socket cannot change its caller; open another");
     }

@@ -7,8 +7,8 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslHandler;
 
 /**
- * Counts what TLS holds where the connection's {@link Holding} cannot see it: the buffer of a
- * record that is half read, and the messages that TLS sends by itself.
+ * Counts what TLS holds where the connection's {@link Holding} cannot see it: the buffer of records
+ * that are half read or held back, and the messages that TLS sends by itself.
  */
 final class TlsMeter extends ChannelDuplexHandler {
   private final Holding holding;
@@ -20,10 +20,11 @@ final class TlsMeter extends ChannelDuplexHandler {
   }
 
   /** Puts TLS in front of the channel's other handlers. */
-  static void install(Channel channel, SslHandler tls) {
+  static void install(Channel channel, SslHandler tls, CryptoQueue handshakes) {
     var meter = new TlsMeter(channel.pipeline().get(Holding.class));
-    tls.setCumulator(meter.decoderMeter);
-    channel.pipeline().addFirst(meter, tls);
+    var gate = new TlsRecordGate(tls, handshakes);
+    gate.setCumulator(meter.decoderMeter);
+    channel.pipeline().addFirst(meter, gate, tls);
   }
 
   @Override

@@ -76,6 +76,12 @@ public final class TokenVerifier {
     return source.current();
   }
 
+  /** Whether {@link #verify} would need to check no signature. */
+  public boolean remembers(String text) {
+    Verified known = cache.getIfPresent(text);
+    return known != null && known.keys().equals(source.current());
+  }
+
   public AccessToken verify(String text) throws InvalidTokenException {
     SigningKeys keys = source.current();
     Verified known = cache.getIfPresent(text);

@@ -65,7 +65,7 @@ class KeyWithdrawalWatchTest {
   private SocketSession admit(String secret) throws Exception {
     var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
     request.headers().set("Authorization", "Bearer " + token(secret));
-    return access.admitSocket(request, "", "chat/x", channel);
+    return access.admitSocket(request, "", "chat/x", channel, new CryptoQueue(channel.eventLoop()));
   }
 
   private static String token(String secret) throws Exception {

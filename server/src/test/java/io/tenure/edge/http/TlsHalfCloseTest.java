@@ -1,12 +1,13 @@
 package io.tenure.edge.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** TLS 1.3 lets a client end its own side with close_notify, and go on reading. */
 class TlsHalfCloseTest {
+  private static final String REQUEST =
+      "GET /v1/objects/counter/x/get HTTP/1.1\r\nHost: localhost\r\n\r\n";
   private static final Duration DAY = Duration.ofDays(1);
 
   private final OneNode node = new OneNode();
@@ -41,7 +44,8 @@ class TlsHalfCloseTest {
     client.freezeTime();
     var routes = new Routes(node, node.lane, server.eventLoop(), Budgets.ofHeap());
     HttpServer.install(server, routes, () -> routes);
-    TlsMeter.install(server, ServerCertificate.in(own).get().newHandler(server.alloc()));
+    TlsMeter.install(
+        server, ServerCertificate.in(own).get().newHandler(server.alloc()), routes.crypto);
     client
         .pipeline()
         .addLast(
@@ -51,13 +55,14 @@ class TlsHalfCloseTest {
                 .build()
                 .newHandler(client.alloc()));
     carry();
-    String request = "GET /v1/objects/counter/x/get HTTP/1.1\r\nHost: localhost\r\n\r\n";
-    client.writeOutbound(Unpooled.copiedBuffer(request, ISO_8859_1));
+    client.writeOutbound(Unpooled.copiedBuffer(REQUEST, ISO_8859_1));
   }
 
   @AfterEach
   void close() {
-    server.pipeline().firstContext().close();
+    if (server.isOpen()) {
+      server.pipeline().firstContext().close();
+    }
     server.releaseOutbound();
     client.releaseInbound();
   }
@@ -67,24 +72,46 @@ class TlsHalfCloseTest {
     assertThat(answer()).startsWith("HTTP/1.1 200");
   }
 
-  /** Expected to fail: see journal/close-notify-loses-answers.md. */
   @Test
-  void theClientEndsItsSide_itGetsItsAnswer_expectedToFail() {
+  void theClientEndsItsSide_itGetsItsAnswer() {
     client.pipeline().get(SslHandler.class).closeOutbound();
 
-    String answer = answer();
+    assertThat(answer()).startsWith("HTTP/1.1 200");
+  }
 
-    assertThatThrownBy(() -> assertThat(answer).startsWith("HTTP/1.1 200"))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void manyRequestsAndTheEndComeInOneRead_allAreAnsweredAndThenTheConnectionCloses() {
+    client.writeOutbound(Unpooled.copiedBuffer(REQUEST.repeat(199), ISO_8859_1));
+    client.pipeline().get(SslHandler.class).closeOutbound();
+    ByteBuf all = Unpooled.buffer();
+    while (!client.outboundMessages().isEmpty()) {
+      ByteBuf part = client.readOutbound();
+      all.writeBytes(part);
+      part.release();
+    }
+
+    server.writeInbound(all);
+    server.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+
+    assertThat(RequestMemoryTest.count("HTTP/1.1 200", answer())).isEqualTo(200);
+    assertThat(server.isOpen()).isFalse();
+  }
+
+  @Test
+  void aRequestIsSentAheadInARecordOfItsOwn_itIsAnsweredToo() {
+    client.writeOutbound(Unpooled.copiedBuffer(REQUEST, ISO_8859_1));
+
+    assertThat(RequestMemoryTest.count("HTTP/1.1 200", answer())).isEqualTo(2);
   }
 
   private String answer() {
-    for (int i = 0; i < 20; i++) {
+    for (int i = 0; i < 500; i++) {
       carry();
-      node.loop.runFor(100);
+      node.loop.runFor(20);
     }
-    ByteBuf first = (ByteBuf) client.inboundMessages().peek();
-    return first == null ? "" : first.toString(ISO_8859_1);
+    return client.inboundMessages().stream()
+        .map(part -> ((ByteBuf) part).toString(ISO_8859_1))
+        .collect(joining());
   }
 
   private void carry() {
