@@ -67,6 +67,11 @@ public final class GroupClient {
     send(asked);
   }
 
+  /** Whether the oldest open question has had to be sent again. */
+  public boolean hasOverdueQuestion() {
+    return !open.isEmpty() && open.values().iterator().next().sends > 1;
+  }
+
   public void answered(Answer answer) {
     Open asked = open.get(answer.getId());
     if (asked == null) {

@@ -9,6 +9,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.FanOutQueue;
+import io.tenure.edge.rooms.IsolationDetector;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.rooms.UnusedNameWatch;
@@ -56,6 +57,7 @@ public final class Lane implements Receiver {
   private final Router router;
   private final Inspector inspector;
   private final FanOutQueue fanOut;
+  private final IsolationDetector isolation;
   private final UnusedNameWatch unusedNames;
   private final SharedReads<Consumer<Result>> gets;
   private final Map<String, Room> rooms = new HashMap<>();
@@ -71,6 +73,7 @@ public final class Lane implements Receiver {
     inspector = new Inspector(context, groupClient, homes);
     fanOut = new FanOutQueue(context.loop());
     unusedNames = new UnusedNameWatch(context, homes);
+    isolation = new IsolationDetector(context, groupClient);
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
     ticker = new Ticker(context.loop(), TICK, this::tick);
@@ -188,6 +191,7 @@ public final class Lane implements Receiver {
 
   @Override
   public void receive(Address from, Message message) {
+    isolation.heardFrom(from.node());
     switch (message) {
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> {
@@ -196,7 +200,10 @@ public final class Lane implements Receiver {
       }
       case Echo echo -> calls.admission.lag.returned(echo);
       case Roster roster -> rosters.update(roster.getShard(), roster);
-      case Suspended suspended -> rosters.check(suspended.getShard());
+      case Suspended suspended -> {
+        rosters.check(suspended.getShard());
+        isolation.ownerIsSuspended(suspended.getShard());
+      }
       default -> hosts.receive(from.node(), message);
     }
   }
@@ -220,6 +227,9 @@ public final class Lane implements Receiver {
     calls.tick(untilNext);
     unusedNames.tick();
     groupClient.tick();
+    if (isolation.tick(untilNext)) {
+      rooms.values().forEach(Room::strand);
+    }
     hosts.tick();
     router.unpark();
   }

@@ -18,7 +18,9 @@ public interface Subscriber {
    */
   void reset(long number);
 
-  /** The object is served where this edge cannot reach it. This is repeated until it leaves. */
+  /**
+   * The object is served out of reach, or this edge is cut off. This is repeated until it leaves.
+   */
   void stranded();
 
   /** Whether it could take old events now. New ones come regardless. */
@@ -26,6 +28,9 @@ public interface Subscriber {
 
   /** While this is set, it is to leave unread what its client sends. */
   default void pauseInput(boolean isPaused) {}
+
+  /** The lane has begun or ended something that keeps it in memory even if it leaves. */
+  default void countReferences(int change) {}
 
   /** Who it is, for an object that admits sockets. */
   default CallerInfo caller() {

@@ -30,6 +30,7 @@ class StrandedTest {
   private final SimCluster cluster;
   private final SimNode edge;
   private final SimSocket socket;
+  private SimNode writer;
   private int written;
   private String owner;
 
@@ -38,6 +39,7 @@ class StrandedTest {
     cluster =
         new SimCluster(world, new Weather(true, idleRelease, Duration.ofHours(1), 1, 0, 0, false));
     edge = cluster.edges.getLast();
+    writer = cluster.edges.getFirst();
     socket = new SimSocket(OBJECT, edge, OptionalLong.of(0), 0);
   }
 
@@ -129,12 +131,62 @@ class StrandedTest {
   }
 
   @Test
-  void theEdgesWholeRegionIsCutOff_theSocketStays() {
-    between(region("c"), allBut(region("c")), cluster.network::cut);
-    writeFor(60);
-    between(region("c"), allBut(region("c")), cluster.network::mend);
+  void theEdgesWholeRegionIsCutOffBrieflyAgainAndAgain_theSocketStays() {
+    for (int round = 0; round < 4; round++) {
+      between(region("c"), allBut(region("c")), cluster.network::cut);
+      writeFor(15);
+      between(region("c"), allBut(region("c")), cluster.network::mend);
+      writeFor(3);
+    }
 
     assertStayedAndHasEveryEvent();
+  }
+
+  @Test
+  void theEdgesWholeRegionIsCutOff_theSocketIsSentAway() {
+    assertSentAwayWhenCutOff(socket, region("c"));
+
+    world.runFor(15_000);
+    assertThat(socket.marks).as("one that stays is owed all").hasSizeGreaterThanOrEqualTo(written);
+  }
+
+  @Test
+  void theEdgeIsCutOffFromEverybody_theSocketIsSentAway() {
+    assertSentAwayWhenCutOff(socket, List.of(edge));
+  }
+
+  @Test
+  void theEdgeIsCutOffTogetherWithTheOwner_theSocketIsSentAway() {
+    var near = new SimSocket(OBJECT, cluster.edges.getFirst(), OptionalLong.of(0), 0);
+    near.seat = cluster.laneOf(near.edge).join(OBJECT, "", near.after, near);
+    world.runFor(1000);
+
+    assertSentAwayWhenCutOff(near, region("a"));
+  }
+
+  @Test
+  void theEdgeIsPausedForAMinute_theSocketStays() {
+    node(owner).kill();
+    cluster.stores.forEach(SimNode::freeze);
+    writeFor(5);
+    edge.freeze();
+    cluster.stores.forEach(SimNode::thaw);
+    writeFor(60);
+    edge.thaw();
+
+    assertStayedAndHasEveryEvent();
+  }
+
+  /** Nobody writes through the edge that is cut off, so nothing but the room tells it. */
+  private void assertSentAwayWhenCutOff(SimSocket cutOff, List<SimNode> side) {
+    writer = cluster.edges.stream().filter(it -> !side.contains(it)).findFirst().orElseThrow();
+    between(side, allBut(side), cluster.network::cut);
+    writeFor(15);
+    assertThat(cutOff.wasStranded).isFalse();
+    writeFor(15);
+    assertThat(cutOff.wasStranded).isTrue();
+    writeFor(30);
+    between(side, allBut(side), cluster.network::mend);
   }
 
   private void assertStayedAndHasEveryEvent() {
@@ -147,7 +199,7 @@ class StrandedTest {
     var write = new Invocation(OBJECT, "append", ARGUMENTS, false, "", "a", false);
     for (int i = 0; i < 2 * seconds; i++) {
       cluster
-          .laneOf(cluster.edges.getFirst())
+          .laneOf(writer)
           .call(
               new Client(),
               write,

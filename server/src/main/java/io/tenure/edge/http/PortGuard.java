@@ -64,11 +64,12 @@ final class PortGuard {
   /** If so, the connection counts against the limits until it closes. */
   boolean admits(Channel channel) {
     Object address = AccessControl.addressOf(channel);
-    if (take(room, 1, channel)
-        && take(heapKib, CONNECTION_KIB, channel)
-        && perAddress.tryAcquire(address)) {
+    if (take(room, 1, channel) && perAddress.tryAcquire(address)) {
       channel.closeFuture().addListener(_ -> perAddress.release(address));
-      return true;
+      if (heapKib.tryAcquire(CONNECTION_KIB)) {
+        ConnectionPermit.grant(channel, () -> heapKib.release(CONNECTION_KIB));
+        return true;
+      }
     }
     refused.incrementAndGet();
     return false;

@@ -79,6 +79,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private final Channel channel;
   private final Holding holding;
+  private final ConnectionPermit permit;
   private final Flusher flusher;
   private final boolean wantsViews;
   private final ChannelFutureListener leaveOnClose = _ -> leave();
@@ -132,6 +133,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     this.connection = connection;
     this.holding = connection.holding;
     this.channel = connection.context().channel();
+    this.permit = ConnectionPermit.of(channel);
     this.flusher = flusher;
     this.wantsViews = wantsViews;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
@@ -484,8 +486,14 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   final void countUnanswered(int change) {
     unanswered += change;
+    permit.addHolders(change);
     readIfAllowed();
     closeIfDismissed();
+  }
+
+  @Override
+  public void countReferences(int change) {
+    permit.addHolders(change);
   }
 
   private void dismiss(WebSocketCloseStatus why) {

@@ -47,6 +47,7 @@ final class Membership {
                 "{\"connection\":{\"socket\":\"" + member.id() + "\",\"parameters\":")
             .concat(member.subscriber.parameters())
             .concat(ByteString.copyFromUtf8("}}"));
+    member.subscriber.countReferences(1);
     member.call(
         Methods.CONNECT,
         arguments,
@@ -73,6 +74,7 @@ final class Membership {
   }
 
   private void decided(RoomMember member, Result result) {
+    member.subscriber.countReferences(-1);
     List<DirectMessage> early = applicants.remove(member);
     if (early == null) {
       return;

@@ -131,6 +131,7 @@ public final class Room implements Hosts.Listener {
   private void askOwner() {
     asking = true;
     List<RoomMember> joiners = List.copyOf(joining);
+    joiners.forEach(joiner -> joiner.subscriber.countReferences(1));
     String home = joiners.isEmpty() ? "" : joiners.getFirst().home;
     Subscribe subscribe =
         subscription != null
@@ -141,6 +142,7 @@ public final class Room implements Hosts.Listener {
             needsOwner ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
             subscribe,
             (result, reply, shard) -> {
+              joiners.forEach(joiner -> joiner.subscriber.countReferences(-1));
               // A region that does not exist is the mistake only of those who asked for it.
               List<RoomMember> waiting =
                   joiners.stream()
@@ -164,8 +166,13 @@ public final class Room implements Hosts.Listener {
 
   private void holderIsCutOff(Hint holder) {
     if (stranding.isProvenBy(holder, router.context.nanoTime())) {
-      feed.seats().forEach(seat -> seat.subscriber.stranded());
+      strand();
     }
+  }
+
+  /** Tells the sockets that they had better resume at another edge. */
+  public void strand() {
+    feed.seats().forEach(seat -> seat.subscriber.stranded());
   }
 
   private void foundUnused(List<RoomMember> joiners) {

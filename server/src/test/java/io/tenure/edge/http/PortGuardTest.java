@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.admission.Budgets;
 import io.tenure.fuzz.Wire;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PortGuardTest {
   private static final String HTTP2 = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0";
@@ -22,6 +26,33 @@ class PortGuardTest {
 
     http2.forEach(Wire::hangUp);
 
+    assertThat(connectMany("")).hasSize(51);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void socketsCloseWhileTheOwnerIsSilent_theyKeepTheirRoomUntilTheLaneLetsGo(boolean isSeated) {
+    String upgrade =
+        "GET /v1/objects/counter/c%d HTTP/1.1\r\n" + RawClient.UPGRADE_HEADERS + "\r\n";
+    String call = RawClient.frame(0x81, "{\"t\":\"call\",\"id\":1,\"method\":\"get\"}");
+    List<Wire> sockets =
+        IntStream.range(0, 40).mapToObj(i -> connect(upgrade.formatted(i))).toList();
+    if (isSeated) {
+      node.loop.runFor(2000);
+      sockets.forEach(Wire::settle);
+    }
+    node.heldReplies = new ArrayList<>();
+    if (isSeated) {
+      sockets.forEach(socket -> socket.send(call.getBytes(ISO_8859_1)));
+    }
+    node.loop.runFor(100);
+    sockets.forEach(Wire::hangUp);
+
+    List<Wire> others = connectMany("");
+    assertThat(others).hasSize(11);
+
+    others.forEach(Wire::hangUp);
+    node.loop.runFor(11_000);
     assertThat(connectMany("")).hasSize(51);
   }
 

@@ -1,0 +1,22 @@
+# Sockets stayed open and silent while their edge was cut off
+
+## How it showed
+
+By reading, and in `StrandedTest`: an edge whose whole region was cut off kept its sockets for the full minute. To their clients the rooms looked quiet, while other edges delivered events.
+
+## Cause
+
+A socket was sent away only when the shard confirmed that the owner lived out of reach. An edge that reaches nobody gets no such word.
+
+## Fix
+
+While a question of a lane is overdue, or an owner says that it is suspended, the lane asks every replica of that group who leads. If no node of another region says anything for 20 s, no majority is in reach, and the lane closes its sockets with 1013 (`IsolationDetector`).
+In a cluster of one region, any other node counts. The time is counted in ticks, so a pause of the edge does not pass for silence. A failover, however long, closes nothing as long as another region answers.
+
+## Cost
+
+An edge cannot tell being cut off from the loss of all other regions. In that case its clients are sent away although no other edge can do better, and they resume when the cluster is back.
+
+## Tests
+
+`StrandedTest` cuts off the edge alone, with its region, and together with the owner. One of its cases demanded the old behaviour. It now demands 1013 between 15 and 30 s, and a new one that cuts of 15 s close nothing. This has run only in the simulation.
