@@ -1,24 +1,31 @@
-# A Yjs document takes no edit past 750 KiB of deletions, nor an offline edit of over 4 MiB
+# A Yjs document took no offline edit of over 4 MiB, and takes no edit past 750 KiB of deletions
 
-This bug is still open. The edit is refused with a close code, and stays in its client.
+The first limit is now 32 MiB. The second is still open. A refused edit stays in its client.
 
 ## How it showed
 
-By reading. The socket is closed with 4409 in the first case, and with 1009 in the second, in which the client tries again for ever.
+By reading. After a large offline edit the socket was closed with 1009, and the client tried again for ever. Past the limit on deletions it is closed with 4409.
 
 ## Cause
 
-A document's deletions are one stored value, which every compaction and every handshake reads whole. And an edge takes a message only whole, and of at most 4 MiB.
+An edge took a message of at most 4 MiB, and a commit copied all of an update's [staged parts](yjs-large-edit-loses-its-formatting.md) in one turn, which may write 16 MiB.
+A document's deletions are one stored value, which every compaction and every handshake reads whole.
 
 ## Fix
 
-None was tried. Large updates are now [staged in parts](yjs-large-edit-loses-its-formatting.md), so the second needs an edge that stages a message while it arrives, and a commit that does not copy the parts.
-The first needs the deletions in chunks, and a handshake that compares them a chunk at a time.
+A socket that may edit takes messages of up to 32 MiB, which count toward the edge's memory as they arrive. The chunks of an update of over 8 MiB stay where they were staged, and the document refers to them until a compaction reaches them.
+
+## What is open
+
+A message must still be held whole, three times over while it is staged. So an edge with less than about 1 GiB of heap takes less than 32 MiB, and none takes more.
+
+The deletions were left as they are. Storing them in several values is easy, but each compaction and each page would still parse all of them, so a document would end at the limits of a turn instead, and hold up its host on the way.
+A fix needs them in chunks by client and clock, and a compaction and a handshake that read only the chunks that they touch.
 
 ## Cost
 
-None.
+A document may now hold references to staged chunks. A host of d105f5d5 refuses to read such a document until they are compacted, so do not go back to it after an edit of over 8 MiB.
 
 ## Tests
 
-`YjsSocketTest.offlineEditsPassFourMebibytes_…` and `deletionsPassTheLimit_…`, which are expected to fail.
+`YjsSocketTest.offlineEditsPassFourMebibytes_theyAreSavedAndOutlastCompaction`, whose smaller case was expected to fail before the fix, and did. `deletionsPassTheLimit_…` is still expected to fail.

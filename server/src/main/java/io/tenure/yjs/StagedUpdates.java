@@ -5,8 +5,9 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Rejected;
 import java.util.Collection;
-import java.util.SequencedMap;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The large updates of one document of which only some parts have come. They are stored in the
@@ -24,12 +25,13 @@ final class StagedUpdates {
   @SuppressWarnings("ArrayRecordComponent") // It is stored, and never compared.
   record Progress(long serial, int parts, int chunks, int chunkBytes, byte[] outline) {}
 
-  record Complete(Collection<byte[]> chunks, ByteString outline) {}
+  /** Its chunks are stored here under these keys, until they are {@link #remove removed}. */
+  record Complete(List<String> chunkKeys, int chunkBytes, ByteString outline) {}
 
   private static final Pattern ID = Pattern.compile("[\\w-]{1,64}");
 
-  /** Twice what a message of 4 MiB can come to, and well within what one turn may write. */
-  private static final int MOST_BYTES = 8 << 20;
+  /** Twice what the largest message can come to. */
+  private static final int MOST_BYTES = 2 * Yjs.MAX_MESSAGE_BYTES;
 
   private static final int MOST_PARTS = 1_000;
   private static final int MOST_PARTS_OF_OTHERS = 500;
@@ -53,10 +55,13 @@ final class StagedUpdates {
 
   void add(String id, int index, MergedUpdates part) {
     Progress before = requireParts(id, index);
+    if (index == 0 && !chunks.withPrefix(id + "/").first(1).isEmpty()) {
+      throw new Rejected("the document still holds chunks of an update with this id");
+    }
     int count = before.chunks;
     int bytes = before.chunkBytes;
     for (ByteString chunk : part.compactedStructs(Yjs.CHUNK_BYTES)) {
-      chunks.put(id + "/" + Yjs.keyOf(count++), chunk.toByteArray());
+      chunks.put(keyOf(id, count++), chunk.toByteArray());
       bytes += chunk.size();
     }
     if (bytes > MOST_BYTES || index >= MOST_PARTS) {
@@ -69,18 +74,34 @@ final class StagedUpdates {
     idsBySerial.put(Yjs.keyOf(serial), id);
     String abandoned = idsBySerial.get(Yjs.keyOf(serial - MOST_PARTS_OF_OTHERS));
     if (abandoned != null) {
-      var _ = take(abandoned, progress.get(abandoned).parts);
+      take(abandoned, progress.get(abandoned).parts).chunkKeys.forEach(this::remove);
     }
   }
 
-  /** Removes an update that has so many parts, and returns it. */
+  /** Ends an update that has so many parts, and returns it. */
   Complete take(String id, int parts) {
     Progress found = requireParts(id, parts);
-    SequencedMap<String, byte[]> own = chunks.withPrefix(id + "/").all();
-    own.keySet().forEach(chunks::remove);
+    List<String> keys = IntStream.range(0, found.chunks).mapToObj(i -> keyOf(id, i)).toList();
     progress.remove(id);
     idsBySerial.remove(Yjs.keyOf(found.serial));
-    return new Complete(own.values(), ByteString.copyFrom(found.outline));
+    return new Complete(keys, found.chunkBytes, ByteString.copyFrom(found.outline));
+  }
+
+  byte[] chunk(String key) {
+    return chunks.get(key);
+  }
+
+  /** In the order of their keys. */
+  Collection<byte[]> chunksOf(String id) {
+    return chunks.withPrefix(id + "/").all().values();
+  }
+
+  void remove(String chunkKey) {
+    chunks.remove(chunkKey);
+  }
+
+  private static String keyOf(String id, int chunk) {
+    return id + "/" + Yjs.keyOf(chunk);
   }
 
   private Progress requireParts(String id, int parts) {

@@ -45,6 +45,15 @@ public final class Yjs extends DurableObject {
   /** In Base64, so much still fits into a call's 1 MiB. */
   public static final int MAX_PART_BYTES = 750 << 10;
 
+  /** The largest update that an edge takes from a client, if it has the memory. */
+  public static final int MAX_MESSAGE_BYTES = 32 << 20;
+
+  /** Well within what one turn may write. The chunks of a larger update are not copied. */
+  private static final int MOST_COPIED_BYTES = 8 << 20;
+
+  /** Stands in the queue for a chunk that has stayed where it was staged. No update is empty. */
+  private static final byte[] ELSEWHERE = {};
+
   /** An upper estimate. Most chunks come to between a sixth and a third of it. */
   static final int CHUNK_BYTES = 256 << 10;
 
@@ -55,6 +64,7 @@ public final class Yjs extends DurableObject {
   private static final int MOST_UPDATE_BYTES = 64 << 10;
 
   private final DurableMap<byte[]> chunks = map("chunks", byte[].class);
+  private final DurableMap<String> stagedKeys = map("chunks-elsewhere", String.class);
   private final DurableMap<byte[]> updates = map("updates", byte[].class);
   private final Cell<Tally> tally = cell("tally", new Tally(0, 0, 0));
 
@@ -94,16 +104,26 @@ public final class Yjs extends DurableObject {
   public void commit(String id, int parts) {
     StagedUpdates.Complete update = staged.take(id, parts);
     MergedUpdates known = outlineWith(updates.all().values());
-    if (known.add(update.outline())) {
-      outline.set(outlineOf(known));
-      Tally before = tally.get();
-      long next = before.nextChunk;
-      for (byte[] chunk : update.chunks()) {
+    if (!known.add(update.outline())) {
+      update.chunkKeys().forEach(staged::remove);
+      return;
+    }
+    outline.set(outlineOf(known));
+    Tally before = tally.get();
+    long next = before.nextChunk;
+    if (update.chunkBytes() <= MOST_COPIED_BYTES) {
+      for (byte[] chunk : staged.chunksOf(id)) {
         chunks.put(keyOf(next++), chunk);
       }
-      tally.set(new Tally(before.updates, before.updateBytes, next));
-      emit(Messages.notice(before.nextChunk));
+      update.chunkKeys().forEach(staged::remove);
+    } else {
+      for (String stagedKey : update.chunkKeys()) {
+        stagedKeys.put(keyOf(next), stagedKey);
+        chunks.put(keyOf(next++), ELSEWHERE);
+      }
     }
+    tally.set(new Tally(before.updates, before.updateBytes, next));
+    emit(Messages.notice(before.nextChunk));
   }
 
   /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
@@ -128,11 +148,11 @@ public final class Yjs extends DurableObject {
     long next =
         some.isEmpty() ? chunk : HexFormat.fromHexDigitsToLong(some.lastEntry().getKey()) + 1;
     if (next < tally.get().nextChunk) {
-      return new Page(merge(some.values(), List.of()).since(theirs).toByteArray(), next, null);
+      return new Page(merge(some, List.of()).since(theirs).toByteArray(), next, null);
     }
     Collection<byte[]> recent = updates.all().values();
     return new Page(
-        merge(some.values(), recent).since(theirs).toByteArray(),
+        merge(some, recent).since(theirs).toByteArray(),
         null,
         outlineWith(recent).state().encode().toByteArray());
   }
@@ -154,8 +174,8 @@ public final class Yjs extends DurableObject {
     SequencedMap<String, byte[]> oldest = chunks.first(CHUNKS_PER_TURN);
     SequencedMap<String, byte[]> recent = updates.all();
     byte[] newOutline = outlineOf(outlineWith(recent.values()));
-    List<ByteString> merged = merge(oldest.values(), recent.values()).compactedStructs(CHUNK_BYTES);
-    oldest.keySet().forEach(chunks::remove);
+    List<ByteString> merged = merge(oldest, recent.values()).compactedStructs(CHUNK_BYTES);
+    oldest.forEach(this::removeChunk);
     recent.keySet().forEach(updates::remove);
     long next = firstNewChunk;
     for (ByteString chunk : merged) {
@@ -165,11 +185,23 @@ public final class Yjs extends DurableObject {
     return new Tally(0, 0, next);
   }
 
+  private void removeChunk(String key, byte[] stored) {
+    chunks.remove(key);
+    if (stored.length == 0) {
+      staged.remove(stagedKeys.get(key));
+      stagedKeys.remove(key);
+    }
+  }
+
+  private byte[] contentOf(String key, byte[] stored) {
+    return stored.length == 0 ? staged.chunk(stagedKeys.get(key)) : stored;
+  }
+
   /** With all of the document's deletions. */
-  private MergedUpdates merge(Collection<byte[]> someChunks, Collection<byte[]> recent) {
+  private MergedUpdates merge(SequencedMap<String, byte[]> someChunks, Collection<byte[]> recent) {
     var merged = new MergedUpdates();
     merged.addDeletionsOf(ByteString.copyFrom(outline.get()));
-    someChunks.forEach(chunk -> merged.add(ByteString.copyFrom(chunk)));
+    someChunks.forEach((key, stored) -> merged.add(ByteString.copyFrom(contentOf(key, stored))));
     recent.forEach(update -> merged.add(ByteString.copyFrom(update)));
     return merged;
   }

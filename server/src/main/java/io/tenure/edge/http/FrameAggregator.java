@@ -26,7 +26,7 @@ final class FrameAggregator extends WebSocketFrameAggregator {
         holding.taken();
       } else if (!frame.isFinalFragment()) {
         ByteBuf part = frame.content();
-        holding.gather(
+        holding.gatherFragment(
             part.readableBytes() + part.maxFastWritableBytes() + Holding.PART_OVERHEAD_BYTES);
       }
     }

@@ -102,6 +102,11 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
     gatheredBytes = Math.min(gatheredBytes + bytes, MOST_GATHERED_BYTES);
   }
 
+  /** The same for a fragment of a WebSocket's message, of which none is ever skipped. */
+  void gatherFragment(int bytes) {
+    gatheredBytes += bytes;
+  }
+
   /** What was gathered has become a call, and is counted among the lane's from here on. */
   void taken() {
     isReading = false;

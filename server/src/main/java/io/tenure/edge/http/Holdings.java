@@ -72,6 +72,11 @@ final class Holdings {
     return limiter.bytes();
   }
 
+  long bytesOf(Holder holder) {
+    Held held = holders.get(holder);
+    return held == null ? 0 : held.bytes();
+  }
+
   boolean isHalfFull() {
     return limiter.isHalfFull();
   }

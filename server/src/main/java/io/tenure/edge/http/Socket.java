@@ -56,13 +56,6 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
-  /** Netty's own close frame would overtake the answers that the writer has gathered. */
-  private static final WebSocketDecoderConfig DECODING =
-      WebSocketDecoderConfig.newBuilder()
-          .maxFramePayloadLength(MAX_FRAME_BYTES)
-          .closeOnProtocolViolation(false)
-          .build();
-
   /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
   private static final int MAX_UNANSWERED = 1024;
 
@@ -181,22 +174,28 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private void open(Runnable firstWords) {
     ChannelPipeline pipeline = channel.pipeline();
+    // Netty's own close frame would overtake the answers that the writer has gathered.
+    WebSocketDecoderConfig decoding =
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(maxMessageBytes())
+            .closeOnProtocolViolation(false)
+            .build();
     if (channel.isActive()) {
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
       // frames,
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
       pipeline.remove(RequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, DECODING) {
+      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, decoding) {
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
-          return holding.metered(new FrameDecoder(DECODING, holding.throttle));
+          return holding.metered(new FrameDecoder(decoding, holding.throttle));
         }
       }.handshake(channel, upgrade);
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
-      pipeline.addLast(new FrameAggregator(MAX_FRAME_BYTES, holding), this);
+      pipeline.addLast(new FrameAggregator(maxMessageBytes(), holding), this);
       // Frames that came before the end of the input are still served.
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       holding.taken();
@@ -213,6 +212,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     connection = null;
   }
 
+  int maxMessageBytes() {
+    return MAX_FRAME_BYTES;
+  }
+
   void greet(long lastEvent) {
     write(Frames.hello(lastEvent, lane.generation(), wantsViews ? seat.id() : ""));
   }
@@ -220,6 +223,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** The client has read enough to be {@link #isReady ready} again. */
   void drained() {
     seat.resume();
+  }
+
+  final String object() {
+    return session.object;
   }
 
   /** Null if the connection closed before it was upgraded. */

@@ -19,10 +19,11 @@ final class SocketSession {
   static final WebSocketCloseStatus EXPIRED =
       new WebSocketCloseStatus(4401, "the token has expired; resume with a new one and ?after=");
 
+  final String object;
+
   private final AccessControl access;
   private final Channel channel;
   private final CryptoQueue crypto;
-  private final String object;
   private final ChannelFutureListener endOnClose = _ -> end();
   private Runnable releaseQuota;
 

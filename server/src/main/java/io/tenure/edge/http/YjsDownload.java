@@ -111,7 +111,7 @@ final class YjsDownload {
   void sendMore() {
     SocketWriter writer = socket.writer();
     while (phase == Phase.SENDING && writer.isReady()) {
-      queue.hasRead(memory);
+      queue.hasRead(memory, socket.object());
       int from = sentBytes;
       sentBytes = Math.min(from + FRAGMENT_BYTES, message.size());
       boolean isLast = sentBytes == message.size();
@@ -206,7 +206,7 @@ final class YjsDownload {
   /** The first page is read again later, so that those who wait hold nothing. */
   private void waitInQueue() {
     phase = Phase.QUEUED;
-    queue.add(join);
+    queue.add(join, socket.object());
     dropHeldEvents();
   }
 
@@ -223,7 +223,7 @@ final class YjsDownload {
         isHandshake ? Messages.of(Messages.Kind.STATE, documentState) : Messages.KEEP_ALIVE);
     if (phase != Phase.ENDED) {
       phase = Phase.SENDING;
-      queue.hasRead(memory);
+      queue.hasRead(memory, socket.object());
       sendMore();
       count();
     }

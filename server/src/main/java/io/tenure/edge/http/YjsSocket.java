@@ -70,6 +70,12 @@ final class YjsSocket extends Socket {
     this.download = new YjsDownload(this, channel.eventLoop(), loads);
   }
 
+  /** One message brings all that a client has edited while it was offline. */
+  @Override
+  int maxMessageBytes() {
+    return caller().getReadOnly() ? super.maxMessageBytes() : Yjs.MAX_MESSAGE_BYTES;
+  }
+
   @Override
   void greet(long lastEvent) {
     var keepAlive =

@@ -56,7 +56,7 @@ class YjsLoadQueueTest {
           }
         };
     holdings.hold(deaf, 600_000);
-    queue.hasRead(deaf);
+    queue.hasRead(deaf, "document");
 
     add(0);
     pass(2_500);
@@ -65,9 +65,22 @@ class YjsLoadQueueTest {
     assertThat(holdings.bytes()).isZero();
   }
 
+  @Test
+  void slowReadersOfOneDocumentHoldTheMemory_onlyItsOwnLoadsWait() {
+    Holdings.Holder slow = () -> {};
+    holdings.hold(slow, 600_000);
+    queue.hasRead(slow, "document");
+
+    add(0);
+    queue.add(() -> started.add(1), "another");
+    pass(200);
+
+    assertThat(started).containsExactly(1);
+  }
+
   private Runnable add(int number) {
     Runnable load = () -> started.add(number);
-    queue.add(load);
+    queue.add(load, "document");
     return load;
   }
 

@@ -342,20 +342,23 @@ class YjsSocketTest {
     assertThat(client.heard()).containsExactly("synced ", "close 1013");
   }
 
-  /** Expected to fail: see journal/yjs-limits-on-deletions-and-offline-edits.md. */
-  @Test
-  void offlineEditsPassFourMebibytes_theyAreSaved_expectedToFail() {
+  @ParameterizedTest
+  @ValueSource(ints = {5_000_000, 10_000_000})
+  void offlineEditsPassFourMebibytes_theyAreSavedAndOutlastCompaction(int length) {
+    budgets = Budgets.of(1L << 30);
     YjsClient author = connect();
 
-    author.send(MISSING_UPDATES, typing(1, 0, 5_000_000, 0));
-    pass(500);
+    author.send(MISSING_UPDATES, typing(1, 0, length, 0));
+    pass(2000);
+    author.send(UPDATE, typing(2, 0, 100_000, 0));
+    pass(100);
 
-    List<String> heard = synced().heard();
-    assertThatThrownBy(() -> assertThat(heard).containsExactly("synced 1:0-5000000"))
-        .isInstanceOf(AssertionError.class);
+    YjsClient visitor = synced();
+    pass(500);
+    assertThat(visitor.heard()).containsExactly("synced 2:0-100000 1:0-" + length);
   }
 
-  /** Expected to fail, as above. */
+  /** Expected to fail: see journal/yjs-limits-on-deletions-and-offline-edits.md. */
   @Test
   void deletionsPassTheLimit_editsAreStillSaved_expectedToFail() {
     YjsClient author = synced();
