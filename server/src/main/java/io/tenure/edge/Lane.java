@@ -8,8 +8,11 @@ import io.tenure.cluster.Homes;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.admission.WaitingCall;
+import io.tenure.edge.rooms.FanOutQueue;
+import io.tenure.edge.rooms.IsolationDetector;
 import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.edge.rooms.UnusedNameWatch;
 import io.tenure.edge.routing.CallSpans;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
@@ -53,6 +56,9 @@ public final class Lane implements Receiver {
   private final Homes homes;
   private final Router router;
   private final Inspector inspector;
+  private final FanOutQueue fanOut;
+  private final IsolationDetector isolation;
+  private final UnusedNameWatch unusedNames;
   private final SharedReads<Consumer<Result>> gets;
   private final Map<String, Room> rooms = new HashMap<>();
 
@@ -65,6 +71,9 @@ public final class Lane implements Receiver {
     homes = new Homes(context, groupClient, "edge");
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
+    fanOut = new FanOutQueue(context.loop());
+    unusedNames = new UnusedNameWatch(context, homes);
+    isolation = new IsolationDetector(context, groupClient);
     gets =
         new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
     ticker = new Ticker(context.loop(), TICK, this::tick);
@@ -125,7 +134,10 @@ public final class Lane implements Receiver {
     ticker.noteWork();
     return rooms
         .computeIfAbsent(
-            object, _ -> new Room(object, router, groupClient, () -> rooms.remove(object)))
+            object,
+            _ ->
+                new Room(
+                    object, router, groupClient, fanOut, unusedNames, () -> rooms.remove(object)))
         .join(subscriber, home, after);
   }
 
@@ -179,6 +191,7 @@ public final class Lane implements Receiver {
 
   @Override
   public void receive(Address from, Message message) {
+    isolation.heardFrom(from.node());
     switch (message) {
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> {
@@ -187,7 +200,10 @@ public final class Lane implements Receiver {
       }
       case Echo echo -> calls.admission.lag.returned(echo);
       case Roster roster -> rosters.update(roster.getShard(), roster);
-      case Suspended suspended -> rosters.check(suspended.getShard());
+      case Suspended suspended -> {
+        rosters.check(suspended.getShard());
+        isolation.ownerIsSuspended(suspended.getShard());
+      }
       default -> hosts.receive(from.node(), message);
     }
   }
@@ -209,7 +225,11 @@ public final class Lane implements Receiver {
       ticker.noteWork();
     }
     calls.tick(untilNext);
+    unusedNames.tick();
     groupClient.tick();
+    if (isolation.tick(untilNext)) {
+      rooms.values().forEach(Room::strand);
+    }
     hosts.tick();
     router.unpark();
   }
