@@ -28,7 +28,9 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
 
   void play() {
     var random = new SplittableRandom(seed);
-    Topology topology = Topology.draw(random.split());
+    List<Round> rounds = rules.roundsOf(seed);
+    Topology drawn = Topology.draw(random.split());
+    Topology topology = rounds.contains(Round.LONG_LOG) ? drawn.withDefaultTuning() : drawn;
     trace.event("seed %d: %s", seed, topology);
     var cluster = new Cluster(topology, dataFolder, trace, random.split());
     var workload = new Workload(random.split());
@@ -41,7 +43,6 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
 
     cluster.startFounders();
     boolean isAtRest = convergence.await();
-    List<Round> rounds = rules.roundsOf(seed);
     for (int round = 1; round <= rounds.size() && isAtRest; round++) {
       new Nemesis(cluster, observer, workload, trace, random.split(), rules, model)
           .run(rounds.get(round - 1));

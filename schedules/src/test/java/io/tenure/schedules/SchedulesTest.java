@@ -76,6 +76,23 @@ class SchedulesTest {
         .doesNotContain(Violation.HARNESS_FAILED);
   }
 
+  @Test
+  void aGroupThatRestartsWithALongLogServesAgain() throws Exception {
+    assertPassesAndTakes(101, Round.LONG_LOG, RarePath.RESTARTED_WITH_A_LONG_LOG);
+  }
+
+  @Test
+  void survivorsThatAreVouchedForServeAndLoseNothing() throws Exception {
+    assertPassesAndTakes(102, Round.VOUCHING, RarePath.OPERATOR_VOUCHED_FOR_A_RESTART);
+  }
+
+  private static void assertPassesAndTakes(long seed, Round round, RarePath path) throws Exception {
+    Outcome outcome = launcher.play(seed, new Rules(List.of(), DiskRule.GOOD_COPY, List.of(round)));
+
+    assertThat(outcome.violations()).as("see %s", launcher.traceOf(seed)).isEmpty();
+    assertThat(new Summary(List.of(outcome)).timesTaken(path)).isPositive();
+  }
+
   private static List<Outcome> playAll(LongStream seeds) throws Exception {
     List<Callable<Outcome>> plays =
         seeds.<Callable<Outcome>>mapToObj(seed -> () -> launcher.play(seed, Rules.USUAL)).toList();

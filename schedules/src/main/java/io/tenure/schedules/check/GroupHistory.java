@@ -57,6 +57,7 @@ public final class GroupHistory {
   private final Map<Node, Long> closedNanos = new HashMap<>();
   private List<String> lastThreeVoters = List.of();
   private long committedIndex;
+  private long committedBytes;
   private Replica leader;
   private long leaderTerm;
   private long movedNanos;
@@ -117,6 +118,11 @@ public final class GroupHistory {
         || (replica.lastAppended != null
             && replica.lastAppended.getId().getIndex() >= committedIndex
             && replica.lastAppended.getId().getTerm() >= log.get(committedIndex).term);
+  }
+
+  /** The size of all entries that it has ever committed. */
+  public long committedBytes() {
+    return committedBytes;
   }
 
   public boolean isOfTheMap() {
@@ -271,6 +277,7 @@ public final class GroupHistory {
               .formatted(replica, index, entry.term, first.term));
     } else if (index > committedIndex) {
       committedIndex = index;
+      committedBytes += committed.getData() == null ? 0 : committed.getData().remaining();
       noteVoters(committed);
     }
   }

@@ -22,6 +22,8 @@ public record Topology(
     Duration shrinkAfter,
     List<String> flags) {
   private static final List<String> REGIONS = List.of("a", "b", "c", "d");
+  private static final List<String> SIZE_FLAGS = List.of("--cores=2", "--partitions=1");
+  private static final Duration DEFAULT_SHRINK_AFTER = Duration.ofSeconds(45);
 
   public static Topology draw(RandomGenerator random) {
     boolean areRolesApart = random.nextInt(3) > 0;
@@ -34,16 +36,21 @@ public record Topology(
           new Node.Identity(region + "1", region, areRolesApart ? "store" : "store,coordinator"));
     }
     Duration shrinkAfter = Duration.ofSeconds(anyOf(random, 5, 5, 10, 20, 45));
-    List<String> flags =
+    List<String> flags = new ArrayList<>(SIZE_FLAGS);
+    flags.addAll(
         List.of(
-            "--cores=2",
-            "--partitions=1",
             "--shrink-after=" + shrinkAfter.toSeconds() + "s",
             "--repair-after=" + anyOf(random, "5s", "5s", "10s", "20s", "5m"),
-            "--checkpoint-bytes=" + anyOf(random, 16 << 10, 128 << 10, 2 << 20, 128 << 20));
+            "--checkpoint-bytes=" + anyOf(random, 16 << 10, 128 << 10, 2 << 20, 128 << 20)));
     Duration syncTime = Duration.ofNanos(anyOf(random, 200_000, 1_000_000, 5_000_000));
     return new Topology(
         founders, drawSpares(random), drawDistances(random), syncTime, shrinkAfter, flags);
+  }
+
+  /** The same machines with the server's own defaults, under which a log grows to 128 MiB. */
+  public Topology withDefaultTuning() {
+    return new Topology(
+        founders, spares, roundTripsMillis, syncTime, DEFAULT_SHRINK_AFTER, SIZE_FLAGS);
   }
 
   long delayNanos(String from, String to) {

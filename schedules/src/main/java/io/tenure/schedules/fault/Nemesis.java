@@ -87,7 +87,7 @@ public final class Nemesis {
         new OperatorActions(stage).join(spare);
       }
     }
-    if (round != Round.AMNESIA && stage.mix.faults().contains(Fault.OLD_DISK)) {
+    if (round.drawsFromTheMix() && stage.mix.faults().contains(Fault.OLD_DISK)) {
       Scheduler.currentProcess().start("backups", () -> ProcessFaults.keepTakingBackups(stage));
     }
     switch (round) {
@@ -95,6 +95,8 @@ public final class Nemesis {
       case SIEGES -> laySieges();
       case RECOVERY -> awaitRecovery();
       case AMNESIA -> new ForgetfulQuorums(stage).play();
+      case LONG_LOG -> new LongLog(stage, workload).play();
+      case VOUCHING -> new VouchedRestarts(stage).play();
     }
     while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
       Scheduler.sleep(POLL_INTERVAL);

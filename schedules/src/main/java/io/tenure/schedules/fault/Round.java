@@ -20,10 +20,23 @@ public enum Round {
   RECOVERY,
 
   /** Again and again, two voters of one group forget at once: see {@link ForgetfulQuorums}. */
-  AMNESIA;
+  AMNESIA,
+
+  /** A group restarts with a log of over 100 MiB: see {@link LongLog}. Played only on request. */
+  LONG_LOG,
+
+  /**
+   * Survivors restart, and are vouched for: see {@link VouchedRestarts}. Played only on request.
+   */
+  VOUCHING;
+
+  /** The others tell a story of their own. */
+  boolean drawsFromTheMix() {
+    return this == CROWDED || this == SIEGES || this == RECOVERY;
+  }
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }
