@@ -4,11 +4,13 @@ import static java.util.stream.Collectors.joining;
 
 import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
+import io.tenure.testkit.Patience;
 import io.tenure.testkit.Reply;
 import io.tenure.torture.history.Answer;
 import io.tenure.torture.history.Entry;
 import io.tenure.torture.history.Entry.Call.Purpose;
 import io.tenure.torture.history.Name;
+import io.tenure.torture.history.Promise;
 import io.tenure.torture.history.Recorder;
 import io.tenure.torture.history.Request;
 import java.io.UncheckedIOException;
@@ -18,6 +20,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -72,15 +75,37 @@ public final class Caller {
 
   /**
    * Has the edge generate a name that begins with this text, and whose home is the edge's region.
-   * If the edge cannot do that just now, the text alone serves as an ordinary name.
+   * It is for the time before the first fault, so a failure ends the run.
    */
   String generateName(Edge edge, String beginning) {
-    try {
-      Reply reply = new Client(edge.url()).send(Call.of("POST", "/v1/names"), NAME_TIMEOUT);
-      return reply.isOk() ? beginning + reply.json().path("name").asString() : beginning;
-    } catch (UncheckedIOException _) {
-      return beginning;
+    return askForName(edge, Patience.LIMIT)
+        .map(name -> beginning + name)
+        .orElseThrow(() -> new IllegalStateException(edge.id() + " generated no name"));
+  }
+
+  /** The same during faults. If the edge is away, the text alone serves as an ordinary name. */
+  String generateNameIfAble(Edge edge, String beginning) {
+    Optional<String> name = askForName(edge, NAME_TIMEOUT);
+    if (name.isEmpty()) {
+      recorder.note("  " + edge.id() + " generated no name for " + beginning);
     }
+    return beginning + name.orElse("");
+  }
+
+  /** Any answer but a name or a retryable refusal breaks the contract. */
+  private Optional<String> askForName(Edge edge, Duration timeout) {
+    Reply reply;
+    try {
+      reply = new Client(edge.url()).send(Call.of("POST", "/v1/names"), timeout);
+    } catch (UncheckedIOException _) {
+      return Optional.empty();
+    }
+    String name = reply.isOk() ? reply.json().path("name").asString("") : "";
+    recorder.observe(
+        Promise.CONTRACT,
+        !name.isEmpty() || reply.isRetryable(),
+        edge.id() + " generates a name, or says to retry: " + reply);
+    return Optional.of(name).filter(it -> !it.isEmpty());
   }
 
   Session open(Edge edge, Name object, long after) {

@@ -179,10 +179,10 @@ public final class Workload {
   private void raceForNewNames(SplittableRandom dice) {
     for (int i = 0; crew.rest(dice.nextInt(500, 1500)); i++) {
       String type = TYPES.get(dice.nextInt(TYPES.size()));
+      String label = prefix + "-new-" + i;
+      Edge home = edges.get(i / 4 % edges.size());
       Subject subject =
-          i % 4 == 3
-              ? generated(type, "new-" + i, edges.get(i / 4 % edges.size()))
-              : subject(type, "new-" + i);
+          subject(new Name(type, i % 4 == 3 ? caller.generateNameIfAble(home, label) : label));
       if (dice.nextBoolean()) {
         subscribe(subject, edges.get(dice.nextInt(edges.size())));
       }
