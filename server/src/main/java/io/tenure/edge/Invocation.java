@@ -1,11 +1,11 @@
 package io.tenure.edge;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.opentelemetry.api.trace.Span;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Methods;
+import java.util.List;
 
 /**
  * What a client asks of an object.
@@ -33,7 +33,16 @@ public record Invocation(
     Span span,
     List<String> strings) {
 
-  public Invocation(String object, String method, ByteString arguments, boolean fromQuery, String key, String home, boolean quorum, CallerInfo caller, Span span) {
+  public Invocation(
+      String object,
+      String method,
+      ByteString arguments,
+      boolean fromQuery,
+      String key,
+      String home,
+      boolean quorum,
+      CallerInfo caller,
+      Span span) {
     this(object, method, arguments, fromQuery, key, home, quorum, caller, span, List.of());
   }
 
@@ -79,7 +88,8 @@ public record Invocation(
 
   /** The same call, with its key counted as this caller's. */
   public Invocation by(CallerInfo who) {
-    return new Invocation(object, method, arguments, fromQuery, key, home, quorum, who, span, strings);
+    return new Invocation(
+        object, method, arguments, fromQuery, key, home, quorum, who, span, strings);
   }
 
   public boolean isReadersJoin() {

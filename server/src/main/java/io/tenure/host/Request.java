@@ -207,8 +207,8 @@ public final class Request {
             call.getSocket(),
             call.getOrigin().getObject(),
             call.hasOrigin() && plan == null,
- /* report= */ null,
- call.getStringArgumentsList());
+            /* report= */ null,
+            call.getStringArgumentsList());
   }
 
   private Optional<Caller> caller() {

@@ -1,10 +1,10 @@
 package io.tenure.runtime;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.outgoing.Report;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonParser;
@@ -51,7 +51,15 @@ public record Arguments(
   }
 
   public Arguments(Report report) {
-    this(ByteString.EMPTY, false, Optional::empty, 0, "", /* isResultRead= */ false, report, List.of());
+    this(
+        ByteString.EMPTY,
+        false,
+        Optional::empty,
+        0,
+        "",
+        /* isResultRead= */ false,
+        report,
+        List.of());
   }
 
   public Arguments(

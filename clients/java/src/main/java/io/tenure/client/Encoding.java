@@ -2,15 +2,11 @@ package io.tenure.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.SurrogateEscapes;
 import java.lang.reflect.Type;
 import java.net.URLEncoder;
-import java.util.LinkedHashMap;
-import java.util.StringJoiner;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 

@@ -1,9 +1,5 @@
 package io.tenure.client;
 
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import java.util.Set;
 import io.tenure.api.Json;
 import io.tenure.api.ReadOnly;
 import java.lang.reflect.InvocationHandler;
@@ -13,10 +9,14 @@ import java.lang.reflect.Parameter;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Turns calls of an interface's methods into calls of an object's. */
 final class InterfaceProxy implements InvocationHandler {

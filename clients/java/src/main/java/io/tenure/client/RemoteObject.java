@@ -1,9 +1,9 @@
 package io.tenure.client;
 
-import java.util.Set;
 import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -77,7 +77,9 @@ public final class AccessControl {
     String text = bearerIn(request);
     boolean mayHaveKey = request.method().equals(HttpMethod.POST);
     CallerInfo caller =
-        tokens == null ? unverified(mayHaveKey ? text : null) : callerOf(verify(text, channel), object);
+        tokens == null
+            ? unverified(mayHaveKey ? text : null)
+            : callerOf(verify(text, channel), object);
     takeFromRate(caller, channel);
     return caller;
   }

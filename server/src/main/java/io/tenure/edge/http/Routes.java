@@ -248,7 +248,7 @@ final class Routes {
             Inputs.isQuorumRead(headers.get(READ)),
             caller,
             spanFor(headers, edge.tracing()),
- isPost ? List.of() : Inputs.strings(headers.get(STRINGS)));
+            isPost ? List.of() : Inputs.strings(headers.get(STRINGS)));
     edge.call(client.share, invocation, client.expectAnswer());
   }
 

@@ -45,7 +45,9 @@ final class Binder {
         UserParameter parameter = parameters.get(index);
         boolean isString = in.nextToken() == JsonToken.VALUE_STRING;
         values[index] =
-            arguments.fromQuery() && isString ? parameter.readFromQuery(in, arguments.strings().contains(name)) : parameter.read(in);
+            arguments.fromQuery() && isString
+                ? parameter.readFromQuery(in, arguments.strings().contains(name))
+                : parameter.read(in);
         given[index] = true;
       }
       if (in.nextToken() != null) {

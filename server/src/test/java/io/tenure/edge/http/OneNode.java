@@ -63,7 +63,14 @@ final class OneNode implements NodeControls {
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
   private static final Application APPLICATION =
-      Application.of(Counter.class, Register.class, Chat.class, Board.class, Club.class, Yjs.class, StringsHeaderTest.Mirror.class);
+      Application.of(
+          Counter.class,
+          Register.class,
+          Chat.class,
+          Board.class,
+          Club.class,
+          Yjs.class,
+          StringsHeaderTest.Mirror.class);
 
   final ManualLoop loop = new ManualLoop();
   final Lane lane;
