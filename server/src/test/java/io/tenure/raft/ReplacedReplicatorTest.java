@@ -18,6 +18,8 @@ class ReplacedReplicatorTest extends GroupTestBase {
     for (int i = 0; i < 15; i++) {
       group.write("a", 100);
     }
+    // Only if the log has been cut does the newcomer need a checkpoint, which can be held up.
+    group.writePastCheckpoints("a", 2);
     group.network.tamper(
         message ->
             message instanceof RaftMessage raft && raft.getCheckpoint().hasPiece()
@@ -34,7 +36,9 @@ class ReplacedReplicatorTest extends GroupTestBase {
       Engine engine = Internals.field(replicas.get(group.id), "engine");
       Method replace = RaftNode.class.getDeclaredMethod("replaceReplicator", String.class);
       replace.setAccessible(true);
-      assertThat(replace.invoke(engine.raft, "d:2")).isEqualTo(true);
+      // After a pause of a second JRaft gives the newcomer up, and has no replicator until it
+      // retries.
+      await().until(() -> (boolean) replace.invoke(engine.raft, "d:2"));
     }
     group.network.tamper(message -> message);
 

@@ -1,0 +1,26 @@
+# A test of a newcomer depended on how fast checkpoints were made
+
+## How it showed
+
+It was found by reading `ReplacedReplicatorTest`. With each checkpoint delayed by 5 s, both of its cases then failed.
+
+## Cause
+
+The test holds a newcomer up by dropping the pieces of its checkpoint. But a leader sends a checkpoint only once it has cut its log, which takes two checkpoints of its own, and the test did not wait for those.
+
+By reading, it also had to find a replicator at one moment. After a pause of a second, JRaft gives a newcomer up, and has none until the leader tries again.
+
+## Fix
+
+The test waits for the two checkpoints, and for a replicator to replace. What it demands is unchanged, and it passes with the delay.
+
+We found no such race in `LongLogTest`. It passed six times on shared cores, four of them with the first appends to its third replica dropped. One further run of that kind, with the limit cut from 90 to 25 s, ran out of time on an overloaded machine, and was not traced.
+Like all tests of a `Group`, it would fail if a sync took over 2 s, because the leader then makes way and the test does not repeat its proposal.
+
+## Cost
+
+None.
+
+## Tests
+
+`ReplacedReplicatorTest`.
