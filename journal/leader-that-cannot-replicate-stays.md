@@ -27,4 +27,4 @@ A route that passes packets of 3,000 bytes and drops only larger ones is not not
 
 ## Tests
 
-`DetourTest.aLeadersEntriesDoNotPassAndThereIsNoDetour_itsHeartbeatsStopToo` fails without the fix.
+`DetourTest.aLeadersEntriesDoNotPassAndThereIsNoDetour_itsHeartbeatsStopToo` fails without the fix. The script passes, with a longest wait of 7.2 s, and `full-links-depose-leaders.js` still does.

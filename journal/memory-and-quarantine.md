@@ -156,6 +156,6 @@ And the first run showed that an error on an edge's thread closed one connection
 - A read of a name that has no home has no lease, and so no strikes.
 - Answers that an edge or host has asked a shard for are not all paced: pages of missed events, and large results under repeated keys.
   A burst of them is bounded only by the link, which is reset.
-- A store's bounds (proposals, inboxes) are for each replica, and do not shrink with the heap.
+- A store's bound on proposals is for each replica, and does not shrink with the heap.
 - A connection can hold one read of up to 64 KiB uncounted, and an idle one keeps its descriptor for ever.
 - A full host refuses a new object even if another host of the shard has room.

@@ -24,4 +24,4 @@ One more election, in the cases that used to wait. No message has changed.
 
 ## Tests
 
-`ReplayingLeaderTest.leaderIsLostWhileHomeAppliesItsLog_theThirdServes` fails without the fix.
+`ReplayingLeaderTest.leaderIsLostWhileHomeAppliesItsLog_theThirdServes` fails without the fix. The script passes, with a longest wait of 7.7 s.

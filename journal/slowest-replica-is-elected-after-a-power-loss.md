@@ -18,4 +18,4 @@ One more election, and another when home has caught up.
 
 ## Tests
 
-`ReplayingLeaderTest.allRestartAndHomeIsSlowestToApply_anotherServes_andHandsBackWhenHomeIsDone` fails without the fix.
+`ReplayingLeaderTest.allRestartAndHomeIsSlowestToApply_anotherServes_andHandsBackWhenHomeIsDone` fails without the fix. The script passes: a write took 0.8 s.
