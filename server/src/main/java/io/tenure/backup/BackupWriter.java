@@ -60,6 +60,9 @@ final class BackupWriter {
       if (openShardsIn(cluster.currentLayout()).size() != shards.size()) {
         throw BackupException.overtaken("a shard has only just opened");
       }
+      for (String node : snapshot.awaitReplicas(groups)) {
+        progress.accept("%s lacks a snapshot, so the backup depends on its peers.".formatted(node));
+      }
       progress.accept("Took snapshots of %d groups.".formatted(groups.size()));
       sources = Parallel.map(groups, GROUPS_AT_ONCE, group -> copy(group, snapshot));
     } catch (BackupException | IOException e) {

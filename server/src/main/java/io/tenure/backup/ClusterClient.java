@@ -100,6 +100,36 @@ final class ClusterClient {
         });
   }
 
+  /**
+   * Waits until each replica of the group can answer this read of a snapshot. Returns those that do
+   * not have the snapshot in time, have lost it, or cannot be reached.
+   */
+  List<String> awaitEachReplica(int group, Question.Builder read)
+      throws BackupException, IOException, InterruptedException {
+    Question built = read.build();
+    List<String> members = membersOf(group);
+    List<Boolean> haveIt = Parallel.map(members, members.size(), it -> await(group, it, built));
+    return members.stream().filter(it -> !haveIt.get(members.indexOf(it))).toList();
+  }
+
+  private boolean await(int group, String node, Question read)
+      throws BackupException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    do {
+      try {
+        Answer answer = relay.ask(view.layout.map().getCluster(), group, node, read);
+        // A replica that is behind names its group. The relay names none if it gets no answer.
+        if (!answer.hasDeclined() || answer.getDeclined().getGroup() != group) {
+          return answer.hasExported();
+        }
+      } catch (IOException _) {
+        // The next try goes through another node.
+      }
+      Thread.sleep(PAUSE);
+    } while (!isPast(deadlineNanos));
+    return false;
+  }
+
   private Answer ask(int group, Question question, Map<Integer, String> lastToAnswer)
       throws BackupException, InterruptedException {
     long deadlineNanos = System.nanoTime() + patience.toNanos();

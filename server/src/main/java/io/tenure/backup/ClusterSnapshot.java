@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -24,6 +26,9 @@ final class ClusterSnapshot implements AutoCloseable {
   private static final Duration KEEP_INTERVAL = Duration.ofSeconds(10);
 
   private static final Duration LONGEST_TIDYING = Duration.ofSeconds(3);
+
+  /** Every row's key begins with a lower byte, so a read from here is empty. */
+  private static final ByteString PAST_ALL_ROWS = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
   private record Held(long logIndex, CountDownLatch released) {}
 
@@ -65,18 +70,37 @@ final class ClusterSnapshot implements AutoCloseable {
     return taken;
   }
 
+  /**
+   * A follower takes its snapshot only when it hears that the order is committed, and never if its
+   * peers are lost before that. So this waits for all replicas, and returns the nodes that lack
+   * one.
+   */
+  Set<String> awaitReplicas(List<Group> groups)
+      throws BackupException, IOException, InterruptedException {
+    Set<String> lacking = new TreeSet<>();
+    Parallel.map(
+            groups,
+            groups.size(),
+            group -> cluster.awaitEachReplica(group.getId(), readOf(group.getId(), PAST_ALL_ROWS)))
+        .forEach(lacking::addAll);
+    return lacking;
+  }
+
   long logIndexOf(int group) {
     return held.get(group).logIndex();
   }
 
   ExportPage read(int group, ByteString from) throws BackupException, InterruptedException {
-    ReadSnapshot.Builder read =
-        ReadSnapshot.newBuilder().setSnapshot(logIndexOf(group)).setFrom(from);
-    Answer answer = cluster.askAnyReplica(group, Question.newBuilder().setReadSnapshot(read));
+    Answer answer = cluster.askAnyReplica(group, readOf(group, from));
     if (!answer.hasExported()) {
       throw BackupException.overtaken("every replica of group " + group + " has lost its snapshot");
     }
     return answer.getExported();
+  }
+
+  private Question.Builder readOf(int group, ByteString from) {
+    return Question.newBuilder()
+        .setReadSnapshot(ReadSnapshot.newBuilder().setSnapshot(logIndexOf(group)).setFrom(from));
   }
 
   void release(int group) {
