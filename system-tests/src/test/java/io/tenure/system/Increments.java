@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.LongStream;
 
 /**
@@ -31,6 +32,7 @@ public final class Increments implements AutoCloseable {
   private final Queue<Long> answers = new ConcurrentLinkedQueue<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<CompletableFuture<Void>> writers = new ArrayList<>();
+  private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
   private final List<Client> edges;
   private final String home;
   private volatile boolean finishing;
@@ -57,9 +59,16 @@ public final class Increments implements AutoCloseable {
   }
 
   public Reply addOne(Client edge, String key) {
+    long startNanos = System.nanoTime();
     Reply reply = edge.insist(add(counter, 1).withKey(key).withHome(home));
+    longestWaitNanos.accumulate(System.nanoTime() - startNanos);
     answers.add(reply.value().longValue());
     return reply;
+  }
+
+  /** The longest that any answered write has taken, its retries included. */
+  public Duration longestWait() {
+    return Duration.ofNanos(longestWaitNanos.get());
   }
 
   public void awaitMore(int count) {

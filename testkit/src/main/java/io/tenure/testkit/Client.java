@@ -52,7 +52,23 @@ public record Client(URI url) {
         .orElseThrow(() -> new AssertionError(url + " has no metric " + name));
   }
 
-  /** Repeats a read or a keyed write, as a client should, until its answer is not retryable. */
+  /** Like {@link #insist}, for a call that is owed its answer within this time. */
+  public Reply insistWithin(Duration limit, Call call) {
+    long startNanos = System.nanoTime();
+    Reply reply = insist(call);
+    Duration wait = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (wait.compareTo(limit) > 0) {
+      throw new AssertionError(
+          "%s at %s took %d ms, where %d are allowed"
+              .formatted(call, url, wait.toMillis(), limit.toMillis()));
+    }
+    return reply;
+  }
+
+  /**
+   * Repeats a read or a keyed write, as a client should, until its answer is not retryable. That
+   * may take as long as {@link Patience} allows, so it checks no promise of time.
+   */
   public Reply insist(Call call) {
     if (!call.isSafeToRepeat()) {
       throw new IllegalArgumentException("a write needs a key to be repeated: " + call);

@@ -37,7 +37,7 @@ class CatchUpTest extends FaultTest {
       laggard.wipe();
     }
     for (int id = 1; id < SHAPES; id++) {
-      edge.insist(put(board, id)).value();
+      edge.insistWithin(PROMISED_RECOVERY, put(board, id)).value();
     }
     cluster.restartTheDead();
     cluster.awaitLeadersAtHome();
@@ -45,12 +45,13 @@ class CatchUpTest extends FaultTest {
 
     // With the owner's region gone, the state is loaded afresh from the laggard, which now leads.
     cluster.kill(cluster.region("b"));
-    JsonNode snapshot = laggard.client().insist(board.get("snapshot").byQuorum()).value();
+    JsonNode snapshot =
+        laggard.client().insistWithin(PROMISED_RECOVERY, board.get("snapshot").byQuorum()).value();
     assertThat(snapshot.get("seq").intValue()).isEqualTo(SHAPES);
     for (int id = 0; id < SHAPES; id++) {
       assertThat(snapshot.at("/shapes/" + id).stringValue()).isEqualTo(shape(id));
     }
-    laggard.client().insist(put(board, SHAPES)).value();
+    laggard.client().insistWithin(PROMISED_RECOVERY, put(board, SHAPES)).value();
   }
 
   private static Call put(Name board, int id) {

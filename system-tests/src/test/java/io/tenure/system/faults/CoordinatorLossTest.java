@@ -41,7 +41,10 @@ class CoordinatorLossTest extends FaultTest {
       assertRecovers(() -> cluster.kill(cluster.region("a")), write);
 
       restartWithoutCoordinators();
-      Reply fresh = cluster.edge("a").insist(add(Name.fresh("counter"), 1).withKey(Keys.timed()));
+      Reply fresh =
+          cluster
+              .edge("a")
+              .insistWithin(PROMISED_RECOVERY, add(Name.fresh("counter"), 1).withKey(Keys.timed()));
       assertJson(fresh.value(), "1");
       increments.finishAndAssertEachAppliedOnce();
     }

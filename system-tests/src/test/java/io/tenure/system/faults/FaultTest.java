@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Tests that take turns at harming one cluster, which is made whole again before each. */
 abstract class FaultTest {
-  private static final Duration PROMISED_RECOVERY = Duration.ofSeconds(10);
+  static final Duration PROMISED_RECOVERY = Duration.ofSeconds(10);
 
   @AutoClose final Cluster cluster;
 
@@ -47,6 +47,15 @@ abstract class FaultTest {
     assertThat(reply.isOk()).as("%s", reply).isTrue();
     assertThat(outage).isLessThanOrEqualTo(PROMISED_RECOVERY);
     return reply;
+  }
+
+  /** P5 for every writer and every edge, and also while the victim comes back. */
+  void assertEachAppliedOnceAndInTime(Increments increments) {
+    increments.finishAndAssertEachAppliedOnce();
+    Duration wait = increments.longestWait();
+    System.out.printf(
+        "%s: the longest wait was %d ms%n", getClass().getSimpleName(), wait.toMillis());
+    assertThat(wait).isLessThanOrEqualTo(PROMISED_RECOVERY);
   }
 
   /** The object is in use throughout, so it has to be sent home, not merely found idle. */

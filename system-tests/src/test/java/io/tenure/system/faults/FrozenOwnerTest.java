@@ -61,7 +61,10 @@ class FrozenOwnerTest extends FaultTest {
 
     firstAttempts.forEach(
         (call, attempt) -> {
-          Reply reply = attempt.join().isRetryable() ? edge.insist(call) : attempt.join();
+          Reply reply =
+              attempt.join().isRetryable()
+                  ? edge.insistWithin(PROMISED_RECOVERY, call)
+                  : attempt.join();
           assertThat(reply.value().longValue()).isBetween(101L, 111L);
           assertThat(reply.epoch()).isGreaterThan(old.epoch());
         });

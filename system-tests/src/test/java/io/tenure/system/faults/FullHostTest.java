@@ -32,7 +32,8 @@ class FullHostTest extends FaultTest {
         () -> cluster.edge("b").insist(add(orphans.getLast())));
 
     for (Name orphan : orphans.subList(0, orphans.size() - 1)) {
-      assertThat(cluster.edge("b").insist(add(orphan)).value().intValue()).isEqualTo(2);
+      assertThat(cluster.edge("b").insistWithin(PROMISED_RECOVERY, add(orphan)).value().intValue())
+          .isEqualTo(2);
     }
     assertThat(cluster.nodes())
         .filteredOn(Node::isAlive)

@@ -48,7 +48,7 @@ class NodeLossTest extends FaultTest {
       assertThat(after.owner()).isNotEqualTo(before.owner());
       assertThat(after.epoch()).isGreaterThan(before.epoch());
       assertLeadershipAndObjectGoHome(increments.counter());
-      increments.finishAndAssertEachAppliedOnce();
+      assertEachAppliedOnceAndInTime(increments);
     }
   }
 
@@ -61,7 +61,7 @@ class NodeLossTest extends FaultTest {
 
       assertLeadershipAndObjectGoHome(increments.counter());
       increments.awaitMore(20);
-      increments.finishAndAssertEachAppliedOnce();
+      assertEachAppliedOnceAndInTime(increments);
     }
   }
 
@@ -77,7 +77,7 @@ class NodeLossTest extends FaultTest {
     Reply after = assertRecovers(cluster.node(before.owner())::kill, () -> edge.insist(timed));
 
     assertJson(after.value(), "1");
-    assertJson(cluster.edge("c").insist(opaque).value(), "11");
+    assertJson(cluster.edge("c").insistWithin(PROMISED_RECOVERY, opaque).value(), "11");
     assertRefused(
         edge.insist(add(counter, 2).withKey(opaque.headers().get("Idempotency-Key"))),
         422,
@@ -103,7 +103,10 @@ class NodeLossTest extends FaultTest {
           Patience.letPass(Duration.ofMillis(5));
         }
         List<JsonNode> answers = Stream.generate(writer::nextAnswer).limit(posts).toList();
-        Reply end = cluster.edge("b").insist(post(chat, "end").withKey(Keys.timed()));
+        Reply end =
+            cluster
+                .edge("b")
+                .insistWithin(PROMISED_RECOVERY, post(chat, "end").withKey(Keys.timed()));
 
         assertThat(end.owner()).isNotEqualTo(owner.id());
         long endSeq = end.value().get("seq").longValue();

@@ -47,10 +47,10 @@ class RegionLossTest extends FaultTest {
 
       for (int i = 0; i < 6; i++) {
         Call toNewName = add(Name.fresh("counter"), 1).withKey(Keys.timed());
-        assertJson(cluster.edge("c").insist(toNewName).value(), "1");
+        assertJson(cluster.edge("c").insistWithin(PROMISED_RECOVERY, toNewName).value(), "1");
       }
       assertLeadershipAndObjectGoHome(increments.counter());
-      increments.finishAndAssertEachAppliedOnce();
+      assertEachAppliedOnceAndInTime(increments);
     }
   }
 
@@ -66,7 +66,7 @@ class RegionLossTest extends FaultTest {
       increments.awaitMore(20);
       increments.finishAndAssertEachAppliedOnce();
     }
-    Reply after = cluster.edge("a").insist(firstPost);
+    Reply after = cluster.edge("a").insistWithin(PROMISED_RECOVERY, firstPost);
     assertJson(after.value(), "{\"seq\": 1}");
     assertThat(after.epoch()).isGreaterThan(before.epoch());
     try (Socket socket = cluster.edge("b").openAfter(chat, 0)) {
@@ -92,7 +92,7 @@ class RegionLossTest extends FaultTest {
       assertThat(reply.header("Retry-After")).isPresent();
     }
     cluster.restartTheDead();
-    assertJson(edge.insist(write).value(), "2");
+    assertJson(edge.insistWithin(PROMISED_RECOVERY, write).value(), "2");
     assertThat(totalOf(counter, edge)).isEqualTo(2);
   }
 

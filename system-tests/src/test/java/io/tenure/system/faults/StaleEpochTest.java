@@ -2,6 +2,7 @@ package io.tenure.system.faults;
 
 import static io.tenure.system.Quillroom.add;
 import static io.tenure.system.Quillroom.assertJson;
+import static io.tenure.system.faults.FaultTest.PROMISED_RECOVERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
@@ -47,7 +48,8 @@ class StaleEpochTest {
 
       // The first attempt at this call waits in the frozen host's socket; another host answers it.
       stale.freeze();
-      assertJson(edge.insist(add(tally, 10).withKey(Keys.timed())).value(), "11");
+      assertJson(
+          edge.insistWithin(PROMISED_RECOVERY, add(tally, 10).withKey(Keys.timed())).value(), "11");
       Reply newest = edge.insist(add(tally, 100).withKey(Keys.timed()));
       assertJson(newest.value(), "111");
 
@@ -67,7 +69,7 @@ class StaleEpochTest {
               () -> edge.insist(add(Name.fresh("counter"), 1).withKey(Keys.timed())),
               reply -> reply.owner().equals(stale.id()));
       cluster.node(newest.owner()).kill();
-      Reply reloaded = edge.insist(tally.get("get").byQuorum());
+      Reply reloaded = edge.insistWithin(PROMISED_RECOVERY, tally.get("get").byQuorum());
       assertJson(reloaded.value(), "111");
       assertThat(reloaded.epoch()).isGreaterThan(newest.epoch());
     }

@@ -1,0 +1,23 @@
+# System tests of faults waited 90 s for most calls
+
+## How it showed
+
+By reading. `Client.insist` retries for 90 s. The tests of faults timed one write after a fault, through one edge. Any other could have taken 89 s: through the other edges, to new names, or while the victim came back.
+
+## Cause
+
+One method served both the calls that set a test up and those that P5 covers.
+
+## Fix
+
+`Client.insistWithin` takes a limit, and the tests in `system/faults` give it 10 s for the calls that follow a crash or a freeze. `Increments` keeps the longest wait of all its writers. After the loss of an owner, a leader or a region, that must be within 10 s too, up to the moment when the object is at home again.
+
+`insist` itself keeps its 90 s. Its other callers wait for cold nodes, quarantines and restores, for which no time is promised, and a limit there would fail on a busy machine.
+
+## Cost
+
+None.
+
+## Tests
+
+The change is to tests. On four cores the seven classes passed at 3e49c6eb, and the longest wait of any writer was 2.4 s.
