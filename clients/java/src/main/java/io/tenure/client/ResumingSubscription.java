@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -114,7 +115,7 @@ final class ResumingSubscription<E> implements Subscription {
     var parameters = new LinkedHashMap<String, Object>(subscriber.parameters());
     lastSeq.ifPresent(seq -> parameters.put("after", seq));
     lastGeneration.ifPresent(generation -> parameters.put("generation", generation));
-    String query = Encoding.asQuery(parameters);
+    String query = Query.of(parameters, Set.of()).text();
     CompletableFuture<WebSocket> opening = caller.transport.openSocket(edge, path + query, reader);
     try {
       WebSocket socket = opening.get();
