@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.loop.Fatal;
+import io.tenure.net.detour.PacketCounts;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Farewell;
@@ -17,7 +18,9 @@ import io.tenure.wire.KeepAlive;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Relayed;
+import io.tenure.wire.Role;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -50,11 +53,15 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private String peer;
   private String peerCluster;
   private long peerProcess;
+  private long peerStartedMillis;
+  private boolean isPeerEstablished;
   private boolean hasNamedCluster;
   private boolean isConfirmed;
   private long roundTripNanos;
+  private PacketCounts packets = PacketCounts.NONE;
   private boolean saidFarewell;
   private boolean hasParted;
+  private boolean hasPaddedInThisTick;
   private CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
 
   /** If we dialled, {@code met} hears who answered. It is null if the peer dialled. */
@@ -77,6 +84,21 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   @Override
   public long process() {
     return peerProcess;
+  }
+
+  @Override
+  public long startedMillis() {
+    return peerStartedMillis;
+  }
+
+  @Override
+  public boolean isEstablished() {
+    return isPeerEstablished;
+  }
+
+  @Override
+  public void close() {
+    channel.close();
   }
 
   @Override
@@ -118,6 +140,20 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     return silence.isOverdue();
   }
 
+  /** If the route passes only small packets, nothing more gets through after this. */
+  void testRoute() {
+    send(Frame.of(padded(KeepAlive.newBuilder())));
+  }
+
+  /** Once in a tick is enough, and a peer cannot make this node send much. */
+  private KeepAlive padded(KeepAlive.Builder keepAlive) {
+    if (!hasPaddedInThisTick) {
+      hasPaddedInThisTick = true;
+      keepAlive.setPadding(Padding.BYTES);
+    }
+    return keepAlive.build();
+  }
+
   /** Dials the peer again, and gives this connection up only once the new one carries the link. */
   void replace() {
     if (link != null && !saidFarewell && replacement.isDone()) {
@@ -148,7 +184,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       trafficClass =
           Objects.requireNonNullElse(
               channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
-      sendHello(transport.hello().toBuilder().setTrafficClass(trafficClass.number).build());
+      sendHello(firstHello().setTrafficClass(trafficClass.number).setIsTrial(isOwnTrial()).build());
     }
     scheduleTick();
   }
@@ -185,7 +221,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private void heed(Frame frame) {
     if (!isConfirmed) {
       isConfirmed = true;
-      transport.incumbencyOf(peer).confirmed(this, System.nanoTime());
+      transport.ownClaim.heardAt(System.nanoTime());
+      transport
+          .incumbencyOf(peer)
+          .confirmed(this, System.nanoTime())
+          .ifPresent(this::tellOfPredecessor);
     }
     switch (frame.message()) {
       // It may be kept, so it must be as small as the first.
@@ -198,6 +238,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       case LossNotice _ -> transport.reportLoss(peer, trafficClass);
       case Relayed relayed -> heardRelayed(relayed);
       default -> deliver(frame);
+    }
+  }
+
+  private void tellOfPredecessor(long process) {
+    List<Role> roles = transport.hello().getNode().getRolesList();
+    // With certificates, the peer would log this as forbidden if an edge or a host said it.
+    if (roles.contains(Role.STORE) || roles.contains(Role.COORDINATOR)) {
+      send(Frame.of(Dismissal.newBuilder().setProcess(process).build()));
     }
   }
 
@@ -220,7 +268,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
 
   private void keptAlive(KeepAlive keepAlive) {
     if (!keepAlive.getAnswer()) {
-      send(Frame.of(KeepAlive.newBuilder().setAnswer(true).setRival(keepAlive.getRival()).build()));
+      var answer = KeepAlive.newBuilder().setAnswer(true).setRival(keepAlive.getRival());
+      send(Frame.of(keepAlive.getPadding().isEmpty() ? answer.build() : padded(answer)));
     } else if (keepAlive.getRival() != 0) {
       transport.incumbencyOf(peer).dismiss(keepAlive.getRival());
     }
@@ -248,14 +297,24 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (!(frame.message() instanceof Hello hello)) {
       throw new CorruptedFrameException("the first frame is not a hello");
     }
+    boolean isTrial = isOwnTrial() || hello.getIsTrial();
+    if (!isTrial && !isTunnel() && transport.lossyRoutes.isHeldDown(hello.getNode().getId())) {
+      // Without a hello, so that the peer's attempt fails and it looks for a detour.
+      channel.close();
+      return;
+    }
     if (met == null) {
       trafficClass = TrafficClass.requestedIn(hello);
-      sendHello(transport.hello());
+      sendHello(firstHello().build());
     }
     peer = hello.getNode().getId();
     noteCluster(hello);
     peerProcess = hello.getProcess();
-    if (transport.isPeer(hello)) {
+    peerStartedMillis = hello.getStartedMillis();
+    isPeerEstablished = hello.getIsEstablished();
+    if (isOwnTrial()) {
+      transport.lossyRoutes.tried(peer, Sockets.packetCounts(channel));
+    } else if (!isTrial && transport.isPeer(hello)) {
       switch (transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {
           link = transport.admit(hello, trafficClass);
@@ -281,10 +340,18 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
   }
 
+  private boolean isOwnTrial() {
+    return Boolean.TRUE.equals(channel.attr(Transport.IS_TRIAL).get());
+  }
+
   private void noteCluster(Hello hello) {
     peerCluster = hello.getCluster();
     String dialled = channel.attr(Transport.DIALLED_ADDRESS).get();
     transport.clusters.note(hello, Objects.requireNonNullElse(dialled, ""));
+  }
+
+  private Hello.Builder firstHello() {
+    return transport.hello().toBuilder().setPadding(Padding.BYTES);
   }
 
   private void sendHello(Hello hello) {
@@ -312,18 +379,20 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       return;
     }
     silence.tick();
+    hasPaddedInThisTick = false;
     if (link == null ? silence.isTooLongForHello(transport.isJoining()) : silence.meansDeath()) {
       channel.close();
       return;
     }
     measureRoundTrip();
+    countPackets();
     // Only the end that dialled can know that it wants the connection for later.
     if (met != null && !saidFarewell && silence.isLongUnused() && transport.canDoWithout(peer)) {
       sayFarewell();
     } else if (link != null && silence.callsForQuestion()) {
       askForSignOfLife(KeepAlive.getDefaultInstance());
     } else if (link != null && silence.isOverdue()) {
-      link.connections.noteSilence();
+      link.connections.noteSilence(route());
     } else if (link != null && !saidFarewell && silence.takeTurnToAcknowledge()) {
       send(Frame.of(KeepAlive.newBuilder().setAnswer(true).build()));
     }
@@ -335,6 +404,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (nanos > 0 && (roundTripNanos == 0 || nanos < roundTripNanos)) {
       roundTripNanos = nanos;
       transport.measured(nanos);
+    }
+  }
+
+  private void countPackets() {
+    if (link != null) {
+      PacketCounts before = packets;
+      packets = Sockets.packetCounts(channel);
+      transport.lossyRoutes.counted(peer, packets.since(before));
     }
   }
 

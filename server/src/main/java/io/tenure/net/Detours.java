@@ -57,6 +57,10 @@ final class Detours {
     isForbidden = true;
   }
 
+  boolean isForbidden() {
+    return isForbidden;
+  }
+
   /** Searches for a relay for as long as any link to the peer needs one. */
   void seek(String peer) {
     if (!isForbidden) {
@@ -153,7 +157,7 @@ final class Detours {
   }
 
   private static Relayed probe(String to, boolean isAnswer) {
-    var probe = RouteProbe.newBuilder().setAnswer(isAnswer);
+    var probe = RouteProbe.newBuilder().setAnswer(isAnswer).setPadding(Padding.BYTES);
     return Relayed.newBuilder().setTo(to).setProbe(probe).build();
   }
 }

@@ -58,6 +58,7 @@ final class ReplicaRoles {
     this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
     measure(wiring.meters);
+    DiskSpace.measure(folder.getParent(), wiring.meters);
   }
 
   private void measure(MeterRegistry meters) {
@@ -87,7 +88,10 @@ final class ReplicaRoles {
     leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
     for (Group group : map.getGroupsList()) {
       int id = group.getId();
-      replicas.retire(id, number -> ReplicaNumbers.isRetired(group, options.id, number));
+      replicas.retire(
+          id,
+          group.getRoundedTerm(),
+          number -> ReplicaNumbers.isRetired(group, options.id, number));
       if (holds(group)) {
         var placement =
             new Placement(
@@ -116,11 +120,13 @@ final class ReplicaRoles {
       case SHARD ->
           parts ->
               new Shard(
-                  parts,
-                  options.store.keyWindow,
-                  () -> leaseBytesPerShard,
-                  (object, isUsable) -> layout.get().crew(parts.group()).choose(object, isUsable),
-                  new MappedGroups(layout));
+                      parts,
+                      options.store.keyWindow,
+                      () -> leaseBytesPerShard,
+                      (object, isUsable) ->
+                          layout.get().crew(parts.group()).choose(object, isUsable),
+                      new MappedGroups(layout))
+                  .doubtingPeers(options.security.tlsFolder != null);
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }
@@ -134,6 +140,7 @@ final class ReplicaRoles {
                     .setGroup(led.group())
                     .addAllVoters(led.voters())
                     .setRevision(led.revision())
+                    .setRoundedTerm(led.roundedTerm())
                     .build())
         .toList();
   }
@@ -149,9 +156,10 @@ final class ReplicaRoles {
     return health.observe(replicas.status(), System.nanoTime());
   }
 
-  /** Whether any replica is fetching a checkpoint, or is far behind with its leader's log. */
-  boolean isCatchingUp() {
-    return replicas.status().stream().anyMatch(replica -> replica.catchUp().isPresent());
+  void describeTo(CatchUpWatch watch) {
+    if (layout.get().node(options.id).isPresent()) {
+      watch.observe(replicas.status(), System.nanoTime());
+    }
   }
 
   List<String> obstacles() {
@@ -181,6 +189,10 @@ final class ReplicaRoles {
       }
       return led.isEmpty();
     };
+  }
+
+  boolean areReadyToStop() {
+    return replicas.areReadyToStop();
   }
 
   List<Integer> vouch() {

@@ -56,13 +56,6 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
-  /** Netty's own close frame would overtake the answers that the writer has gathered. */
-  private static final WebSocketDecoderConfig DECODING =
-      WebSocketDecoderConfig.newBuilder()
-          .maxFramePayloadLength(MAX_FRAME_BYTES)
-          .closeOnProtocolViolation(false)
-          .build();
-
   /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
   private static final int MAX_UNANSWERED = 1024;
 
@@ -79,6 +72,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private final Channel channel;
   private final Holding holding;
+  private final ConnectionPermit permit;
   private final Flusher flusher;
   private final boolean wantsViews;
   private final ChannelFutureListener leaveOnClose = _ -> leave();
@@ -100,11 +94,16 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private int unanswered;
   private boolean hasLeft;
 
+  /** Later frames are left unread meanwhile, since they are meant for the new token. */
+  private boolean awaitsTokenCheck;
+
   /** Whether calls were waiting for admission when the last read ended. */
   private boolean wasWaiting;
 
   /** Whether they were when the read before it ended, too. */
   private boolean isPaused;
+
+  private boolean isPausedByRoom;
 
   /**
    * Null until the client has to go to another edge. From then on calls are ignored, so all that go
@@ -127,6 +126,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     this.connection = connection;
     this.holding = connection.holding;
     this.channel = connection.context().channel();
+    this.permit = ConnectionPermit.of(channel);
     this.flusher = flusher;
     this.wantsViews = wantsViews;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
@@ -174,22 +174,28 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private void open(Runnable firstWords) {
     ChannelPipeline pipeline = channel.pipeline();
+    // Netty's own close frame would overtake the answers that the writer has gathered.
+    WebSocketDecoderConfig decoding =
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(maxMessageBytes())
+            .closeOnProtocolViolation(false)
+            .build();
     if (channel.isActive()) {
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
       // frames,
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
       pipeline.remove(RequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, DECODING) {
+      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, decoding) {
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
-          return holding.metered(new FrameDecoder(DECODING, holding.throttle));
+          return holding.metered(new FrameDecoder(decoding, holding.throttle));
         }
       }.handshake(channel, upgrade);
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
-      pipeline.addLast(new FrameAggregator(MAX_FRAME_BYTES, holding), this);
+      pipeline.addLast(new FrameAggregator(maxMessageBytes(), holding), this);
       // Frames that came before the end of the input are still served.
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       holding.taken();
@@ -206,6 +212,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     connection = null;
   }
 
+  int maxMessageBytes() {
+    return MAX_FRAME_BYTES;
+  }
+
   void greet(long lastEvent) {
     write(Frames.hello(lastEvent, lane.generation(), wantsViews ? seat.id() : ""));
   }
@@ -213,6 +223,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** The client has read enough to be {@link #isReady ready} again. */
   void drained() {
     seat.resume();
+  }
+
+  final String object() {
+    return session.object;
   }
 
   /** Null if the connection closed before it was upgraded. */
@@ -399,15 +413,18 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       if (!frame.isPing()) {
         session.takeFromRate();
       }
-      if (frame.isAuth()) {
-        answer(frame.id, session.refresh(frame.newToken));
-        return;
-      }
     } catch (Refusal refusal) {
       answer(frame.id, refusal.result());
       return;
     }
-    if (frame.isPing()) {
+    if (frame.isAuth()) {
+      awaitsTokenCheck = session.postponesCheckOf(frame.newToken, () -> refreshToken(frame));
+      if (awaitsTokenCheck) {
+        readIfAllowed();
+      } else {
+        refreshToken(frame);
+      }
+    } else if (frame.isPing()) {
       write(Frames.pong());
     } else if (frame.presence == null) {
       call(frame);
@@ -418,6 +435,16 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
           frame.id,
           Result.refusal(Code.BAD_REQUEST, "for presence, open the socket with ?presence"));
     }
+  }
+
+  private void refreshToken(CallFrame frame) {
+    try {
+      answer(frame.id, session.refresh(frame.newToken));
+    } catch (Refusal refusal) {
+      answer(frame.id, refusal.result());
+    }
+    awaitsTokenCheck = false;
+    readIfAllowed();
   }
 
   private void call(CallFrame frame) {
@@ -466,8 +493,14 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   final void countUnanswered(int change) {
     unanswered += change;
+    permit.addHolders(change);
     readIfAllowed();
     closeIfDismissed();
+  }
+
+  @Override
+  public void countReferences(int change) {
+    permit.addHolders(change);
   }
 
   private void dismiss(WebSocketCloseStatus why) {
@@ -495,12 +528,22 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     isPaused = wasWaiting;
     wasWaiting = seat.isWaiting();
     readIfAllowed();
+    seat.countRead();
+  }
+
+  @Override
+  public void pauseInput(boolean isPaused) {
+    isPausedByRoom = isPaused;
+    if (writer != null) {
+      readIfAllowed();
+    }
   }
 
   private void readIfAllowed() {
     wasWaiting &= seat.isWaiting();
     isPaused &= wasWaiting;
-    holding.throttle.setWanted(!isPaused && unanswered < MAX_UNANSWERED);
+    holding.throttle.setWanted(
+        !isPaused && !isPausedByRoom && !awaitsTokenCheck && unanswered < MAX_UNANSWERED);
   }
 
   private void answer(String id, Result result) {

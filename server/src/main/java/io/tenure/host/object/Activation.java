@@ -49,9 +49,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** Null while its outbox is empty. */
   private OutboxDispatcher outbox;
 
-  /** Null unless the object was never written, and it is not yet proved that it belongs here. */
-  private HomeProof homeProof;
-
   private boolean hasWonClaim;
   private boolean called;
   private boolean retiring;
@@ -89,21 +86,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return called;
   }
 
-  /** Whether a call may have been wrong about the name's home, for all that this host knows. */
-  public boolean isHomeInDoubt() {
-    return isGranted() ? homeProof != null : tenancy.shared.doubtsPeers().get();
-  }
-
-  /** If the answer is no, {@link #advance} is called again when that changes. */
-  boolean mayRunHere() {
-    if (homeProof != null && !homeProof.isProved()) {
-      homeProof.seek();
-      return false;
-    }
-    homeProof = null;
-    return true;
-  }
-
   private boolean hasCalls() {
     return runner != null && !runner.waiting.isEmpty();
   }
@@ -121,10 +103,15 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public boolean isInUse() {
-    return hasCalls()
+    return outbox != null || !canSpareLease();
+  }
+
+  /** Whether a host that is short of memory may let it go. */
+  public boolean canSpareLease() {
+    return !(hasCalls()
         || !subscribers.isEmpty()
-        || outbox != null
-        || (hostPresence != null && hostPresence.isAwaited());
+        || (outbox != null && !outbox.onlyWaitsForReceivers())
+        || (hostPresence != null && hostPresence.isAwaited()));
   }
 
   public boolean isClosed() {
@@ -139,6 +126,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   public OutboxDispatcher outbox() {
     outbox = outbox != null ? outbox : new OutboxDispatcher(this);
     return outbox;
+  }
+
+  boolean isOutboxAtStandstill() {
+    return outbox != null && outbox.isAtStandstill();
   }
 
   public void outboxEmptied() {
@@ -237,9 +228,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
    */
   public void granted(ClaimResult grant, long claimBatch) {
     live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
-    if (grant.getLease().getSequence() == 0 && tenancy.shared.doubtsPeers().get()) {
-      homeProof = new HomeProof(this);
-    }
     if (grant.getLease().getHasLastingRows()) {
       live.barrier = new WriteBarrier(this);
     }

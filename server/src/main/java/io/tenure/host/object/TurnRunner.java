@@ -97,7 +97,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   void runWaiting() {
     while (!busy
         && !waiting.isEmpty()
-        && activation.mayRunHere()
         && tenancy.mayRun(activation, expectedBytes())
         && keepsTempo()) {
       Request request = waiting.first();
@@ -374,7 +373,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     reply.setLastDeletedEvent(live.lastDeletedEvent());
     reply.setAdmitsSockets(request.type.hasConnectHook());
     if (request.call.hasSubscribe()) {
-      tenancy.shared.subscriptions().start(request, activation);
+      if (!tenancy.shared.subscriptions().start(request, activation)) {
+        respond(Replies.NO_MEMORY.toBuilder());
+        return;
+      }
       reply.setSubscribed(true).addAllReadOnlyMethods(request.type.readOnlyMethods());
       reply.setWantsIds(request.type.hasPresenceHook());
     }
@@ -480,7 +482,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       request.alarm.removeIn(turn);
     }
     if (request.plan != null) {
-      turn.setOutboxAllowance(request.plan.outboxAllowance());
+      turn.setOutboxAllowance(request.plan.outboxAllowance(), activation.isOutboxAtStandstill());
     }
     if (request.waitingTurn != null) {
       turn.replay(request.waitingTurn.journal);

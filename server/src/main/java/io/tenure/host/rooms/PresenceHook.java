@@ -11,6 +11,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Reply;
+import io.tenure.wire.SocketIds;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,7 +63,8 @@ public final class PresenceHook {
     return lanes.isEmpty() && left.isEmpty() && change == null;
   }
 
-  void reported(Address lane, PresenceReport report) {
+  /** Returns how many sockets the lane has now. */
+  int reported(Address lane, PresenceReport report) {
     Set<String> here = lanes.computeIfAbsent(lane, _ -> new LinkedHashSet<>());
     List<String> gone = new ArrayList<>(report.getLeftList());
     if (report.getWhole()) {
@@ -75,7 +77,7 @@ public final class PresenceHook {
       }
     }
     for (String id : report.getJoinedList()) {
-      if (here.add(id) && !left.remove(id)) {
+      if (SocketIds.isWellFormed(id) && here.add(id) && !left.remove(id)) {
         joined.add(id);
       }
     }
@@ -83,6 +85,7 @@ public final class PresenceHook {
       lanes.remove(lane);
     }
     pacer.request();
+    return here.size();
   }
 
   void tell() {
