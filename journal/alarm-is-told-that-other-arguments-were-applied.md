@@ -21,7 +21,7 @@ run it again without its sender or its effect. While the row exists, a turn that
 - If a callee failed after another object was changed, or an outbox is full, writes are refused for 30 s. That has to end, because two objects could otherwise wait for each other for ever.
 - If the turn's own code threw, it runs once more, and then the write goes ahead.
 
-A client's call has no such row, since its client may never retry. It was never given the first result either: it fails with `applied: "unknown"`.
+A change of presence that is refused in this way is told again later. A client's call has no such row, since its client may never retry. It was never given the first result either: it fails with `applied: "unknown"`.
 
 **What cannot be fixed.** Take a turn that calls `add(5)`, and then throws for as long as its object is in that state. Unless a write is let through, neither it nor its object ever gets on. After the write it calls `add(8)`.
 To apply that breaks "at most once", to report success is false, and to call `add(5)` in its place runs code that nobody wrote. What is left is to say so. The code can catch `key_reused`, and if it does not, every attempt fails and is logged.
@@ -37,3 +37,4 @@ The 30 s are a choice of when to take a callee's failure for one of this kind.
 
 `ChangedArgumentsTest` tries five kinds of turn with timeouts, crashes and failing callees. `TallyStormTest` checks under random faults and moves that no amount is lost or doubled. Both fail without the fix.
 `SavedWorkTest.argumentComesFromState...` demanded the wrong answer, and now demands that it is not given.
+The scripts `alarm-dies-in-a-failover`, `alarm-dies-in-a-move`, `hook-never-gets-over-a-failed-call` and `restore-doubles-an-alarms-call` exit with 0.
