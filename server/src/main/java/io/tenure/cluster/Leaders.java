@@ -17,6 +17,7 @@ public final class Leaders {
   private final Context context;
   private final Map<Integer, Leader> known = new HashMap<>();
   private final Map<Integer, Long> doubtedNanos = new HashMap<>();
+  private final Map<Address, Long> unansweredSinceNanos = new HashMap<>();
 
   Leaders(Context context) {
     this.context = context;
@@ -53,8 +54,16 @@ public final class Leaders {
     return isFirst;
   }
 
+  /** A host says so whenever a replica has told it who leads. */
+  public void answeredBy(Address replica) {
+    unansweredSinceNanos.remove(replica);
+  }
+
   /** Asks every replica who leads. This is for a shard's own few hosts. */
   public void doubt(int group) {
+    for (String member : members(group)) {
+      unansweredSinceNanos.putIfAbsent(Address.replica(member, group), context.nanoTime());
+    }
     ask(group, DOUBT_INTERVAL_NANOS);
   }
 
@@ -69,7 +78,10 @@ public final class Leaders {
     if (lastNanos == null || nowNanos - lastNanos >= intervalNanos) {
       doubtedNanos.put(group, nowNanos);
       for (String member : members(group)) {
-        context.outbox().send(Address.replica(member, group), WhoLeads.getDefaultInstance());
+        Address replica = Address.replica(member, group);
+        long unansweredNanos = nowNanos - unansweredSinceNanos.getOrDefault(replica, nowNanos);
+        boolean isDeaf = unansweredNanos > context.layout().timeouts().electionNanos();
+        context.outbox().send(replica, WhoLeads.newBuilder().setIsDeaf(isDeaf).build());
       }
     }
   }

@@ -378,6 +378,7 @@ public final class Host implements Receiver {
   }
 
   private void heardOf(Address from, Leader leader) {
+    shared.asker().leaders().answeredBy(from);
     boolean isNews = shared.asker().heardOf(leader);
     if (context.layout().group(leader.getGroup()).getKind() == Group.Kind.PARTITION) {
       return;

@@ -6,7 +6,9 @@ import io.tenure.raft.election.CheckQuorum;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.SilentVoters;
 import io.tenure.raft.election.TwoVoters;
+import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Answer;
+import io.tenure.wire.RaftMessage.Probe;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,7 +108,12 @@ final class LeaderDuties {
     // Read before the voters, or a change that ended in between would be missing from both.
     List<ReplicaId> aim = changingTo;
     List<ReplicaId> voters = engine.raft.settledVoters();
-    Optional<String> reason = reasonToStepDown(placement, own, aim, voters, nowNanos);
+    if (checkQuorum.hasLost(nodesOf(own.voters()), nowNanos)
+        || checkQuorum.hasLost(nodesOf(own.oldVoters()), nowNanos)) {
+      resign(own);
+      return Set.of();
+    }
+    Optional<String> reason = reasonToStepDown(placement, aim, voters);
     if (reason.isPresent()) {
       stepDown(reason.get());
       return Set.of();
@@ -144,12 +151,18 @@ final class LeaderDuties {
     return toProbe;
   }
 
+  /** Followers that still hear it would otherwise begin to count its silence only now. */
+  private void resign(Standing own) {
+    stepDown("it hears no quorum");
+    Probe notice = Probe.newBuilder().setResignedTerm(term).build();
+    for (ReplicaId peer : peersAmong(own.voters())) {
+      engine.context.send(peer.node(), RaftMessage.newBuilder().setProbe(notice));
+    }
+  }
+
   private Optional<String> reasonToStepDown(
-      Placement placement, Standing own, List<ReplicaId> aim, List<ReplicaId> voters, long now) {
-    if (checkQuorum.hasLost(nodesOf(own.voters()), now)
-        || checkQuorum.hasLost(nodesOf(own.oldVoters()), now)) {
-      return Optional.of("it hears no quorum");
-    } else if (engine.raft.isPartialVoter() && peers.hasPassedLogOn()) {
+      Placement placement, List<ReplicaId> aim, List<ReplicaId> voters) {
+    if (engine.raft.isPartialVoter() && peers.hasPassedLogOn()) {
       return Optional.of("it was elected only to pass on its log");
     } else if (aim != null && isAddingInVain(aim, placement, voters)) {
       // JRaft would wait for as long as the newcomer answers, and has no other way to give up.

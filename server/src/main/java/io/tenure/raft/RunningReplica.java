@@ -253,6 +253,10 @@ final class RunningReplica {
   }
 
   private void answer(String peer, Probe probe) {
+    if (voter != null && probe.getResignedTerm() != 0) {
+      voter.leaderResigned(peer, probe.getResignedTerm());
+      return;
+    }
     twoVotersAtIndex = Math.max(twoVotersAtIndex, probe.getTwoVotersAtIndex());
     Standing own = standing();
     Answer.Builder answer =

@@ -50,6 +50,11 @@ final class Voter {
   private final ElectionBackoff backoff = new ElectionBackoff();
   private long appliedNanos;
 
+  /** Appends of this term may still be on their way, but they are no sign of a leader. */
+  private long resignedTerm;
+
+  private String resignedLeader = "";
+
   Voter(
       Engine engine, RestartGate gate, CommittedEntries committed, Supplier<Placement> placement) {
     this.engine = engine;
@@ -86,6 +91,14 @@ final class Voter {
       if (mayStand() && electionTimer.takeTurn(ownRank(), now())) {
         engine.raft.askForPreVotes();
       }
+    }
+  }
+
+  void leaderResigned(String leader, long term) {
+    if (term == engine.term()) {
+      resignedTerm = term;
+      resignedLeader = leader;
+      electionTimer.leaderResigned(now());
     }
   }
 
@@ -188,7 +201,7 @@ final class Voter {
       engine.raft.makeRoomForEntries(request.getCommittedIndex());
     }
     Message response = raft.handleAppendEntriesRequest(bunched(request), onceSynced);
-    if (request.getTerm() == engine.term()) {
+    if (request.getTerm() == engine.term() && request.getTerm() != resignedTerm) {
       electionTimer.contented(now());
     }
     engine.transfers.heardOfCommit(request.getCommittedIndex());
@@ -262,7 +275,10 @@ final class Voter {
       engine.raft.stepDown(term, "a partial voter may stand in this term");
     }
     int askerRank = call.getFromPartialVoter() ? ElectionTimer.LAST_RANK : rank(peer);
-    electionTimer.granted(ownRank(), askerRank, now());
+    // A leader that has resigned will probably not hear this answer, so nobody holds back for it.
+    if (!peer.equals(resignedLeader) || term != resignedTerm + 1) {
+      electionTimer.granted(ownRank(), askerRank, now());
+    }
     // A term above the candidate's present one would make it give up.
     return RequestVoteResponse.newBuilder().setTerm(term - 1).setGranted(true).build();
   }

@@ -2,10 +2,17 @@ package io.tenure.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import io.tenure.raft.api.Log;
+import io.tenure.wire.Address;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.Timeouts;
 import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest extends GroupTestBase {
@@ -67,6 +74,36 @@ class ElectionTest extends GroupTestBase {
     group.network.cutOneWay("c", "a");
 
     group.write(group.awaitLeader("b", "c"), 1);
+  }
+
+  /** Its heartbeat is repeated for ever, so followers that wait for its silence never elect. */
+  @Test
+  void leaderCanSendButNotReceive_theOthersElectWithoutWaitingForItsSilence() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    Queue<Message> heartbeats = new ConcurrentLinkedQueue<>();
+    group.network.tamper(
+        message -> {
+          Call call = ((RaftMessage) message).getCall();
+          if (call.getKind() == Call.Kind.APPEND && heartbeats.size() < 10) {
+            heartbeats.add(message);
+          }
+          return message;
+        });
+    Group.await().until(() -> heartbeats.size() == 10);
+
+    group.network.cutOneWay("b", "a");
+    group.network.cutOneWay("c", "a");
+
+    Group.await()
+        .pollInterval(Duration.ofMillis(100))
+        .until(
+            () -> {
+              for (String follower : List.of("b", "c")) {
+                heartbeats.forEach(it -> group.node(follower).receive(Address.raft("a"), it));
+              }
+              return group.leads("b") || group.leads("c");
+            });
   }
 
   @Test

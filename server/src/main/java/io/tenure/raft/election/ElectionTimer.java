@@ -42,6 +42,14 @@ public final class ElectionTimer {
     forgetElection(nowNanos);
   }
 
+  /**
+   * The leader has stepped down, so there is no need to wait out its silence. A quarter of the
+   * time-out is left, in which every replica wakes up in time for its turn.
+   */
+  public void leaderResigned(long nowNanos) {
+    quietSinceNanos = nowNanos - Math.max(quietNanos(nowNanos), timeoutNanos * 3 / 4);
+  }
+
   /** It granted a pre-vote. If both had asked, only the one that ranks lower gives way. */
   public void granted(int ownRank, int askerRank, long nowNanos) {
     boolean goesFirst = ownRank < askerRank && nowNanos - askedAtNanos < holdNanos;

@@ -24,6 +24,7 @@ import java.util.OptionalLong;
  * <p>No host can renew during an election, so a new leader gives living hosts a period of grace. It
  * knows which those are, because a host that gets no answers keeps asking every replica who leads.
  * The hosts that were lost together with the last leader get none, and their objects need not wait.
+ * Nor do those that say that they hear none of the answers.
  */
 final class Expiry {
   private static final long PROPOSE_AGAIN_NANOS = MILLISECONDS.toNanos(500);

@@ -110,8 +110,8 @@ public final class Shard implements Machine {
       case Answer answer -> moves.peers.answered(from.node(), answer);
       case Question question -> consider(from, question);
       case WakeUpResult result when leadership.leads() -> alarms.answered(from.node(), result);
-      case WhoLeads _ -> {
-        if (from.equals(Address.host(from.node()))) {
+      case WhoLeads question -> {
+        if (from.equals(Address.host(from.node())) && !question.getIsDeaf()) {
           expiry.heardFrom(from.node(), ledger.tenancies.alive(), loop.nanoTime());
         }
         leadership.keepInformed(from);

@@ -22,6 +22,17 @@ class ElectionTimerTest {
   }
 
   @Test
+  void leaderResigns_replicasAskByRank_beforeItAsksAgainItself() {
+    b.leaderResigned(at(100));
+    c.leaderResigned(at(100));
+
+    assertThat(b.takeTurn(1, at(449))).isFalse();
+    assertThat(b.takeTurn(1, at(450))).isTrue();
+    assertThat(c.takeTurn(2, at(549))).isFalse();
+    assertThat(c.takeTurn(2, at(550))).isTrue();
+  }
+
+  @Test
   void homeIsLetIn_itAsksAtOnce() {
     assertThat(new ElectionTimer(Timeouts.DEFAULT.electionNanos(), true, at(0)).takeTurn(0, at(0)))
         .isTrue();
