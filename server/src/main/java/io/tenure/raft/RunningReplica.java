@@ -288,6 +288,10 @@ final class RunningReplica {
   }
 
   private void answer(ReplicaId peer, Probe probe) {
+    if (voter != null && probe.getResignedTerm() != 0) {
+      voter.leaderResigned(peer.node(), probe.getResignedTerm());
+      return;
+    }
     if (probe.getIsStopping()) {
       orderlyStop.noticeFrom(peer, context.loop().nanoTime());
     }
