@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.election.Testimony;
 import io.tenure.raft.log.SetAsideLog;
 import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.Folders;
@@ -37,7 +38,7 @@ final class FormerLog implements AutoCloseable {
   private static final long SEND_AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** When entries were last sent to a peer, and where its log ended then. */
-  private record Sent(Position theirs, long nanos) {}
+  private record Sent(Position theirs, long nanos, boolean fromCommitted) {}
 
   private final ReplicaContext context;
   private final Map<ReplicaId, Sent> sent = new HashMap<>();
@@ -82,16 +83,21 @@ final class FormerLog implements AutoCloseable {
   }
 
   /** Sends the peer the next entries that its log lacks, if the two logs meet. */
-  void lendTo(ReplicaId peer, Position theirs, long nowNanos) {
+  void lendTo(ReplicaId peer, Testimony testimony, long nowNanos) {
+    Position theirs = testimony.standing().log();
     Sent last = sent.get(peer);
-    boolean isOnItsWay =
-        last != null && last.theirs.equals(theirs) && nowNanos - last.nanos < SEND_AGAIN_NANOS;
+    boolean isUnchanged = last != null && last.theirs.equals(theirs);
+    boolean isOnItsWay = isUnchanged && nowNanos - last.nanos < SEND_AGAIN_NANOS;
     if (end.isEmpty() || theirs.compareTo(end.get()) >= 0 || isOnItsWay || isUnreadable) {
       return;
     }
-    sent.put(peer, new Sent(theirs, nowNanos));
+    // After several failed leaders the logs may part earlier than their terms show.
+    boolean fromCommitted = isUnchanged && !last.fromCommitted;
+    long index =
+        Math.min(theirs.index(), fromCommitted ? testimony.committedIndex() : Long.MAX_VALUE);
+    sent.put(peer, new Sent(theirs, nowNanos, fromCommitted));
     try {
-      send(peer, theirs, end.get());
+      send(peer, new Position(theirs.term(), index), end.get());
     } catch (IOException | DiskException e) {
       isUnreadable = true;
       LOG.warn(

@@ -326,7 +326,7 @@ final class RunningReplica {
     gate.heard(peer, answer.getNonce(), testimony);
     updateGate();
     if (gate.waitsForLostLogs()) {
-      engine.formerLog.lendTo(peer, testimony.standing().log(), context.loop().nanoTime());
+      engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
     }
     List<ReplicaId> wanted = placement.get().wantedVoters();
     List<ReplicaId> pair = emptiedPair.pairIn(standing(), wanted);

@@ -3,11 +3,13 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -160,9 +162,10 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
   }
 
-  @Test
-  void sharedFilesAreDamaged_andTheThirdHasEntriesThatWereNeverCommitted_thoseAreReplaced()
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sharedFilesAreDamaged_andTheThirdHasEntriesThatWereNeverCommitted_thoseAreReplaced(
+      boolean firstGuessFails) throws IOException {
     cutAllLogs();
     group.network.isolate("a");
     IntStream.range(0, 8).forEach(line -> group.notebook("a").propose("lost " + line));
@@ -173,6 +176,14 @@ class DerivedDataTest extends GroupTestBase {
     destroyTableFiles("b");
     // The other holder has lost its whole disk.
     group.wipe("c");
+    AtomicBoolean isFirst = new AtomicBoolean(firstGuessFails);
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft
+                    && raft.hasFormerEntries()
+                    && isFirst.getAndSet(false)
+                ? raft.toBuilder().clearFormerEntries().build()
+                : message);
 
     group.start("a", "b", "c");
 
