@@ -20,8 +20,16 @@ A short overload places some objects in another region, from where they return s
 
 ## Tests
 
-`ClaimPolicyTest`, and `InheritanceTest` for the shares.
+`ClaimPolicyTest`, and `InheritanceTest` for the shares. A case of each fails if hosts never decline.
 
 ## What is open
 
-The script still fails.
+The script still fails. In four runs, three of them with added measurements, the idle standby took part of the objects (about half, where that was counted), but the last was back only after 16 to 18 s.
+So this has not yet made that failover faster. The measurements show where the time goes:
+
+- The first 7,000 calls reach the heir while the shard has no leader. It is not behind then, so it takes them all, and works on them until 5 to 8 s after the loss.
+- Whenever it has caught up it is given claims again, several thousand a second, and falls behind again. Those claims also have to contest the shares of the other standby.
+- Each first write at that standby takes four trips of 150 ms. With the script's 4,000 connections, the remaining objects would need over 4 s even there.
+
+Bringing a host back gradually, giving its shares up, and preferring the host that is least behind were each tried for this, and kept. Not tried: a limit on the claims that a loop
+may have open, which would also send a strong heir's objects far away, and a slower return for a host that has been full twice.

@@ -22,5 +22,11 @@ A call that meets an unreachable shard makes one more lookup in the directory. A
 
 ## Tests
 
-Three cases of `HardMovesTest`, one for each way, fail without the fix. Two more are for a generated name, with and without a hint; the first was an expected failure before. The script and its control exit with 0. On a loaded machine each had once failed to set up, because the directory was placed on both of the nodes that the script kills. That happens with d105f5d5 too.
+Three cases of `HardMovesTest`, one for each way, fail without the fix. Two more are for a generated name, with and without a hint; both fail without the fix too. The script and its control exit with 0. On a loaded machine each had once failed to set up, because the directory was placed on both of the nodes that the script kills. That happens with d105f5d5 too.
 An independent review attacked the gap and the lookup in the directory. It found that the horizon could move into the gap while that was sought, if the leader's wall clock was a whole key window behind. No home was then asked about a key from a still earlier home, so a retry could apply twice. `KeyGapTest` fails without that fix.
+
+## Why the script sometimes cannot set up
+
+By reading, placement follows its rules, and the script's distances leave the outcome to chance. The directory is led from the two most central regions, and from any that tie with the second (`Centre`).
+Region c is first, at 50 ms, and a, b, d and e all tie at 80 ms, so a millisecond of measurement decides. A partition that is led from a or b has its second replica in the other, which is nearest.
+Distances are kept once the cluster is laid out, so that never changes, however long the script waits. With d 10 ms nearer to a and b, there would be no tie.

@@ -48,9 +48,7 @@ public final class WakeUps {
     shared.messaging().shardClocks.heard(wakeUp);
     var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
     ShardClient shard = shards.apply(wakeUp.getShard());
-    if (wakeUp.getMayDecline()
-        && !shard.holds(wakeUp.getObject())
-        && (shard.declinesClaims() || shared.isFull())) {
+    if (wakeUp.getMayDecline() && shard.declinesClaims() && !shard.holds(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.setDeclined(true).build());
     } else if (shared.isFull() || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());
