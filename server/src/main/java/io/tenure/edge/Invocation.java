@@ -5,6 +5,7 @@ import io.opentelemetry.api.trace.Span;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Methods;
+import java.util.List;
 
 /**
  * What a client asks of an object.
@@ -18,6 +19,7 @@ import io.tenure.wire.Methods;
  *     they are equal in this too, because an object may answer each caller differently
  * @param span the edge's span if the call is traced. No two are equal, so a traced read is not
  *     shared
+ * @param strings the names of the arguments in the query that are meant as strings
  */
 public record Invocation(
     String object,
@@ -28,7 +30,21 @@ public record Invocation(
     String home,
     boolean quorum,
     CallerInfo caller,
-    Span span) {
+    Span span,
+    List<String> strings) {
+
+  public Invocation(
+      String object,
+      String method,
+      ByteString arguments,
+      boolean fromQuery,
+      String key,
+      String home,
+      boolean quorum,
+      CallerInfo caller,
+      Span span) {
+    this(object, method, arguments, fromQuery, key, home, quorum, caller, span, List.of());
+  }
 
   public Invocation(
       String object,
@@ -55,6 +71,11 @@ public record Invocation(
     return new Invocation(object, "", ByteString.EMPTY, false, "", home, false);
   }
 
+  /** A {@link #join} for those who may only read. It need not create the object. */
+  public static Invocation joinAsReader(String object, String home) {
+    return join(object, home).by(CallerInfo.newBuilder().setReadOnly(true).build());
+  }
+
   /** An operator's deletion of the object. The key may be empty. */
   public static Invocation delete(String object, String key) {
     return new Invocation(object, Methods.DELETE, ByteString.EMPTY, false, key, "", false);
@@ -67,7 +88,12 @@ public record Invocation(
 
   /** The same call, with its key counted as this caller's. */
   public Invocation by(CallerInfo who) {
-    return new Invocation(object, method, arguments, fromQuery, key, home, quorum, who, span);
+    return new Invocation(
+        object, method, arguments, fromQuery, key, home, quorum, who, span, strings);
+  }
+
+  public boolean isReadersJoin() {
+    return method.isEmpty() && caller.getReadOnly();
   }
 
   public boolean mayWrite() {

@@ -11,7 +11,6 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.Turns;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What all of a host's tenancies and activations use. */
 public record HostContext(
@@ -26,7 +25,6 @@ public record HostContext(
     OverloadDetector overload,
     Messaging messaging,
     ClaimPolicy claimPolicy,
-    AtomicBoolean doubtsPeers,
     Counter strikes,
     Counter claims,
     Counter inherited,
@@ -49,14 +47,13 @@ public record HostContext(
         turns,
         idleRelease,
         new GroupClient(context),
-        new Subscriptions(context),
+        new Subscriptions(context, budget.buffers().subscriptions()),
         new Memory(context, budget),
         budget.buffers(),
         new OutputSizes(),
         new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
         messaging,
         new ClaimPolicy(),
-        new AtomicBoolean(),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.claims.inherited"),

@@ -102,9 +102,6 @@ final class HostRole {
                       memory,
                       lane,
                       EffectCarriers.OF_THIS_PROCESS));
-      if (options.security.tlsFolder != null) {
-        host.doubtPeers();
-      }
       Mailbox mailbox = wiring.newMailbox(loop, host);
       loop.execute(() -> host.watchMailbox(mailbox::length));
       if (options.has(Role.STORE)) {

@@ -182,19 +182,35 @@ class RetriedKeysTest {
     assertThat(totalOf(X)).isOne();
   }
 
-  /** A known issue. Once it is fixed this fails, and the inner assertion should stand alone. */
+  @ParameterizedTest
+  @EnumSource(Pause.class)
+  void olderEdgeTookTheCallWithAToken_aRetryWithThatTokenUncheckedIsNotApplied(Pause pause) {
+    letOlderEdgesTakeTokens();
+    assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.OK);
+    pass(pause);
+
+    CallerInfo unchecked = CallerInfo.newBuilder().setUnverifiedSubject("ann").build();
+    assertThat(call(unchecked, X, "add", "key").code()).isEqualTo(Code.KEY_EXPIRED);
+    assertThat(totalOf(X)).isOne();
+  }
+
+  /** It cannot be fixed: see journal/turning-tokens-on-doubles-a-retry.md. */
   @Test
-  void olderEdgeTookTheCallWithAToken_aRetryWithoutTokensIsNotApplied_expectedToFail() {
-    bench.cluster.network.forger =
-        (_, _, message) ->
-            message instanceof Call call && call.hasCaller()
-                ? call.toBuilder().clearRivalKey().clearMarkerKey().build()
-                : message;
+  void olderEdgeTookTheCallWithAToken_aRetryThatHasNoneIsNotApplied_expectedToFail() {
+    letOlderEdgesTakeTokens();
     assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.OK);
     call(NOBODY, X, "add", "key");
 
     long total = totalOf(X);
     assertThatThrownBy(() -> assertThat(total).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  private void letOlderEdgesTakeTokens() {
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            message instanceof Call call && call.hasCaller()
+                ? call.toBuilder().clearRivalKey().clearMarkerKey().build()
+                : message;
   }
 
   @Test
@@ -236,14 +252,14 @@ class RetriedKeysTest {
     assertThat(results.getFirst().value().toStringUtf8()).isEqualTo("1");
   }
 
-  /** A known issue. Once it is fixed this fails, and the inner assertion should stand alone. */
   @Test
-  void tokenMayOnlyRead_itsSocketGivesAnUnusedNameNoHome_expectedToFail() {
-    new Guest(bench.cluster, bench.cluster.edges.getFirst(), "till/unused", "", ANN_READING);
+  void tokenMayOnlyRead_itsSocketGivesAnUnusedNameNoHome() {
+    var guest =
+        new Guest(bench.cluster, bench.cluster.edges.getFirst(), "till/unused", "", ANN_READING);
     bench.world.runFor(2000);
 
-    assertThatThrownBy(() -> assertThat(bench.cluster.regionOf("till/unused")).isEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(guest.isAdmitted).isTrue();
+    assertThat(bench.cluster.regionOf("till/unused")).isEmpty();
   }
 
   private void forwardInATurnThatIsLost(CallerInfo caller) {

@@ -40,6 +40,7 @@ final class Routes {
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString HOME = AsciiString.cached("tenure-home");
   private static final AsciiString READ = AsciiString.cached("tenure-read");
+  private static final AsciiString STRINGS = AsciiString.cached("tenure-strings");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
@@ -52,6 +53,7 @@ final class Routes {
   final EventLoop loop;
   final Holdings holdings;
   final OriginPolicy origins;
+  final CryptoQueue crypto;
 
   private final NodeControls node;
   private final AccessControl access;
@@ -69,6 +71,12 @@ final class Routes {
     this.holdings = new Holdings(budgets.connections(), System::nanoTime);
     this.yjsLoads = new YjsLoadQueue(loop, holdings);
     this.flusher = new Flusher(loop);
+    this.crypto = new CryptoQueue(loop);
+  }
+
+  /** Whether serving it may mean checking a signature. */
+  boolean hasUncheckedToken(FullHttpRequest request) {
+    return access.hasUncheckedToken(request);
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
@@ -220,7 +228,8 @@ final class Routes {
               : new Socket(request, client, flusher, Inputs.wantsPresence(query));
       socket.setParameters(Inputs.socketParameters(query));
       socket.setHistory(edge, Inputs.generation(query));
-      socket.admitted(access.admitSocket(request, query, object, client.context().channel()));
+      socket.admitted(
+          access.admitSocket(request, query, object, client.context().channel(), crypto));
       socket.seated(edge.join(object, home, after, socket));
       return;
     }
@@ -238,7 +247,8 @@ final class Routes {
             home,
             Inputs.isQuorumRead(headers.get(READ)),
             caller,
-            spanFor(headers, edge.tracing()));
+            spanFor(headers, edge.tracing()),
+            isPost ? List.of() : Inputs.strings(headers.get(STRINGS)));
     edge.call(client.share, invocation, client.expectAnswer());
   }
 

@@ -12,10 +12,12 @@ import io.tenure.wire.Events;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
 import io.tenure.wire.SocketIds;
+import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -23,6 +25,10 @@ import java.util.Set;
  * A lane's sockets on one object, behind a single subscription to its owner. On any trouble it
  * subscribes afresh, and the sockets notice nothing but the wait, unless they are {@link
  * UnreachableOwnerDetector stranded}.
+ *
+ * <p>Subscribing creates the object, which sockets that may only read must not do. If it has no
+ * others and the name is not in use, the room is <em>vacant</em>: it has no subscription and no
+ * events, and its calls are routed one by one, until the {@link UnusedNameWatch} finds the name.
  */
 public final class Room implements Hosts.Listener {
   private static final long RESUBSCRIBE_NANOS = Duration.ofMillis(250).toNanos();
@@ -31,13 +37,15 @@ public final class Room implements Hosts.Listener {
   final EventFeed feed;
   final EdgePresence edgePresence;
   final SocketCalls calls;
+  final CrowdThrottle throttle;
 
   private final Router router;
   private final RoomPace pace;
   private final UnreachableOwnerDetector stranding = new UnreachableOwnerDetector();
+  private final UnusedNameWatch unusedNames;
   private final Runnable onClose;
   private final Set<RoomMember> joining = new LinkedHashSet<>();
-  private final Membership membership = new Membership(this::seat);
+  private final Membership membership = new Membership(this::seat, this::hurry);
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
 
@@ -46,13 +54,32 @@ public final class Room implements Hosts.Listener {
 
   private boolean closed;
 
-  public Room(String object, Router router, GroupClient groupClient, Runnable onClose) {
+  /** The name is in use, or somebody here may write. This never changes back. */
+  private boolean needsOwner;
+
+  private boolean wasFoundUnused;
+
+  /** The feed's count of deliveries, as far as the pace has been told of them. */
+  private long pacedDeliveries;
+
+  private boolean isPaceDue;
+
+  public Room(
+      String object,
+      Router router,
+      GroupClient groupClient,
+      FanOutQueue fanOut,
+      UnusedNameWatch unusedNames,
+      Runnable onClose) {
     this.object = object;
     this.router = router;
     this.pace = new RoomPace(router.context.nanoTime());
+    this.unusedNames = unusedNames;
     this.onClose = onClose;
-    this.feed = new EventFeed(object, groupClient, router.recentEvents, router.eventFetches);
+    this.feed = new EventFeed(object, groupClient, router, fanOut);
     this.edgePresence = new EdgePresence(router.context);
+    this.throttle =
+        new CrowdThrottle(router.context.loop(), feed.seats(), router.calls.admission::lateness);
     this.calls = new SocketCalls(this, router);
   }
 
@@ -60,6 +87,7 @@ public final class Room implements Hosts.Listener {
     long id = SocketIds.create(router.context.address(), router.context.random().nextLong());
     var seat = new RoomMember(this, id, subscriber, home, after);
     joining.add(seat);
+    needsOwner |= !subscriber.caller().getReadOnly();
     // Not within this call, so that the caller has its seat before it hears anything.
     router.context.loop().execute(this::proceed);
     return seat;
@@ -69,6 +97,7 @@ public final class Room implements Hosts.Listener {
     joining.remove(seat);
     membership.remove(seat);
     feed.remove(seat);
+    throttle.remove(seat);
     edgePresence.remove(seat);
     proceed();
   }
@@ -80,18 +109,29 @@ public final class Room implements Hosts.Listener {
     }
     if (joining.isEmpty() && feed.isEmpty() && calls.isEmpty()) {
       closed = true;
+      unusedNames.remove(this);
       edgePresence.report();
       unsubscribe();
       onClose.run();
-    } else if (subscription == null || !joining.isEmpty()) {
+    } else if (!joining.isEmpty() || (subscription == null && !isVacant())) {
       askOwner();
     }
+  }
+
+  boolean isVacant() {
+    return wasFoundUnused && !needsOwner;
+  }
+
+  void needOwner() {
+    needsOwner = true;
+    proceed();
   }
 
   /** Joiners share one round trip, begun after they came, so none is told an old event number. */
   private void askOwner() {
     asking = true;
     List<RoomMember> joiners = List.copyOf(joining);
+    joiners.forEach(joiner -> joiner.subscriber.countReferences(1));
     String home = joiners.isEmpty() ? "" : joiners.getFirst().home;
     Subscribe subscribe =
         subscription != null
@@ -99,16 +139,19 @@ public final class Room implements Hosts.Listener {
             : Subscribe.newBuilder().setReplaces(lastSubscriptionId).build();
     new RoutedCall(
             router,
-            Invocation.join(object, home),
+            needsOwner ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
             subscribe,
             (result, reply, shard) -> {
+              joiners.forEach(joiner -> joiner.subscriber.countReferences(-1));
               // A region that does not exist is the mistake only of those who asked for it.
               List<RoomMember> waiting =
                   joiners.stream()
                       .filter(seat -> result.code() != Code.BAD_REQUEST || seat.home.equals(home))
                       .filter(joining::remove)
                       .toList();
-              if (result.code() == Code.OK) {
+              if (result.code() == Code.OK && reply.getStatus() == Status.NEEDS_HOME) {
+                foundUnused(waiting);
+              } else if (result.code() == Code.OK) {
                 ownerAnswered(
                     waiting,
                     reply,
@@ -123,11 +166,26 @@ public final class Room implements Hosts.Listener {
 
   private void holderIsCutOff(Hint holder) {
     if (stranding.isProvenBy(holder, router.context.nanoTime())) {
-      feed.seats().forEach(seat -> seat.subscriber.stranded());
+      strand();
     }
   }
 
+  /** Tells the sockets that they had better resume at another edge. */
+  public void strand() {
+    feed.seats().forEach(seat -> seat.subscriber.stranded());
+  }
+
+  private void foundUnused(List<RoomMember> joiners) {
+    wasFoundUnused = true;
+    unusedNames.add(this);
+    joiners.forEach(joiner -> membership.add(joiner, /* objectDecides= */ false));
+    asking = false;
+    proceed();
+  }
+
   private void ownerAnswered(List<RoomMember> joiners, Reply reply, Hint route) {
+    needsOwner = true;
+    unusedNames.remove(this);
     stranding.ownerReached();
     if (reply.getSubscribed()) {
       subscription = router.hosts.subscribed(reply.getId(), route, this);
@@ -155,6 +213,10 @@ public final class Room implements Hosts.Listener {
     }
   }
 
+  private void hurry(RoomMember member) {
+    feed.hurry(member);
+  }
+
   private void pause() {
     long pauseNanos = router.context.random().nextLong(RESUBSCRIBE_NANOS);
     router
@@ -175,12 +237,29 @@ public final class Room implements Hosts.Listener {
       return;
     }
     feed.publish(events);
-    pace.delivered(
-            events.getDataCount(),
-            feed.size(),
-            router.calls.admission.lateness(),
-            router.context.nanoTime())
-        .ifPresent(rate -> router.hosts.pace(subscription, rate));
+    adjustPace();
+  }
+
+  /** A pace lapses unless it is repeated, so it must not depend on events, which it holds back. */
+  private void adjustPace() {
+    int seats = Math.max(1, feed.size());
+    double events = (double) (feed.deliveries() - pacedDeliveries) / seats;
+    pacedDeliveries = feed.deliveries();
+    long nowNanos = router.context.nanoTime();
+    pace.waited(feed.delayNanos());
+    OptionalInt rate = pace.delivered(events, seats, router.calls.admission.lateness(), nowNanos);
+    if (rate.isPresent() && subscription != null) {
+      router.hosts.pace(subscription, rate.getAsInt());
+    }
+    if (!isPaceDue && !closed && (pace.isLimited() || feed.delayNanos() > 0)) {
+      isPaceDue = true;
+      router.context.loop().after(pace.nanosUntilNextWindow(nowNanos), this::paceIsDue);
+    }
+  }
+
+  private void paceIsDue() {
+    isPaceDue = false;
+    adjustPace();
   }
 
   @Override

@@ -55,7 +55,7 @@ public abstract class PendingCall {
     if (isEdgeKey || key.isEmpty()) {
       call.setKey(key);
     } else {
-      CallerKeys.assign(call, invocation.caller().getSubject(), key);
+      CallerKeys.assign(call, invocation.caller(), key);
     }
     CallSpans.attempt(invocation, call, shard);
     return call.setObject(invocation.object())
@@ -63,6 +63,7 @@ public abstract class PendingCall {
         .setMethod(invocation.method())
         .setArguments(invocation.arguments())
         .setFromQuery(invocation.fromQuery())
+        .addAllStringArguments(invocation.strings())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
         .setPriority(priority)

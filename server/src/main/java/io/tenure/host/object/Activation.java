@@ -7,6 +7,7 @@ import io.tenure.host.Request;
 import io.tenure.host.alarms.InterruptedAlarm;
 import io.tenure.host.calls.DeadlockProbe;
 import io.tenure.host.calls.WaitingTurn;
+import io.tenure.host.calls.WriteBarrier;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.OutboxDispatcher;
 import io.tenure.host.rooms.HostPresence;
@@ -48,9 +49,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** Null while its outbox is empty. */
   private OutboxDispatcher outbox;
 
-  /** Null unless the object was never written, and it is not yet proved that it belongs here. */
-  private HomeProof homeProof;
-
   private boolean hasWonClaim;
   private boolean called;
   private boolean retiring;
@@ -88,21 +86,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return called;
   }
 
-  /** Whether a call may have been wrong about the name's home, for all that this host knows. */
-  public boolean isHomeInDoubt() {
-    return isGranted() ? homeProof != null : tenancy.shared.doubtsPeers().get();
-  }
-
-  /** If the answer is no, {@link #advance} is called again when that changes. */
-  boolean mayRunHere() {
-    if (homeProof != null && !homeProof.isProved()) {
-      homeProof.seek();
-      return false;
-    }
-    homeProof = null;
-    return true;
-  }
-
   private boolean hasCalls() {
     return runner != null && !runner.waiting.isEmpty();
   }
@@ -120,10 +103,15 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public boolean isInUse() {
-    return hasCalls()
+    return outbox != null || !canSpareLease();
+  }
+
+  /** Whether a host that is short of memory may let it go. */
+  public boolean canSpareLease() {
+    return !(hasCalls()
         || !subscribers.isEmpty()
-        || outbox != null
-        || (hostPresence != null && hostPresence.isAwaited());
+        || (outbox != null && !outbox.onlyWaitsForReceivers())
+        || (hostPresence != null && hostPresence.isAwaited()));
   }
 
   public boolean isClosed() {
@@ -135,9 +123,13 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return hostPresence;
   }
 
-  OutboxDispatcher outbox() {
+  public OutboxDispatcher outbox() {
     outbox = outbox != null ? outbox : new OutboxDispatcher(this);
     return outbox;
+  }
+
+  boolean isOutboxAtStandstill() {
+    return outbox != null && outbox.isAtStandstill();
   }
 
   public void outboxEmptied() {
@@ -236,8 +228,8 @@ public final class Activation extends IntrusiveList.Member<Activation> {
    */
   public void granted(ClaimResult grant, long claimBatch) {
     live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
-    if (grant.getLease().getSequence() == 0 && tenancy.shared.doubtsPeers().get()) {
-      homeProof = new HomeProof(this);
+    if (grant.getLease().getHasLastingRows()) {
+      live.barrier = new WriteBarrier(this);
     }
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = tenancy.shared.context().loop().wallMillis();

@@ -10,8 +10,10 @@ import io.tenure.host.TurnPlan;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.HookInput;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Priority;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,7 @@ import java.util.function.Consumer;
  */
 public final class OutboxDispatcher {
   private static final Duration TICK = Duration.ofMillis(500);
+  private static final Duration STANDSTILL = Duration.ofSeconds(10);
 
   /** The wake-up is put off by a tenth of the time without progress, within these bounds. */
   private static final long SOONEST_WAKE_MILLIS = 3_000;
@@ -67,6 +71,10 @@ public final class OutboxDispatcher {
   private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
   private final List<Runnable> awaitingBookkeeping = new ArrayList<>(0);
   private List<Runnable> awaitingSave = new ArrayList<>(0);
+
+  /** The numbers of items that are held here, although a resumed hook has removed their rows. */
+  private final Set<Long> finished = new HashSet<>(0);
+
   private int rounds;
   private boolean isBookkeepingRequested;
   private boolean wasBookkeepingRefused;
@@ -77,10 +85,12 @@ public final class OutboxDispatcher {
 
   private long durableThrough;
   private int heldItems;
+  private int heldEffects;
   private int heldBytes;
   private double fill;
   private long wakeMillis;
   private long progressNanos;
+  private long changedNanos;
 
   public OutboxDispatcher(Activation activation) {
     this.activation = activation;
@@ -89,6 +99,7 @@ public final class OutboxDispatcher {
     this.typeName = object().substring(0, object().indexOf('/'));
     this.effects = new EffectRunner(this);
     this.progressNanos = context.nanoTime();
+    this.changedNanos = progressNanos;
     requestBookkeeping();
     context.loop().after(TICK.toNanos(), this::tick);
   }
@@ -97,12 +108,47 @@ public final class OutboxDispatcher {
   public void append(Turn turn) {
     wakeMillis =
         new OutboxRows(turn).append(turn.posted(), turn.stage(), type(), epoch(), nextWakeMillis());
+    changedNanos = context.nanoTime();
     requestBookkeeping();
+  }
+
+  /**
+   * An attempt at a hook that does not wait for its item to be read, run or sent again. Returns
+   * null if the item has left the outbox.
+   */
+  public Request attemptAtHook(HookInput input, TurnState state, Request.Replier replier) {
+    Completion plan = Completion.resume(this, input, new OutboxRows(state));
+    return plan == null ? null : requestFor(plan.hook(), plan, replier);
+  }
+
+  /** Such an attempt has taken effect. What is held here of the item ends in the usual way. */
+  void finishedAhead(OutboxItem row) {
+    if (row.getId().getNumber() <= readThrough) {
+      finished.add(row.getId().getNumber());
+      payloads.keepUntilForgotten(row);
+    }
+  }
+
+  boolean isFinished(OutboxItem item) {
+    return finished.contains(item.getId().getNumber());
   }
 
   /** Roughly how much memory it takes. */
   public int bytes() {
     return heldBytes + (int) payloads.bytes();
+  }
+
+  /**
+   * Whether it has only messages, none of which has got through for a while. Nothing is lost if the
+   * host then lets the object go, since the shard wakes it again for the next attempt.
+   */
+  public boolean onlyWaitsForReceivers() {
+    return heldEffects == 0 && context.nanoTime() - progressNanos > TICK.toNanos();
+  }
+
+  /** Whether no item has come or gone for so long that the items may be waiting for each other. */
+  public boolean isAtStandstill() {
+    return context.nanoTime() - changedNanos > STANDSTILL.toNanos();
   }
 
   /** The activation has ended. */
@@ -155,12 +201,15 @@ public final class OutboxDispatcher {
   /** The item has left the stored outbox. */
   void forget(OutboxItem item) {
     count(item, -1);
+    finished.remove(item.getId().getNumber());
     payloads.drop(item);
     progressNanos = context.nanoTime();
+    changedNanos = progressNanos;
   }
 
   private void count(OutboxItem item, int change) {
     heldItems += change;
+    heldEffects += item.getReceiver().isEmpty() ? change : 0;
     int changeBytes = change * (item.getSerializedSize() + ITEM_OVERHEAD_BYTES);
     heldBytes += changeBytes;
     messaging.pendingItems += change;
@@ -241,12 +290,6 @@ public final class OutboxDispatcher {
     if (isClosed()) {
       return;
     }
-    Call call =
-        Call.newBuilder()
-            .setObject(object())
-            .setMethod(method)
-            .setPriority(Priority.RECOVERY)
-            .build();
     Request.Replier replier =
         (_, _, reply) ->
             context
@@ -257,10 +300,20 @@ public final class OutboxDispatcher {
                         then.accept(reply);
                       }
                     });
+    activation.markUsed();
+    activation.enqueue(requestFor(method, plan, replier));
+  }
+
+  private Request requestFor(String method, TurnPlan plan, Request.Replier replier) {
+    Call call =
+        Call.newBuilder()
+            .setObject(object())
+            .setMethod(method)
+            .setPriority(Priority.RECOVERY)
+            .build();
     var request = new Request(null, call, typeName, type(), replier);
     request.plan = plan;
-    activation.markUsed();
-    activation.enqueue(request);
+    return request;
   }
 
   private void tick() {

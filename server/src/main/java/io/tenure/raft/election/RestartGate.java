@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
+import io.tenure.wire.RaftMessage.LogEnd;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +37,14 @@ public final class RestartGate {
   /** The last entry of a log, ordered as Raft orders logs. */
   public record Position(long term, long index) implements Comparable<Position> {
     public static final Position EMPTY = new Position(0, 0);
+
+    public static Position of(LogEnd end) {
+      return new Position(end.getTerm(), end.getIndex());
+    }
+
+    public LogEnd toLogEnd() {
+      return LogEnd.newBuilder().setTerm(term).setIndex(index).build();
+    }
 
     @Override
     public int compareTo(Position other) {
@@ -113,7 +122,7 @@ public final class RestartGate {
   public RestartGate(ReplicaId self, long nonce, Placement placement, Testimony own) {
     this.self = self;
     this.nonce = nonce;
-    this.round = new ProbeRound(self, own);
+    this.round = new ProbeRound(self, own, placement.wantedVoters());
     update(placement, own);
   }
 
@@ -123,11 +132,16 @@ public final class RestartGate {
     return laterTerm - earlierTerm > TERMS_SKIPPED_BY_VOUCH / 2;
   }
 
+  /** A term that elections hardly ever change, but that still shows that skip. */
+  public static long roundedTerm(long term) {
+    return term - term % (TERMS_SKIPPED_BY_VOUCH / 4);
+  }
+
   /** Notes what the map and this replica itself now say. */
   public void update(Placement placement, Testimony own) {
     this.placement = placement;
     this.own = own;
-    round.update(own);
+    round.update(own, placement.wantedVoters());
     known.addAll(placement.replicas());
     note(own);
   }
@@ -193,7 +207,7 @@ public final class RestartGate {
     return wasOpenedByOperator;
   }
 
-  /** The highest term in which it may have voted before this start. */
+  /** The highest term in which it may have voted before this start, or that a vouch has skipped. */
   public long fencedTerm() {
     return highestTerm;
   }
@@ -206,6 +220,11 @@ public final class RestartGate {
   /** Standing is a vote for its own log. */
   public boolean mayStand() {
     return admitted && floor.equals(Position.EMPTY);
+  }
+
+  /** Whether a quorum has been emptied, so that any log that was set aside may be needed. */
+  public boolean waitsForLostLogs() {
+    return isProbing() && obstacle() == Obstacle.EMPTIED_QUORUM;
   }
 
   /** What keeps it from being a full voter; empty if nothing does. */
@@ -311,8 +330,8 @@ public final class RestartGate {
     if (!admitted && hasHeldData() && !round.hasWitnesses()) {
       highestTerm = Math.max(highestTerm, logTermAtFirstHearing + TERMS_SKIPPED_WITHOUT_WITNESSES);
     }
-    if (vouched && !admitted) {
-      wasOpenedByOperator = true;
+    if (vouched && (!admitted || highest.isBelow(floor))) {
+      wasOpenedByOperator |= !admitted;
       highestTerm += TERMS_SKIPPED_BY_VOUCH + Math.floorMod(nonce, TERMS_SKIPPED_BY_VOUCH);
     }
     floor = highest;
@@ -320,7 +339,7 @@ public final class RestartGate {
   }
 
   private void beginRound() {
-    round = new ProbeRound(self, own);
+    round = new ProbeRound(self, own, placement.wantedVoters());
     nonce++;
     probesThisRound = 0;
     vouched = false;
