@@ -1,7 +1,5 @@
 package io.tenure.edge.http;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -34,8 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
-
-  private static final int LINGER_SECONDS = 5;
 
   /** Moving costs about as much as a request, so it is for connections that will stay. */
   private static final int SERVED_BEFORE_MOVING = 4;
@@ -256,8 +252,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     channel.shutdownOutput();
     holding.throttle.setWanted(true);
-    var timeout = context.executor().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
-    channel.closeFuture().addListener(_ -> timeout.cancel(false));
+    if (channel.isActive()) {
+      channel.pipeline().addFirst(new LingeringClose());
+    }
   }
 
   /**
