@@ -13,17 +13,19 @@ A host counted a call's time from when it read the call. Only a later call from 
 A host notices that its loop has stood still (`PauseDetector`). For the next three seconds it compares each call's delay with that of the same sender's last call before the pause, and deducts the
 difference from the call's time, up to the length of the pause. That bound keeps a sender whose clock drifts or was suspended from having its calls dropped for good.
 
-## What is open
+That needs an earlier call to compare with. So a call now also says when its edge will give it up, by the host's wall clock (`HostClock`). That covers an edge's first call, a call that the network alone delays, and a suspension, which the monotonic clock misses.
+Wall clocks may be wrong, so a host only turns such a call back, with a reading of its clock. An edge that still waits corrects its estimate, and sends the call again.
 
-A sender's very first call, and a call that the network alone delays and that no other follows, still count from their arrival. A host has nothing to compare them with. Their clients are told `applied: "unknown"`, so no answer is wrong, and a retry under the same key still applies once.
-Two cases of `DeadlineTest` that end in `expectedToFail` show both. By reading, the same holds after a suspension, which the monotonic clock misses.
-A fix would need clocks that agree between nodes, or a round trip to the edge before each turn.
+## What is left
+
+Such a call can still run after its 504 if the host's wall clock is behind the edge's, for as long as that difference. So can one that arrives just before its deadline and then waits for its turn.
+Its client was told `applied: "unknown"`, so no answer is wrong. Only a round trip to the edge before each turn could rule that out.
 
 ## Cost
 
-None.
+Ten more bytes in each call. A lane's first call to a host whose clock is over 10 s ahead takes a second round trip. Nodes of d105f5d5 ignore the new fields.
 
 ## Tests
 
 `DeadlineTest.aCallWaitedForAPausedHostBeyondItsDeadline_itNeverRunsThoughNoOtherFollows`, which fails without the fix. The script exits with 0.
-An independent review read the fix for calls that it drops wrongly, found none, and added the tests of what is open.
+An independent review read the fix for calls that it drops wrongly, found none, and added two cases for a first call and a delayed one. Those now set the new field, and pass. `LateCallTest` runs the first with real edges, also with wrong clocks, and fails without the fix.

@@ -278,6 +278,12 @@ public final class Host implements Receiver {
       admission.send(edge, call, refusal);
       return;
     }
+    long wallMillis = context.loop().wallMillis();
+    if (call.getGivenUpWallMillis() != 0 && wallMillis > call.getGivenUpWallMillis()) {
+      // Either clock may be wrong. If the edge still waits, it sends the call again by this one.
+      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(wallMillis));
+      return;
+    }
     if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;

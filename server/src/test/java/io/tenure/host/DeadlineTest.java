@@ -1,7 +1,6 @@
 package io.tenure.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.lease.IdleRelease;
@@ -94,25 +93,25 @@ class DeadlineTest {
     assertThat(replies).map(Reply::getStatus).containsExactly(Status.OK, Status.OK);
   }
 
-  /** Expected to fail: see journal/dropped-call-runs-later.md. */
   @Test
-  void anEdgesFirstCallWaitedForAPausedHostBeyondItsDeadline_itNeverRuns_expectedToFail() {
+  void anEdgesFirstCallWaitedForAPausedHostBeyondItsDeadline_itNeverRuns() {
     loop.runFor(2000);
+    Call.Builder call = callWith(9500).setGivenUpWallMillis(loop.wallMillis() + 10_000);
     loop.standStill(15_000);
-    add(9500);
+    host.take(call.build());
     loop.runFor(2000);
 
-    assertThatThrownBy(this::assertNothingWasAdded).isInstanceOf(AssertionError.class);
+    assertNothingWasAdded();
   }
 
-  /** Expected to fail: see journal/dropped-call-runs-later.md. */
   @Test
-  void aCallSpentAllItsTimeOnACutLinkAndNoOtherFollows_itNeverRuns_expectedToFail() {
+  void aCallSpentAllItsTimeOnACutLinkAndNoOtherFollows_itNeverRuns() {
+    Call.Builder call = callWith(9500).setGivenUpWallMillis(loop.wallMillis() + 10_000);
     loop.runFor(15_000);
-    add(9500);
+    host.take(call.build());
     loop.runFor(2000);
 
-    assertThatThrownBy(this::assertNothingWasAdded).isInstanceOf(AssertionError.class);
+    assertNothingWasAdded();
   }
 
   private void assertNothingWasAdded() {
@@ -123,15 +122,17 @@ class DeadlineTest {
   }
 
   private void add(int timeLeftMillis) {
-    host.take(
-        Call.newBuilder()
-            .setObject("counter/x")
-            .setMethod("add")
-            .setArguments(ByteString.copyFromUtf8("{\"by\":1}"))
-            .setShard(StubbedHost.SHARD)
-            .setSentNanos(edgeNanos)
-            .setClockId(clockId)
-            .setTimeLeftMillis(timeLeftMillis)
-            .build());
+    host.take(callWith(timeLeftMillis).build());
+  }
+
+  private Call.Builder callWith(int timeLeftMillis) {
+    return Call.newBuilder()
+        .setObject("counter/x")
+        .setMethod("add")
+        .setArguments(ByteString.copyFromUtf8("{\"by\":1}"))
+        .setShard(StubbedHost.SHARD)
+        .setSentNanos(edgeNanos)
+        .setClockId(clockId)
+        .setTimeLeftMillis(timeLeftMillis);
   }
 }

@@ -68,7 +68,10 @@ public final class Hosts {
   }
 
   private record Peer(
-      HostFailureDetector pulse, Map<Long, Sent> attempts, Map<Long, Sent> subscriptions) {
+      HostFailureDetector pulse,
+      HostClock clock,
+      Map<Long, Sent> attempts,
+      Map<Long, Sent> subscriptions) {
     Stream<Sent> all() {
       return Stream.concat(attempts.values().stream(), subscriptions.values().stream());
     }
@@ -118,6 +121,7 @@ public final class Hosts {
   public Sent send(Hint route, Call.Builder call, Listener listener) {
     budget = Math.min(MAX_BUDGET, budget + 1);
     var sent = track(nextId++, route, listener, peerOf(route.host()).attempts());
+    peerOf(route.host()).clock().stamp(call);
     context.outbox().send(Address.host(route.host()), call.setId(sent.id()).build());
     return sent;
   }
@@ -175,6 +179,7 @@ public final class Hosts {
     if (nowNanos - sent.sentNanos() > TIMEOUT_NANOS / 2) {
       peer.pulse().answeredLate(nowNanos);
     }
+    peer.clock().learnFrom(reply);
     sent.listener().replied(reply);
   }
 
@@ -286,6 +291,7 @@ public final class Hosts {
         _ ->
             new Peer(
                 new HostFailureDetector(() -> context.layout().timeouts(), context.nanoTime()),
+                new HostClock(context.loop()),
                 new LinkedHashMap<>(),
                 new LinkedHashMap<>()));
   }

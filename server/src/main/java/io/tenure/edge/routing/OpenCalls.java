@@ -27,7 +27,7 @@ public final class OpenCalls {
   private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A turn must start this much sooner, so that its commit and its reply can still be in time. */
-  private static final long REPLY_NANOS = Duration.ofMillis(500).toNanos();
+  static final Duration REPLY_TIME = Duration.ofMillis(500);
 
   private static final int MAX_CALLS = 100_000;
 
@@ -97,7 +97,7 @@ public final class OpenCalls {
 
   /** How long a host may still keep the call waiting. At least 1, since 0 means for ever. */
   int timeLeftMillis(PendingCall call, long nowNanos) {
-    long leftNanos = call.startedNanos + DEADLINE_NANOS - REPLY_NANOS - nowNanos;
+    long leftNanos = call.startedNanos + DEADLINE_NANOS - REPLY_TIME.toNanos() - nowNanos;
     return (int) Math.max(1, NANOSECONDS.toMillis(leftNanos));
   }
 
