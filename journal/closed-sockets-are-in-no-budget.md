@@ -18,4 +18,4 @@ An edge that is at its limit of connections takes a replacement for such a socke
 
 ## Tests
 
-`PortGuardTest.socketsCloseWhileTheOwnerIsSilent_theyKeepTheirRoomUntilTheLaneLetsGo`.
+`PortGuardTest.socketsCloseWhileTheOwnerIsSilent_theyKeepTheirRoomUntilTheLaneLetsGo`, which fails without the fix.

@@ -3,7 +3,7 @@
 ## How it showed
 
 By reading. A loop checked a request's token, or answered a handshake, as soon as it read it, and it reads all ready connections before it does anything else.
-Thousands of a stranger's connections thus made every pass take seconds. In `CryptoFloodTest` a hundred of them were all answered before a known client's request was read.
+Thousands of a stranger's connections thus made every pass take seconds. In `CryptoFloodTest` a hundred of them were answered before a known client's request was read.
 
 ## Cause
 
@@ -22,4 +22,4 @@ A request's token is looked up twice. When several handshakes or new tokens come
 
 ## Tests
 
-`CryptoFloodTest`. It has not been run against real processes.
+`CryptoFloodTest`, whose cases of requests, `auth` frames and handshakes fail without the fix. It has not been run against real processes.

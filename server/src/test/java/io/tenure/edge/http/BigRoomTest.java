@@ -32,7 +32,7 @@ class BigRoomTest {
   void aBurstTakesSecondsToHandOut_anotherObjectIsServedMeanwhile() {
     join(OptionalLong.empty());
 
-    post(POSTS, "hello");
+    postAsOneBurst(POSTS, "hello");
 
     assertThat(longestWaitMillis()).isLessThan(300);
     assertThat(crowd).allMatch(listener -> listener.last == POSTS);
@@ -52,19 +52,8 @@ class BigRoomTest {
   @Test
   void moreWaitsThanTheRoomMayKeep_theRestComesFromStorage() {
     join(OptionalLong.empty());
-    List<Runnable> held = new ArrayList<>();
-    node.network =
-        (message, delivery) -> {
-          if (message instanceof Events) {
-            held.add(delivery);
-          } else {
-            node.loop.execute(delivery);
-          }
-        };
-    post(1500, "x".repeat(4000));
-    node.loop.runFor(3000);
 
-    held.forEach(Runnable::run);
+    postAsOneBurst(1500, "x".repeat(4000));
     longestWaitMillis();
 
     assertThat(crowd).allMatch(listener -> listener.last == 1500);
@@ -136,26 +125,44 @@ class BigRoomTest {
     }
   }
 
+  /** All their events reach the lane in the loop's next task. */
+  private void postAsOneBurst(int count, String text) {
+    List<Runnable> held = new ArrayList<>();
+    node.network =
+        (message, delivery) -> {
+          if (message instanceof Events) {
+            held.add(delivery);
+          } else {
+            node.loop.execute(delivery);
+          }
+        };
+    post(count, text);
+    node.loop.runFor(3000);
+    node.network = (_, delivery) -> node.loop.execute(delivery);
+    node.loop.execute(() -> held.forEach(Runnable::run));
+  }
+
   private static ByteString textOf(String text) {
     return ByteString.copyFromUtf8("{\"text\":\"" + text + "\"}");
   }
 
-  /** Writes to another object, one call after the other, for five seconds. */
+  /** Writes to another object, one call after the other, and times the gaps between the answers. */
   private long longestWaitMillis() {
     var arguments = ByteString.copyFromUtf8("{\"by\":1}");
     var add = new Invocation("counter/other", "add", arguments, false, "", "", false);
     long untilNanos = node.loop.nanoTime() + 5_000_000_000L;
     long[] longestNanos = {0};
+    long[] lastNanos = {node.loop.nanoTime()};
     new Runnable() {
       @Override
       public void run() {
-        long sentNanos = node.loop.nanoTime();
         node.lane.call(
             new Client(),
             add,
             result -> {
               assertThat(result.code()).isEqualTo(Code.OK);
-              longestNanos[0] = Math.max(longestNanos[0], node.loop.nanoTime() - sentNanos);
+              longestNanos[0] = Math.max(longestNanos[0], node.loop.nanoTime() - lastNanos[0]);
+              lastNanos[0] = node.loop.nanoTime();
               if (node.loop.nanoTime() < untilNanos) {
                 node.loop.after(1_000_000, this);
               }
