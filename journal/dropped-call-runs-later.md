@@ -19,7 +19,7 @@ Wall clocks may be wrong, so a host only turns such a call back, with a reading 
 ## What is left
 
 Such a call can still run after its 504 if the host's wall clock is behind the edge's, for as long as that difference. So can one that arrives just before its deadline and then waits for its turn.
-Its client was told `applied: "unknown"`, so no answer is wrong. Only a round trip to the edge before each turn could rule that out.
+Its client was told `applied: "unknown"`, so no answer is wrong. Only a round trip to the edge before each turn could rule that out. A case of `DeadlineTest` that is expected to fail shows the first.
 
 ## Cost
 

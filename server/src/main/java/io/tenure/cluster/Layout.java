@@ -11,6 +11,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
 import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,6 +98,12 @@ public final class Layout {
     return Collections.unmodifiableList(nodesByRegion.getOrDefault(region, List.of()));
   }
 
+  /** Whether the node is a store or a coordinator, whose word the cluster takes for anything. */
+  public static boolean isTrusted(NodeInfo node) {
+    return node.getRolesList().contains(Role.STORE)
+        || node.getRolesList().contains(Role.COORDINATOR);
+  }
+
   /** A group with no members and no hosts if it is not in this version of the map. */
   public Group group(int id) {
     return groups.getOrDefault(id, Group.getDefaultInstance());
@@ -119,9 +126,21 @@ public final class Layout {
     return !partitions.isEmpty() && !openShards.isEmpty();
   }
 
-  /** Such a shard has never been given a name, and so holds nothing. */
-  public static boolean isUnfoundedShard(GroupOrBuilder group) {
-    return group.getKind() == Group.Kind.SHARD && !group.getFounded();
+  /** Whether the group has never been given a name, and so holds nothing. */
+  public boolean isUnused(GroupOrBuilder group) {
+    return !group.getFounded()
+        && (group.getKind() == Group.Kind.SHARD
+            || (group.getKind() == Group.Kind.PARTITION && awaitsDirectory(map)));
+  }
+
+  /**
+   * No shard gets hosts before every partition has had a leader, so until then no name is placed.
+   * Earlier versions did not wait, and their partitions may hold names before they are founded.
+   */
+  public static boolean awaitsDirectory(ClusterMapOrBuilder map) {
+    List<Group> all = map.getGroupsList();
+    return all.stream().anyMatch(it -> it.getKind() == Group.Kind.PARTITION && !it.getFounded())
+        && all.stream().allMatch(it -> it.getHostsCount() == 0);
   }
 
   public boolean hasOpenShardIn(String region) {

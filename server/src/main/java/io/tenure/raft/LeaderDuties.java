@@ -1,6 +1,9 @@
 package io.tenure.raft;
 
+import static java.util.Comparator.comparingInt;
+
 import io.tenure.raft.election.CheckQuorum;
+import io.tenure.raft.election.OrderlyStop;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.SilentVoters;
 import io.tenure.raft.election.TwoVoters;
@@ -15,8 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a leader does besides leading, for one term: it hands over to home, makes way when it is
- * stuck, cut off or on its way out, and brings the voters into line with the map. It also drops a
- * voter that has long been silent: see {@link TwoVoters}. Only the raft loop runs it.
+ * stuck, still applying its log, cut off or on its way out, and brings the voters into line with
+ * the map. It also drops a voter that has long been silent: see {@link TwoVoters}. Only the raft
+ * loop runs it.
  */
 final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
@@ -25,13 +29,25 @@ final class LeaderDuties {
   /** A hand-over that fails shuts the log for a second, so it must not be tried often. */
   private static final long RETRY_HAND_OVER_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A new leader that needs longer than this to apply its log looks for a peer that is done. */
+  private static final long REPLAY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A voter is dropped after so much silence if another is stopping. See {@link OrderlyStop}. */
+  private static final long SHRINK_BEFORE_STOP_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Engine engine;
   private final ReplicaId self;
   private final long term;
+  private final long electedNanos;
+
+  /** The end of the log at the election. The leader serves once it has applied that far. */
+  private final long electedAtIndex;
+
   private final PeerAnswers peers;
   private final CheckQuorum checkQuorum;
   private final SilentVoters silence;
   private final long shrinkAfterNanos;
+  private final OrderlyStop orderlyStop;
   private final LearnerReplication learners;
   private long idleUntilNanos;
   private long stuckSinceNanos;
@@ -43,14 +59,17 @@ final class LeaderDuties {
   /** What the voters are being changed to. Null if they are not. */
   private volatile List<ReplicaId> changingTo;
 
-  LeaderDuties(Engine engine, long nowNanos) {
+  LeaderDuties(Engine engine, OrderlyStop orderlyStop, long nowNanos) {
     this.engine = engine;
     this.self = engine.context.self();
     this.term = engine.term();
+    this.electedNanos = nowNanos;
+    this.electedAtIndex = engine.raft.standing(term, List.of()).log().index();
     this.peers = new PeerAnswers(self, term, engine.raft.lastApplied(), nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.silence = new SilentVoters(nowNanos);
     this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
+    this.orderlyStop = orderlyStop;
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
@@ -105,17 +124,22 @@ final class LeaderDuties {
       confirmedRevision = placement.revision();
     }
     boolean stuck = engine.isStuck();
+    boolean isReplaying = !engine.servesIn(term) && nowNanos - electedNanos >= REPLAY_NANOS;
     if (stuck) {
       makeWay(placement, nowNanos);
     } else {
       stuckSinceNanos = nowNanos;
-      if (!voters.isEmpty() && aim == null && nowNanos - idleUntilNanos >= 0) {
+      if (isReplaying) {
+        makeWayForQuicker(placement, own, nowNanos);
+      } else if (!voters.isEmpty() && aim == null && nowNanos - idleUntilNanos >= 0) {
         improve(placement, voters, asMapped, nowNanos);
       }
     }
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
-    boolean missesAVoter = !silence.silentFor(shrinkAfterNanos / 2).isEmpty();
+    boolean missesAVoter =
+        !silence.silentFor(Math.min(shrinkAfterNanos, SHRINK_BEFORE_STOP_NANOS) / 2).isEmpty();
     if (stuck
+        || isReplaying
         || !asMapped
         || missesAVoter
         || confirmedRevision < placement.revision()
@@ -159,11 +183,32 @@ final class LeaderDuties {
     }
   }
 
+  /**
+   * It never just steps down: after a power loss no replica applies anything without a leader. And
+   * the heir must be able to serve at once, so the lead cannot go round among replaying replicas.
+   */
+  private void makeWayForQuicker(Placement placement, Standing own, long nowNanos) {
+    List<ReplicaId> voters =
+        own.voters().stream().sorted(comparingInt(it -> placement.rank(it.node()))).toList();
+    Optional<ReplicaId> heir = peers.firstToHaveApplied(electedAtIndex, voters, nowNanos);
+    if (heir.isPresent() && nowNanos - idleUntilNanos >= 0 && engine.raft.urgeToStand(heir.get())) {
+      idleUntilNanos = nowNanos + RETRY_NANOS;
+      LOG.info(
+          "Group {}: {} hands over to {}, because it is still applying its log",
+          engine.context.group(),
+          self,
+          heir.get());
+    }
+  }
+
   private void improve(
       Placement placement, List<ReplicaId> voters, boolean asMapped, long nowNanos) {
     List<ReplicaId> wanted = placement.wantedVoters();
     Optional<List<ReplicaId>> survivors = fitSurvivors(placement, voters, nowNanos);
-    if (!wanted.contains(self) || isStopping()) {
+    Optional<List<ReplicaId>> beforeStop = survivorsBeforeStop(placement, voters, nowNanos);
+    if (beforeStop.isPresent()) {
+      changeVoters(voters, beforeStop.get(), nowNanos);
+    } else if (!wanted.contains(self) || isStopping()) {
       // An heir spares the group an election, and a leader that is outside its quorums.
       peers
           .firstFit(wanted.stream().filter(voters::contains).toList(), nowNanos)
@@ -188,6 +233,16 @@ final class LeaderDuties {
     return TwoVoters.survivors(
             voters, silence.silentFor(shrinkAfterNanos), placement.wantedVoters())
         .filter(two -> peers.isSteadilyFit(peersAmong(two).getFirst(), nowNanos))
+        .filter(_ -> !isMapOutdated);
+  }
+
+  /** The two voters to go on with, if one of them is about to restart and the third is silent. */
+  private Optional<List<ReplicaId>> survivorsBeforeStop(
+      Placement placement, List<ReplicaId> voters, long nowNanos) {
+    return TwoVoters.survivors(
+            voters, silence.silentFor(SHRINK_BEFORE_STOP_NANOS), placement.wantedVoters())
+        .filter(two -> two.stream().filter(it -> orderlyStop.isStopping(it, nowNanos)).count() == 1)
+        .filter(two -> peers.isWitness(peersAmong(two).getFirst(), nowNanos))
         .filter(_ -> !isMapOutdated);
   }
 

@@ -40,6 +40,7 @@ final class Replica {
   private final RandomGenerator nonces = new SecureRandom();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile ReplicaStatus status;
+  private volatile boolean isReadyToStop;
   private Engine engine;
   private RunningReplica member;
   private long startedNanos;
@@ -58,8 +59,9 @@ final class Replica {
     int group = placement.group();
     this.placement = new AtomicReference<>(placement);
     loop = new ThreadLoop(shared.node() + "-raft-" + group);
-    inbox = new Inbox(loop);
-    MachineRunner runner = new MachineRunner(shared.node() + "-machine-" + group);
+    inbox = new Inbox(loop, shared.inboxBudget());
+    MachineRunner runner =
+        new MachineRunner(shared.node() + "-machine-" + group, shared.inboxBudget());
     ReplicaId self = placement.replicaOn(shared.node());
     context =
         new ReplicaContext(
@@ -93,6 +95,10 @@ final class Replica {
     return status;
   }
 
+  boolean isReadyToStop() {
+    return isReadyToStop;
+  }
+
   void place(Placement newer) {
     placement.updateAndGet(known -> known.updatedBy(newer));
   }
@@ -123,6 +129,7 @@ final class Replica {
             closeEngine();
             context.runner().close();
           } finally {
+            inbox.close();
             loop.close();
             stopped.complete(null);
           }
@@ -151,6 +158,7 @@ final class Replica {
           () -> {
             loop.nextTick(member.tick(), () -> tick(latch));
             status = keepsFailing() ? member.status().inDoubt(KEEPS_FAILING) : member.status();
+            isReadyToStop = member.isReadyToStop();
           });
     }
   }
@@ -225,6 +233,7 @@ final class Replica {
   }
 
   private void waitingFor(String what) {
+    isReadyToStop = true;
     long made = context.checkpoints().get();
     long installed = context.checkpointsInstalled().get();
     status =

@@ -1,6 +1,7 @@
 package io.tenure.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.lease.IdleRelease;
@@ -112,6 +113,18 @@ class DeadlineTest {
     loop.runFor(2000);
 
     assertNothingWasAdded();
+  }
+
+  /** Expected to fail: see journal/dropped-call-runs-later.md. */
+  @Test
+  void theHostsWallClockIsAMinuteBehind_aDelayedFirstCallNeverRuns_expectedToFail() {
+    Call.Builder call = callWith(9500).setGivenUpWallMillis(loop.wallMillis() + 10_000);
+    loop.jumpWallClock(-60_000);
+    loop.runFor(15_000);
+    host.take(call.build());
+    loop.runFor(2000);
+
+    assertThatThrownBy(this::assertNothingWasAdded).isInstanceOf(AssertionError.class);
   }
 
   private void assertNothingWasAdded() {

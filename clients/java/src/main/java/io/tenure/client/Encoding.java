@@ -2,15 +2,11 @@ package io.tenure.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.SurrogateEscapes;
 import java.lang.reflect.Type;
 import java.net.URLEncoder;
-import java.util.LinkedHashMap;
-import java.util.StringJoiner;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -47,28 +43,6 @@ final class Encoding {
       throw new IllegalArgumentException("arguments go by name, so give a map or a record");
     }
     return body;
-  }
-
-  /**
-   * Whatever is a string in JSON goes without its quotes. A null is left out, since a query cannot
-   * tell it from the text "null", and to an object null and absent are alike.
-   */
-  static String asQuery(Object arguments) {
-    var query = new StringJoiner("&", "?", "").setEmptyValue("");
-    JSON.readValue(
-            SurrogateEscapes.resolve(asBody(arguments)),
-            new TypeReference<LinkedHashMap<String, Json>>() {})
-        .forEach(
-            (name, value) -> {
-              String text = String.valueOf(value);
-              if (!text.equals("null")) {
-                query.add(
-                    inUrl(name)
-                        + "="
-                        + inUrl(text.startsWith("\"") ? value.as(String.class) : text));
-              }
-            });
-    return query.toString();
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals")

@@ -16,6 +16,7 @@ import io.tenure.security.tokens.AdminTokens;
 import io.tenure.security.tokens.InvalidTokenException;
 import io.tenure.security.tokens.Scopes.Access;
 import io.tenure.security.tokens.TokenVerifier;
+import io.tenure.security.tokens.UnverifiedTokens;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.CallerKeys;
 import java.net.InetSocketAddress;
@@ -71,10 +72,14 @@ public final class AccessControl {
     return tokens != null;
   }
 
-  /** Returns the caller, who is the default instance on a node that asks for no tokens. */
+  /** Returns the caller, who has no subject on a node that asks for no tokens. */
   CallerInfo admitCall(HttpRequest request, String object, Channel channel) throws Refusal {
+    String text = bearerIn(request);
+    boolean mayHaveKey = request.method().equals(HttpMethod.POST);
     CallerInfo caller =
-        callerOf(tokens == null ? null : verify(bearerIn(request), channel), object);
+        tokens == null
+            ? unverified(mayHaveKey ? text : null)
+            : callerOf(verify(text, channel), object);
     takeFromRate(caller, channel);
     return caller;
   }
@@ -92,8 +97,9 @@ public final class AccessControl {
   SocketSession admitSocket(
       HttpRequest request, String query, String object, Channel channel, CryptoQueue crypto)
       throws Refusal {
-    AccessToken token = tokens == null ? null : verify(socketTokenIn(request, query), channel);
-    CallerInfo caller = callerOf(token, object);
+    String text = socketTokenIn(request, query);
+    AccessToken token = tokens == null ? null : verify(text, channel);
+    CallerInfo caller = token == null ? unverified(text) : callerOf(token, object);
     takeFromRate(caller, channel);
     Object holder = keyOf(caller, channel);
     if (sockets != null && !sockets.tryAcquire(holder)) {
@@ -171,12 +177,17 @@ public final class AccessControl {
   }
 
   static CallerInfo callerOf(AccessToken token, String object) throws Refusal {
-    return token == null
+    return token
+        .callerOf(object)
+        .orElseThrow(() -> new Refusal(Code.FORBIDDEN, "the token has no scope for this object"));
+  }
+
+  /** See {@link CallerKeys}. */
+  private static CallerInfo unverified(String token) {
+    String subject = UnverifiedTokens.subjectOf(token);
+    return subject.isEmpty()
         ? CallerInfo.getDefaultInstance()
-        : token
-            .callerOf(object)
-            .orElseThrow(
-                () -> new Refusal(Code.FORBIDDEN, "the token has no scope for this object"));
+        : CallerInfo.newBuilder().setUnverifiedSubject(subject).build();
   }
 
   void takeFromRate(CallerInfo caller, Channel channel) throws Refusal {

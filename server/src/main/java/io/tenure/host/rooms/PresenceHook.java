@@ -11,6 +11,8 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Reply;
+import io.tenure.wire.SocketIds;
+import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,7 +63,8 @@ public final class PresenceHook {
     return lanes.isEmpty() && left.isEmpty() && change == null;
   }
 
-  void reported(Address lane, PresenceReport report) {
+  /** Returns how many sockets the lane has now. */
+  int reported(Address lane, PresenceReport report) {
     Set<String> here = lanes.computeIfAbsent(lane, _ -> new LinkedHashSet<>());
     List<String> gone = new ArrayList<>(report.getLeftList());
     if (report.getWhole()) {
@@ -74,7 +77,7 @@ public final class PresenceHook {
       }
     }
     for (String id : report.getJoinedList()) {
-      if (here.add(id) && !left.remove(id)) {
+      if (SocketIds.isWellFormed(id) && here.add(id) && !left.remove(id)) {
         joined.add(id);
       }
     }
@@ -82,6 +85,7 @@ public final class PresenceHook {
       lanes.remove(lane);
     }
     pacer.request();
+    return here.size();
   }
 
   void tell() {
@@ -102,8 +106,8 @@ public final class PresenceHook {
 
   private void ended(Reply.Builder reply) {
     isQueued = false;
-    // Without an epoch it was turned away before it ran, and has to be told again.
-    if (reply.getEpoch() != 0) {
+    // A turn that was turned away, or that the object had no room for, has to be told again.
+    if (reply.getEpoch() != 0 && reply.getStatus() != Status.OVERLOADED) {
       change = null;
     }
     pacer.request();
