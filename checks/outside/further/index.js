@@ -3,11 +3,15 @@
 const fs = require('fs'), path = require('path'), run = require('util').promisify(require('child_process').execFile);
 const { now, sleep, file } = require('../util'), { uuid7 } = require('../client'), { REGIONS } = require('../cluster');
 
-const PARTS = ['disks', 'membership', 'hostile', 'objects', 'sockets', 'yjs', 'jars', 'operator'];
+const PARTS = ['disks', 'membership', 'hostile', 'objects', 'sockets', 'yjs', 'jars', 'operator', 'clients', 'certificates', 'credentials'];
 
-async function buildJar(dir, name, source) {
+async function findJdk() {
   const { stderr } = await run('./tenure', ['node', '--help'], { env: { ...process.env, JDK_JAVA_OPTIONS: '-XshowSettings:properties' } });
-  const jdk = /java\.home = (.*)/.exec(stderr)[1], classes = `${dir}/classes-${name}`;
+  return /java\.home = (.*)/.exec(stderr)[1];
+}
+
+async function buildJar(jdk, dir, name, source) {
+  const classes = `${dir}/classes-${name}`;
   await run(`${jdk}/bin/javac`, ['-parameters', '-cp', 'server/target/lib/*', '-d', classes, path.join(__dirname, 'types', source)]);
   await run(`${jdk}/bin/jar`, ['--create', '--file', `${dir}/${name}.jar`, '-C', classes, '.']);
 }
@@ -24,9 +28,10 @@ function sparesOf(cluster) {
 module.exports = async (cluster, load, say) => {
   const { client, dir, options } = cluster, verdicts = new Map(), spares = sparesOf(cluster);
   if (options.layout !== 'together') throw new Error('--further needs --layout together');
-  await Promise.all([buildJar(dir, 'sundry', 'Sundry.java'), buildJar(dir, 'old', 'old/Profile.java'), buildJar(dir, 'new', 'new/Profile.java')]);
+  const jdk = await findJdk(), sources = { sundry: 'Sundry.java', tape: 'Tape.java', old: 'old/Profile.java', new: 'new/Profile.java' };
+  await Promise.all(Object.entries(sources).map(([name, source]) => buildJar(jdk, dir, name, source)));
   fs.copyFileSync(`${dir}/old.jar`, `${dir}/profile.jar`);
-  options['node-option'] = [...options['node-option'], '--app', `${dir}/sundry.jar`, '--app', `${dir}/profile.jar`];
+  options['node-option'] = [...options['node-option'], '--app', `${dir}/sundry.jar`, '--app', `${dir}/tape.jar`, '--app', `${dir}/profile.jar`];
 
   function expect(promise, ok, evidence) {
     file(verdicts, promise, ok ? null : evidence);
@@ -61,7 +66,7 @@ module.exports = async (cluster, load, say) => {
 
   function faults(dice) {
     const ids = list => list.map(node => node.id).join();
-    const tools = { cluster, client, load, dice, say, spares, expect, attempt, call, operate, during, show: value => JSON.stringify(value)?.slice(0, 300),
+    const tools = { cluster, client, load, dice, say, jdk, spares, expect, attempt, call, operate, during, show: value => JSON.stringify(value)?.slice(0, 300),
       usual: require('../faults')(cluster, load, dice, say),
       seconds: count => sleep(1000 * count),
       kill(...list) { say(`kill -9 ${ids(list)}`); return Promise.all(list.map(node => node.kill())); },
