@@ -12,6 +12,7 @@ import io.tenure.torture.history.Promise;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,7 +25,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlantedBugsTest {
   private static final int CORES_FOR_ALL = 8;
 
-  private static final Set<Promise> ONLY_OBSERVED = Set.of(Promise.NO_AMNESIA, Promise.MESSAGES);
+  /**
+   * These promises are only observed. Other complaints under them, such as a node that is not ready
+   * or an account that cannot be read, do not show the planted bug.
+   */
+  private static final Map<Promise, String> TELLING_WORDS =
+      Map.of(
+          Promise.NO_AMNESIA, "no write commits through", Promise.MESSAGES, "got payments twice");
 
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest(name = "{0} under {1} breaks {2}")
@@ -50,12 +57,19 @@ class PlantedBugsTest {
 
     Set<Promise> broken =
         run.execute(folder, _ -> {}).verdict().violations().stream()
-            .filter(found -> ONLY_OBSERVED.contains(found.promise()) || isSeenByClients(found))
+            .filter(PlantedBugsTest::showsABug)
             .map(Violation::promise)
             .collect(Collectors.toSet());
 
     System.out.println(run.command() + " broke " + broken.stream().sorted().toList());
     assertThat(broken).containsAll(Stream.of(promises.split(" ")).map(Promise::valueOf).toList());
+  }
+
+  private static boolean showsABug(Violation found) {
+    String words = TELLING_WORDS.get(found.promise());
+    return words == null
+        ? isSeenByClients(found)
+        : found.evidence().stream().anyMatch(entry -> entry.describe().contains(words));
   }
 
   private static boolean isSeenByClients(Violation found) {

@@ -1,0 +1,21 @@
+# A planted bug counted as caught on any complaint
+
+## How it showed
+
+By reading. `PlantedBugsTest` wanted only some breach of the promise about messages for `MESSAGE_APPLIED_AGAIN`. "An account cannot be read" is one, so a torture that was blind to doubled messages could have passed. The same held for P6 and `VOTES_AT_ONCE`, where a node that never turned ready would have done.
+
+## Cause
+
+Those two promises are judged by observations, and the test did not look at which observation had failed.
+
+## Fix
+
+It demands the words that show the bug: "got payments twice" and "no write commits through".
+
+## Cost
+
+None.
+
+## Tests
+
+The change is to a test. `VOTES_AT_ONCE` passes it. The case of `MESSAGE_APPLIED_AGAIN` needs eight cores, so the same run was made with `./tenure torture`, and its complaint had those words.
