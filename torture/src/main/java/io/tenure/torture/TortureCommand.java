@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -144,7 +145,12 @@ final class TortureCommand implements Callable<Integer> {
     console.printf("%d faults, and the longest that a write had to wait:%n", sum);
     injected.forEach(
         (fault, times) -> {
-          Long micros = waits.get(fault.toString());
+          Long micros =
+              Stream.of(fault.toString(), fault + Entry.Watch.ONCE_LET_IN)
+                  .map(waits::get)
+                  .filter(Objects::nonNull)
+                  .max(Long::compare)
+                  .orElse(null);
           console.printf(
               "  %-20s %4d %10s%n", fault, times, micros == null ? "" : Entry.seconds(micros));
         });

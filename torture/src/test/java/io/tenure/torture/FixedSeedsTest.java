@@ -14,8 +14,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.torture.check.Verdict;
 import io.tenure.torture.cluster.Layout;
 import io.tenure.torture.history.Answer;
+import io.tenure.torture.history.Entry;
 import io.tenure.torture.history.Entry.Call;
 import io.tenure.torture.history.Entry.Frame;
+import io.tenure.torture.history.Entry.Watch;
 import io.tenure.torture.history.History;
 import io.tenure.torture.history.Promise;
 import java.io.IOException;
@@ -34,7 +36,14 @@ class FixedSeedsTest {
 
     Verdict verdict = run.execute(evidence.folder(), System.out::println).verdict();
 
-    assertThat(verdict.examples()).isEmpty();
+    // How soon three cold JVMs serve depends on the cores that other tests leave them. So only
+    // `./tenure torture` fails on that wait, and here it is printed.
+    System.out.println("The longest waits, in microseconds: " + verdict.longestWaitMicros());
+    assertThat(verdict.violations())
+        .as(verdict::examples)
+        .allMatch(found -> found.evidence().stream().anyMatch(FixedSeedsTest::timesARestart));
+    assertThat(verdict.longestWaitMicros())
+        .containsKeys(POWER_LOSS + Watch.ONCE_LET_IN, ROLLBACK + Watch.ONCE_LET_IN);
     assertThat(verdict.table().lines().filter(line -> line.contains("not put to the test")))
         .allMatch(line -> line.contains(Promise.OVERLOAD.title()));
     History history = History.read(evidence.history());
@@ -46,6 +55,10 @@ class FixedSeedsTest {
         .as("calls of objects with generated names")
         .anyMatch(
             call -> call.answer().succeeded() && call.request().object().name().contains("~"));
+  }
+
+  private static boolean timesARestart(Entry entry) {
+    return entry instanceof Watch watch && watch.fault().endsWith(Watch.ONCE_LET_IN);
   }
 
   @Test

@@ -69,6 +69,14 @@ public enum Fault {
     return this == JOIN || this == DRAIN || this == MOVE_AND_FORGET;
   }
 
+  /** These may leave a majority of a group's replicas waiting at the restart gate. */
+  boolean mayRestartAMajority() {
+    return switch (this) {
+      case RESTART_ALL, POWER_LOSS, ROLLBACK, VOUCH, TWO_AT_ONCE -> true;
+      default -> false;
+    };
+  }
+
   /** With a region gone for good, any further fault would go beyond the promises. */
   public boolean endsTheRun() {
     return this == LOSE_REGION || this == VOUCH || this == FALSE_VOUCH;

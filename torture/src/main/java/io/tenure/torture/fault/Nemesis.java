@@ -4,6 +4,7 @@ import io.tenure.testkit.Patience;
 import io.tenure.torture.cluster.Cluster;
 import io.tenure.torture.cluster.Node;
 import io.tenure.torture.cluster.Shim;
+import io.tenure.torture.history.Entry;
 import io.tenure.torture.history.Promise;
 import io.tenure.torture.load.Crew;
 import java.io.IOException;
@@ -64,7 +65,12 @@ public final class Nemesis {
         injected.add(fault);
         stage.recorder().note("== " + fault);
         play(fault);
-        recover("once ready again", true);
+        try (var restart = new RestartWatch(stage)) {
+          if (fault.mayRestartAMajority()) {
+            restart.begin(fault + Entry.Watch.ONCE_LET_IN);
+          }
+          recover("once ready again", true);
+        }
       }
     } catch (Stage.Stuck stuck) {
       stage.recorder().note("the cluster did not come back, so the run ends here");

@@ -45,7 +45,7 @@ record NetworkFaults(Stage stage, Cluster cluster) {
       stage.recorder().note(victims + " hear nobody");
       cluster.network().cutOneWay(others, ids(victims));
     }
-    return new Trouble(victims, false, LEAST_MILLIS, () -> heal(victims));
+    return new Trouble(victims, true, LEAST_MILLIS, () -> heal(victims));
   }
 
   /** Two regions lose each other, and both still reach the third. */

@@ -121,6 +121,9 @@ public sealed interface Entry {
    */
   record Watch(long atMicros, long untilMicros, String fault, boolean promised, List<String> edges)
       implements Entry {
+    /** Follows the fault's name if the time counts from when the restart gate let a majority in. */
+    public static final String ONCE_LET_IN = ", once let in";
+
     @Override
     public String describe() {
       return "** %s: service %s through %s until %s"
