@@ -28,7 +28,7 @@ class ArchitectureTest {
           Map.entry("telemetry", "wire"),
           Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
-          Map.entry("runtime", "api loop"),
+          Map.entry("runtime", "api loop flow"),
           Map.entry("raft", "wire loop flow store.kv raft.api"),
           Map.entry("store.export", "wire loop store.kv raft.api"),
           Map.entry("store.trial", "wire loop store.kv raft.api"),

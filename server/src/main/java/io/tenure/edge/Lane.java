@@ -81,7 +81,8 @@ public final class Lane implements Receiver {
         calls.letIn(client, invocation.object(), invocation.mayWrite(), then);
     if (admitted == null) {
       calls.admission.addWaiting(
-          calls.admission.beginWait(client, invocation.object(), invocation.mayWrite(), () -> {}),
+          calls.admission.beginWait(
+              client, invocation.object(), invocation.method(), invocation.mayWrite(), () -> {}),
           WaitingCall.of(
               invocation.arguments().size(), () -> admit(client, invocation, then), then));
     } else if (invocation.fromQuery() && invocation.key().isEmpty()) {

@@ -117,7 +117,7 @@ public final class Host implements Receiver {
             idleRelease,
             memory,
             new Messaging(context, types, router, effectThreads, memory));
-    this.admission = new HostAdmission(shared);
+    this.admission = new HostAdmission(shared, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
@@ -289,10 +289,7 @@ public final class Host implements Receiver {
     if (mistake != null && !needsKeyCheck(call, mistake) && plan == null) {
       admission.send(edge, call, mistake);
     } else if (!admission.admit(call)) {
-      admission.send(
-          edge,
-          call,
-          Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
+      admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
     } else {
       type = type != null ? type : new UnknownType();
       var request =
@@ -300,16 +297,21 @@ public final class Host implements Receiver {
       request.mistake = mistake;
       request.plan = plan;
       observe(request);
-      if (call.getShard() == 0) {
-        guesses.takeAsNew(request);
-      } else if (call.getGuessed()) {
-        guesses.take(request);
-      } else if (admission.standsAside() && !call.getChosen() && !holdsObjectOf(call)) {
-        // The edge has followed an old hint, and will now choose another host if there is one.
-        request.reply(Status.NOT_HERE);
-      } else {
-        residenceOf(call.getShard()).offer(request);
-      }
+      admission.schedule(request);
+    }
+  }
+
+  private void start(Request request) {
+    Call call = request.call;
+    if (call.getShard() == 0) {
+      guesses.takeAsNew(request);
+    } else if (call.getGuessed()) {
+      guesses.take(request);
+    } else if (admission.standsAside() && !call.getChosen() && !holdsObjectOf(call)) {
+      // The edge has followed an old hint, and will now choose another host if there is one.
+      request.reply(Status.NOT_HERE);
+    } else {
+      residenceOf(call.getShard()).offer(request);
     }
   }
 
@@ -435,8 +437,7 @@ public final class Host implements Receiver {
     hotObjects.tick(context.nanoTime());
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
-    admission.tick(
-        residences.values().stream().mapToLong(ShardClient::commitDelayNanos).max().orElse(0));
+    admission.tick(residences);
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {

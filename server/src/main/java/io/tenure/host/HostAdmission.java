@@ -8,6 +8,7 @@ import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
 import io.tenure.flow.PauseDetector;
+import io.tenure.host.lease.ShardClient;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -18,12 +19,13 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /**
  * Bounds the calls that a host holds, from their arrival until their reply. Its loop and its shards
  * are queues that all its objects share; when that is overloaded, every reply tells the edge to
- * hold back.
+ * hold back, as far as the calls that edges limit are the cause.
  */
 final class HostAdmission {
   private static final int MAX_CALLS = 200_000;
@@ -34,6 +36,11 @@ final class HostAdmission {
 
   /** Commits cross regions, and may be this many times later than usual. */
   private static final int COMMIT_TOLERANCE = 4;
+
+  /** A loop that is late with fewer calls than this is short of a core, and not of a limit. */
+  private static final int ASSURED_CALLS_PER_SECOND = 1000;
+
+  static final String TOO_MANY_CALLS = "the object's host has too many calls waiting";
 
   private record ClockId(String node, int id) {}
 
@@ -48,36 +55,64 @@ final class HostAdmission {
   private final Counter expiries;
   private final Limiter limiter;
   private final PauseDetector pauses;
+  private final LoadShares shares;
+  private final FairIntake intake;
+  private final Consumer<Request> starter;
 
-  private long delayNanos;
+  /** For each shard, how long its commits queue, as it counts against the target. */
+  private final Map<Integer, Long> commitDelayNanos = new HashMap<>();
+
+  private long mailboxLagNanos;
+
+  /** The wait in the mailbox or the intake: of new work, and of any call. */
+  private long newWorkLagNanos;
+
+  private long lagNanos;
+  private long worstDelayNanos;
   private boolean isStopping;
   private boolean standsAside;
 
   /** The edges that have heard that this host stands aside. */
   private final Set<Address> warnedEdges = new LinkedHashSet<>();
 
-  HostAdmission(HostContext shared) {
+  HostAdmission(HostContext shared, Consumer<Request> starter) {
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.overload = shared.overload();
     this.limiter = shared.buffers().calls().newLimiter(MAX_CALLS);
     this.pauses = new PauseDetector(context.nanoTime());
+    this.starter = starter;
+    this.intake = new FairIntake(context.loop(), overload, this::start);
+    this.shares = new LoadShares(context.nanoTime());
     this.lag = new Lag(context);
     this.refusals = context.meters().counter("tenure.host.refusals");
     this.expiries = context.meters().counter("tenure.host.calls.expired");
     Gauge.builder("tenure.host.calls.held", limiter::calls).register(context.meters());
-    Gauge.builder("tenure.host.pressure", this::pressure).register(context.meters());
+    Gauge.builder("tenure.host.pressure", () -> overload.pressure(worstDelayNanos))
+        .register(context.meters());
   }
 
-  /** The delay is how much longer than usual the slowest shard takes to commit. */
-  void tick(long commitDelayNanos) {
-    pauses.observe(context.nanoTime());
-    delayNanos = Math.max(lag.sampleNanos(), commitDelayNanos / COMMIT_TOLERANCE);
-    overload.observe(mailboxLength.getAsInt() + limiter.calls(), delayNanos, context.nanoTime());
+  void tick(Map<Integer, ShardClient> shards) {
+    long nowNanos = context.nanoTime();
+    pauses.observe(nowNanos);
+    shares.age(nowNanos);
+    mailboxLagNanos = lag.sampleNanos();
+    newWorkLagNanos = Math.max(mailboxLagNanos, intake.delayNanos(/* ofLimited= */ true));
+    lagNanos = Math.max(newWorkLagNanos, intake.delayNanos(/* ofLimited= */ false));
+    commitDelayNanos.clear();
+    shards.forEach((id, it) -> commitDelayNanos.put(id, it.commitDelayNanos() / COMMIT_TOLERANCE));
+    worstDelayNanos = commitDelayNanos.values().stream().reduce(lagNanos, Math::max);
+    overload.observe(mailboxLength.getAsInt() + limiter.calls(), worstDelayNanos, nowNanos);
   }
 
-  private int pressure() {
-    return overload.pressure(delayNanos);
+  private int pressureOn(Call call) {
+    if (!overload.isOverloaded()) {
+      return 0;
+    }
+    long commitNanos = commitDelayNanos.getOrDefault(call.getShard(), 0L);
+    return Math.max(
+        Math.min(overload.pressure(newWorkLagNanos), shares.mostPressure(ASSURED_CALLS_PER_SECOND)),
+        Math.min(overload.pressure(commitNanos), shares.mostPressure(1)));
   }
 
   Deadline deadlineOf(Address edge, Call call) {
@@ -116,9 +151,22 @@ final class HostAdmission {
   }
 
   boolean admit(Call call) {
-    // Refusing a socket's call ends its room's subscription, which costs more than serving it.
-    boolean isRefused = !call.hasOrder() && overload.refuses(call.getPriority(), delayNanos);
-    return !isRefused && limiter.tryAcquire(bytesOf(call));
+    return limiter.tryAcquire(bytesOf(call));
+  }
+
+  /** Starts an admitted call, at once unless the loop is late. A socket's has to keep its order. */
+  void schedule(Request request) {
+    boolean isLate = mailboxLagNanos > TARGET.toNanos() || !intake.isEmpty();
+    if (isLate && !request.call.hasOrder()) {
+      intake.add(request);
+    } else {
+      start(request);
+    }
+  }
+
+  private void start(Request request) {
+    shares.served(request.call);
+    starter.accept(request);
   }
 
   /** An honest call is little more than its arguments, but a forged one may be large anywhere. */
@@ -135,7 +183,7 @@ final class HostAdmission {
 
   /** For a call that was never admitted. */
   void send(Address edge, Call call, Reply.Builder reply) {
-    reply.setId(call.getId()).setHostPressure(pressure());
+    reply.setId(call.getId()).setHostPressure(pressureOn(call));
     reply.setHostIsStopping(isStopping || standsAside);
     if (standsAside) {
       warnedEdges.add(edge);

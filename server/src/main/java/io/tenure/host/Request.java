@@ -55,6 +55,9 @@ public final class Request {
   /** It is to be dropped as if its deadline had passed. */
   public boolean isGivenUp;
 
+  /** It was given up because its method is overloaded. */
+  public boolean isRefused;
+
   /** Null unless this is a turn for an alarm. */
   public AlarmAttempt alarm;
 

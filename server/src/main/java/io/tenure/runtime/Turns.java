@@ -5,6 +5,12 @@ import java.util.function.Supplier;
 
 /** Runs the user's code for the host's loop, so that slow or endless code holds up nobody else. */
 public interface Turns {
+  /** What a turn returns if it has found that it may no longer run. */
+  Outcome CALLED_OFF = new Outcome.Failed("the turn was called off");
+
+  /** The outcome of a turn that did not run, because its method is overloaded. */
+  Outcome REFUSED = new Outcome.Unavailable("its method has too many calls waiting", false);
+
   /**
    * Runs {@code code} soon, but not within this call and not necessarily on the loop's thread. Then
    * calls exactly one of the other two, on the loop.
@@ -15,4 +21,14 @@ public interface Turns {
    *     reach must be given up
    */
   void run(String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned);
+
+  /** The same for a turn that may be put behind others, or {@link #REFUSED}, by its ticket. */
+  default void run(
+      String kind,
+      Ticket ticket,
+      Supplier<Outcome> code,
+      Consumer<Outcome> finished,
+      Runnable abandoned) {
+    run(kind, code, finished, abandoned);
+  }
 }

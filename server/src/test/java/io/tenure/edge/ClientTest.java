@@ -49,9 +49,22 @@ class ClientTest {
     assertThat(client.isLight(nowNanos)).isFalse();
   }
 
+  @Test
+  void aSlowAnswerHasMadeItHeavy_itIsLightAgainOnceItHasWaitedOutSomeRefusals() {
+    calls(1, 4000, 0);
+
+    for (int i = 0; i < 6; i++) {
+      nowNanos += 400 * MILLI;
+      client.wasRefused(nowNanos);
+      nowNanos += 1000 * MILLI;
+    }
+
+    assertThat(client.isLight(nowNanos)).isTrue();
+  }
+
   private void refusals(int idleMillis) {
     for (int i = 0; i < 10; i++) {
-      client.wasRefusedAfterWaitingSince(nowNanos, nowNanos + 250 * MILLI);
+      client.wasRefused(nowNanos + 250 * MILLI);
       nowNanos += (250 + idleMillis) * MILLI;
     }
   }

@@ -96,6 +96,9 @@ public final class StubbedHost {
   /** Batches queue for the shard's link, unless this is 0. */
   public long shardBytesPerSecond;
 
+  /** For a shard whose commits take a longer way, and do not queue. */
+  public Duration extraCommitTime = Duration.ZERO;
+
   /** Claims are then answered at once, as an heir's are, and their batches commit as usual. */
   public boolean inheritsEverything;
 
@@ -192,7 +195,7 @@ public final class StubbedHost {
 
   private long commitNanos(Batch batch) {
     if (shardBytesPerSecond == 0) {
-      return COMMIT_NANOS;
+      return COMMIT_NANOS + extraCommitTime.toNanos();
     }
     long nowNanos = loop.nanoTime();
     long sendingNanos = batch.getSerializedSize() * 1_000_000_000L / shardBytesPerSecond;

@@ -71,7 +71,7 @@ public final class AdmissionController {
   private final SequencedSet<AdmissionQueue> freed = new LinkedHashSet<>();
 
   /** The client whose waiting calls are proceeding just now, or null. */
-  private Client inTurn;
+  private WaitingClient inTurn;
 
   /** The queue that had no room for the latest call. */
   private AdmissionQueue full;
@@ -118,18 +118,27 @@ public final class AdmissionController {
       return then;
     }
     List<AdmissionQueue> applicable = queuesFor(object, isHttpWrite);
-    full = client.equals(inTurn) ? null : firstWithoutRoom(applicable, /* mayOvertake= */ false);
+    AdmissionQueue.Line line = inTurn != null && client.equals(inTurn.client) ? inTurn.line : null;
+    full = line != null ? null : firstWithoutRoom(applicable, /* mayOvertake= */ false);
     if (full != null) {
       return null;
     }
     patience.admitted(priorityOf(owners.apply(object), isHttpWrite));
     long admittedNanos = context.nanoTime();
     applicable.forEach(queue -> queue.limit.acquire());
+    countPlaces(line, 1);
     return result -> {
+      countPlaces(line, -1);
       applicable.forEach(this::release);
       client.wasBusySince(admittedNanos, context.nanoTime());
       then.accept(result);
     };
+  }
+
+  private static void countPlaces(AdmissionQueue.Line line, int change) {
+    if (line != null) {
+      line.places += change;
+    }
   }
 
   /**
@@ -137,12 +146,13 @@ public final class AdmissionController {
    * the client's waiting calls has proceeded or been refused.
    */
   public WaitingClient beginWait(
-      Client client, String object, boolean isHttpWrite, Runnable whenDone) {
+      Client client, String object, String method, boolean isHttpWrite, Runnable whenDone) {
     long nowNanos = context.nanoTime();
     // The recovery of other objects takes no places in an object's own queue.
     boolean isForObject = full.equals(queues.get(object));
     LongSupplier patienceNanos = isForObject ? () -> Patience.LEAST_NANOS : patience::nanos;
-    var waiting = new WaitingClient(client, object, isHttpWrite, nowNanos, patienceNanos, whenDone);
+    var waiting =
+        new WaitingClient(client, object, method, isHttpWrite, nowNanos, patienceNanos, whenDone);
     full.add(waiting);
     (isForObject ? objectRefusals : sharedRefusals).add(waiting);
     return waiting;
@@ -209,35 +219,30 @@ public final class AdmissionController {
     }
   }
 
-  /**
-   * Lets the client's calls proceed for as long as there is room. It keeps its place if any stay.
-   */
+  /** Lets the client's first call proceed if there is room. It keeps its place if any stay. */
   private void giveTurn(WaitingClient waiting, AdmissionQueue from) {
     waiting.queue = null;
-    AdmissionQueue next = null;
-    while (next == null && !waiting.calls.isEmpty()) {
-      next =
-          firstWithoutRoom(queuesFor(waiting.object, waiting.isHttpWrite), /* mayOvertake= */ true);
-      if (next == null) {
-        inTurn = waiting.client;
-        takeFirstCall(waiting).proceed();
-        inTurn = null;
-      }
+    AdmissionQueue next =
+        firstWithoutRoom(queuesFor(waiting.object, waiting.isHttpWrite), /* mayOvertake= */ true);
+    if (next == null && !waiting.calls.isEmpty()) {
+      inTurn = waiting;
+      takeFirstCall(waiting).proceed();
+      inTurn = null;
     }
-    if (!from.equals(next)) {
+    if (waiting.calls.isEmpty()) {
       from.remove(waiting);
-    }
-    if (next != null) {
-      next.add(waiting);
-    } else {
-      waiting.client.wasBusySince(waiting.sinceNanos, context.nanoTime());
       waiting.whenDone.run();
+    } else if (next == null || next.equals(from)) {
+      waiting.queue = from;
+    } else {
+      from.remove(waiting);
+      next.add(waiting);
     }
   }
 
   private void refuse(WaitingClient waiting) {
     waiting.queue.remove(waiting);
-    waiting.client.wasRefusedAfterWaitingSince(waiting.sinceNanos, context.nanoTime());
+    waiting.client.wasRefused(context.nanoTime());
     refusals.increment(waiting.calls.size());
     while (!waiting.calls.isEmpty()) {
       takeFirstCall(waiting).refuse();

@@ -1,6 +1,7 @@
 package io.tenure.edge.admission;
 
 import io.tenure.edge.Client;
+import io.tenure.flow.MethodBuckets;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -12,6 +13,7 @@ import java.util.function.LongSupplier;
 public final class WaitingClient {
   final Client client;
   final String object;
+  final int methodBucket;
   final boolean isHttpWrite;
   final boolean isLight;
   final long sinceNanos;
@@ -22,15 +24,20 @@ public final class WaitingClient {
   /** The queue that it is in, or null while its calls are proceeding and once none is left. */
   AdmissionQueue queue;
 
+  /** Its line in the queue that it was last in. */
+  AdmissionQueue.Line line;
+
   WaitingClient(
       Client client,
       String object,
+      String method,
       boolean isHttpWrite,
       long sinceNanos,
       LongSupplier patienceNanos,
       Runnable whenDone) {
     this.client = client;
     this.object = object;
+    this.methodBucket = MethodBuckets.of(object, method);
     this.isHttpWrite = isHttpWrite;
     this.isLight = client.isLight(sinceNanos);
     this.sinceNanos = sinceNanos;

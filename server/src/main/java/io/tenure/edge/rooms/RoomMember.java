@@ -85,7 +85,7 @@ public final class RoomMember {
 
   /** While it {@link #isWaiting is waiting}, a call may join the others before it is parsed. */
   public void addWaiting(WaitingCall call) {
-    room.calls.addWaiting(this, call);
+    room.calls.addWaiting(this, "", call);
   }
 
   /** The subscriber has become {@link Subscriber#isReady ready} again. */

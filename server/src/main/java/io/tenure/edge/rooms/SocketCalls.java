@@ -85,6 +85,7 @@ final class SocketCalls {
     if (admitted == null) {
       addWaiting(
           seat,
+          invocation.method(),
           WaitingCall.of(invocation.arguments().size(), () -> admit(seat, invocation, then), then));
       return;
     }
@@ -97,12 +98,12 @@ final class SocketCalls {
     }
   }
 
-  void addWaiting(RoomMember seat, WaitingCall call) {
+  void addWaiting(RoomMember seat, String method, WaitingCall call) {
     if (!seat.isWaiting()) {
       waitingMembers++;
       seat.waiting =
           router.calls.admission.beginWait(
-              seat.client, room.object, /* isHttpWrite= */ false, this::waitEnded);
+              seat.client, room.object, method, /* isHttpWrite= */ false, this::waitEnded);
     }
     router.calls.admission.addWaiting(seat.waiting, call);
   }

@@ -147,6 +147,8 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   private void send(Hint route) {
     boolean isNewWork = retries == 0 && route.tenancy() != 0 && !invocation.method().isEmpty();
+    // The host has to know which calls were exempt from this edge's limit on new work.
+    isNewWork &= !(invocation.mayWrite() && route.awaitsFirstWrites());
     Call.Builder call =
         toCall(route.shard(), isNewWork ? Priority.NEW_WORK : Priority.RECOVERY)
             .setChosen(route.tenancy() == 0)

@@ -23,9 +23,11 @@ import java.util.function.Function;
  * Turns a shard's wake-ups into calls of the alarm hook, and tells the shard when they are done.
  *
  * <p>Alarms are the work that can best wait. Each shard has only so many wake-ups open, and a host
- * that is falling behind with its calls declines them all.
+ * that is falling behind with its calls declines all but a few at a time.
  */
 public final class WakeUps {
+  /** Without a share of their own, alarms would wait for as long as a flood lasts. */
+  private static final int ASSURED_WAKE_UPS = 32;
 
   private final HostContext shared;
   private final Function<String, Optional<ObjectType>> types;
@@ -45,7 +47,8 @@ public final class WakeUps {
   public void receive(Address leader, WakeUp wakeUp) {
     shared.messaging().shardClocks.heard(wakeUp);
     var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
-    if (shared.isFull() || !beingWoken.add(wakeUp.getObject())) {
+    boolean hasNoRoom = shared.isFull() && beingWoken.size() >= ASSURED_WAKE_UPS;
+    if (hasNoRoom || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());
     } else {
       new Waking(leader, wakeUp, result).offerTurn();

@@ -58,6 +58,7 @@ public final class CommitStream {
   private long lastAwaitedNanos;
   private long lastProgressNanos;
   private long lastResentNanos;
+  private long lastFullNanos;
   private boolean lossSuspected;
   private boolean wasRefused;
 
@@ -74,6 +75,7 @@ public final class CommitStream {
     this.renewalNanos = context.layout().timeouts().renewalNanos();
     this.lastSealedNanos = context.nanoTime() - renewalNanos;
     this.lastAwaitedNanos = context.nanoTime();
+    this.lastFullNanos = context.nanoTime() - DOUBT_NANOS;
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
   }
 
@@ -131,6 +133,7 @@ public final class CommitStream {
 
   /** The oldest batch in flight has been applied. Returns when it was first sent. */
   public SendTime applied(long leaderNanos) {
+    lastFullNanos = hasRoom() ? lastFullNanos : context.nanoTime();
     Sent sent = inFlight.remove();
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSent().nanos();
@@ -141,9 +144,12 @@ public final class CommitStream {
     return sent.firstSent();
   }
 
-  /** How much longer than usual batches are taking. 0 if none is answered: that is no queue. */
+  /**
+   * How much longer than usual batches are taking, if answers come and find the window full.
+   * Otherwise the delay is an outage or a longer way, and fewer calls would not shorten it.
+   */
   public long extraDelayNanos() {
-    return context.nanoTime() - lastProgressNanos < DOUBT_NANOS ? delay.extraNanos() : 0;
+    return context.nanoTime() - lastFullNanos < DOUBT_NANOS ? delay.extraNanos() : 0;
   }
 
   /** A batch or its answer has probably gone missing. */

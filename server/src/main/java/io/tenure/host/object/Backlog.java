@@ -27,6 +27,9 @@ final class Backlog {
   final OverloadDetector detector;
 
   private long lastServedNanos;
+  private long sampleStartNanos;
+  private long codeNanosPerCall;
+  private long sampledCodeNanos;
   private int sampledCalls;
   private long sampledNanos;
   private long sampledTurnNanos;
@@ -38,22 +41,31 @@ final class Backlog {
   Backlog(int waiting, long nowNanos) {
     detector = new OverloadDetector(TARGET, waiting, nowNanos);
     lastServedNanos = nowNanos;
+    sampleStartNanos = nowNanos;
   }
 
-  /** {@code turnNanos} is how long the call's turn took, with its wait for a thread. */
-  void served(long queuedNanos, long turnNanos, int stillWaiting, long nowNanos) {
+  /**
+   * {@code turnNanos} is how long the call's turn took with its wait for a thread, and {@code
+   * codeNanos} without.
+   */
+  void served(long queuedNanos, long turnNanos, long codeNanos, int stillWaiting, long nowNanos) {
     detector.served();
     sampledCalls++;
     sampledNanos += Math.min(nowNanos - lastServedNanos, nowNanos - queuedNanos);
     sampledTurnNanos += turnNanos;
+    sampledCodeNanos += codeNanos;
     lastServedNanos = nowNanos;
-    if (sampledTurnNanos >= TARGET.toNanos()
+    // Edges may let only a trickle through, which must not keep an old pace and its verdict alive.
+    boolean isStale = detector.isOverloaded() && nowNanos - sampleStartNanos >= TARGET.toNanos();
+    if (isStale
+        || sampledTurnNanos >= TARGET.toNanos()
         || (sampledNanos >= TARGET.toNanos() && sampledCalls >= CALLS_PER_SAMPLE)
         || detector.hasSurgedTo(stillWaiting)) {
       // The better of two samples counts, since one long wait says nothing about the object.
       long latest = sampledNanos / sampledCalls;
       nanosPerCall = Math.min(latest, earlierNanosPerCall);
       earlierNanosPerCall = latest;
+      codeNanosPerCall = Math.min(nanosPerCall, sampledCodeNanos / sampledCalls);
       detector.observe(stillWaiting, delayNanos(stillWaiting), nowNanos);
       quickestTurnNanos = Math.min(quickestTurnNanos, sampledTurnNanos / sampledCalls);
       if (++samples >= SAMPLES_FOR_QUICKEST_PACE
@@ -63,11 +75,18 @@ final class Backlog {
       sampledCalls = 0;
       sampledNanos = 0;
       sampledTurnNanos = 0;
+      sampledCodeNanos = 0;
+      sampleStartNanos = nowNanos;
     }
   }
 
+  /**
+   * The first few calls count only for the time that their code takes. The rest of their pace is a
+   * wait for the host, for storage or for another object, which fewer calls would not shorten.
+   */
   long delayNanos(int waiting) {
-    return waiting * Math.max(nanosPerCall, LEAST_NANOS_PER_CALL);
+    int few = Math.min(waiting, CallQueue.SHORTEST_QUEUE);
+    return few * codeNanosPerCall + (waiting - few) * Math.max(nanosPerCall, LEAST_NANOS_PER_CALL);
   }
 
   long idleNanos(long nowNanos) {

@@ -18,7 +18,7 @@ final class CallQueue {
   static final int MAX_WAITING = 50_000;
 
   /** So few calls are no queue: nothing is measured, and none is refused. */
-  private static final int SHORTEST_QUEUE = 8;
+  static final int SHORTEST_QUEUE = 8;
 
   private static final long FORGET_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -27,6 +27,10 @@ final class CallQueue {
 
   boolean isEmpty() {
     return waiting.isEmpty();
+  }
+
+  int size() {
+    return waiting.size();
   }
 
   boolean hasSeveral() {
@@ -105,10 +109,10 @@ final class CallQueue {
     return waiting.element();
   }
 
-  Request served(long turnNanos, long nowNanos) {
+  Request served(long turnNanos, long codeNanos, long nowNanos) {
     Request request = waiting.remove();
     if (backlog != null) {
-      backlog.served(request.queuedNanos, turnNanos, waiting.size(), nowNanos);
+      backlog.served(request.queuedNanos, turnNanos, codeNanos, waiting.size(), nowNanos);
       backlog = waiting.isEmpty() && pressure() == 0 ? null : backlog;
     } else if (waiting.size() > SHORTEST_QUEUE) {
       backlog = new Backlog(waiting.size(), nowNanos);

@@ -34,6 +34,11 @@ public final class LiveObject {
   private long lastDeletedEvent;
   private long lastBatch;
 
+  /** For how long its code ran in its last turn, or -1, and when that was. */
+  private int lastTurnMicros = -1;
+
+  private long lastTurnEndedNanos;
+
   public LiveObject(ClaimResult grant, long claimBatch, long nowNanos) {
     lastBatch = claimBatch;
     epoch = grant.getLease().getEpoch();
@@ -66,6 +71,17 @@ public final class LiveObject {
   /** The batch with the latest commit. Whatever a turn has seen is durable once that one is. */
   long lastBatch() {
     return lastBatch;
+  }
+
+  void hadTurn(long codeNanos, long nowNanos) {
+    lastTurnMicros = Math.clamp(codeNanos / 1000, 0, Integer.MAX_VALUE);
+    lastTurnEndedNanos = nowNanos;
+  }
+
+  int habit(long nowNanos) {
+    return lastTurnMicros < 0
+        ? Habits.UNKNOWN
+        : Habits.of(lastTurnMicros * 1000L, nowNanos - lastTurnEndedNanos);
   }
 
   public Turn newTurn() {

@@ -5,6 +5,7 @@ import io.tenure.host.Request;
 import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -126,6 +127,7 @@ final class Trial {
     Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
     trials.turns.run(
         request.kind(),
+        new Ticket(Habits.UNKNOWN, trials.context.nanoTime(), 1, /* mayBeRefused= */ true),
         () ->
             lease.isValid()
                 ? instance.run(request.call.getMethod(), request.arguments(), turn)

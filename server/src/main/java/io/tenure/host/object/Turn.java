@@ -8,6 +8,7 @@ import io.tenure.host.state.StateCache;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
@@ -239,7 +240,7 @@ public final class Turn implements TurnState {
   /** The lease had run out when the turn was about to start, so the call is still to be run. */
   Outcome callOff() {
     calledOff = true;
-    return new Outcome.Failed("the turn was called off");
+    return Turns.CALLED_OFF;
   }
 
   boolean wasCalledOff() {

@@ -17,7 +17,9 @@ import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
+import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Turns;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.EarlierHome;
@@ -63,6 +65,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** How long the last turn took, until its call is answered. */
   private long turnNanos;
+
+  /** How much of that its code ran. The thread that ran it sets this. */
+  private long codeNanos;
 
   TurnRunner(Activation activation, LiveObject live) {
     this.activation = activation;
@@ -204,6 +209,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     for (Request request : dropped) {
       if (!request.isExpired(nowNanos)) {
         request.reply(Status.NOT_HERE);
+      } else if (request.isRefused) {
+        request.reply(Replies.of(Turns.REFUSED));
       } else if (waiting.pressure() > 0) {
         activation.shed(request);
       } else {
@@ -457,16 +464,35 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         .turns()
         .run(
             request.kind(),
-            () ->
-                tenancy.mayStart(expectedBytes) && !request.isExpired(tenancy.nanoTime())
-                    ? code.get()
-                    : turn.callOff(),
+            ticketOf(request, startedNanos),
+            () -> {
+              long nowNanos = tenancy.nanoTime();
+              if (!tenancy.mayStart(expectedBytes) || request.isExpired(nowNanos)) {
+                return turn.callOff();
+              }
+              Outcome outcome = code.get();
+              codeNanos = tenancy.nanoTime() - nowNanos;
+              return outcome;
+            },
             outcome -> {
+              if (Turns.REFUSED.equals(outcome)) {
+                request.isGivenUp = true;
+                request.isRefused = true;
+                ran(turn, turn.callOff());
+                return;
+              }
               turnNanos = tenancy.nanoTime() - startedNanos;
               request.turnTook(turnNanos);
               ran(turn, outcome);
             },
             this::abandoned);
+  }
+
+  /** Only a turn that could also miss its deadline may be refused. */
+  private Ticket ticketOf(Request request, long nowNanos) {
+    boolean mayBeRefused =
+        request.edge != null && request.plan == null && request.waitingTurn == null;
+    return new Ticket(live.habit(nowNanos), request.queuedNanos, waiting.size(), mayBeRefused);
   }
 
   private void ran(Turn turn, Outcome outcome) {
@@ -487,6 +513,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     busy = false;
     if (!turn.wasCalledOff()) {
+      live.hadTurn(codeNanos, tenancy.nanoTime());
       end(turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
     }
     activation.advance();
@@ -702,8 +729,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void respond(
       Reply.Builder reply, Events events, List<SocketOutput> direct, int commitBytes) {
     long nowNanos = tenancy.nanoTime();
-    Request request = waiting.served(turnNanos, nowNanos);
+    Request request = waiting.served(turnNanos, codeNanos, nowNanos);
     turnNanos = 0;
+    codeNanos = 0;
     if (eventRate != null && events != null) {
       eventRate.emitted(events.getDataCount());
     }

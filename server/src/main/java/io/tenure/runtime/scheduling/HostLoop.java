@@ -2,6 +2,7 @@ package io.tenure.runtime.scheduling;
 
 import io.tenure.loop.SystemLoop;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
 import io.tenure.runtime.Turns;
 import java.time.Duration;
 import java.util.Queue;
@@ -35,6 +36,8 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   private final Timers timers = new Timers();
   private final Watchdog watchdog;
   private final SideLanes lanes;
+  private final CostlyMethods costly =
+      new CostlyMethods(this, task -> nextTask = task, this::runDeferred);
 
   /** The turn on the loop's thread. Whoever takes it out of here carries the loop on. */
   private final AtomicReference<TurnExecution> inline = new AtomicReference<>();
@@ -54,6 +57,9 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   private Thread finisher;
 
   private TurnExecution sequel;
+
+  /** If not null, it goes before the waiting tasks. */
+  private Runnable nextTask;
 
   public HostLoop(String threadName) {
     this(threadName, DEFAULT_TURN_LIMIT);
@@ -99,7 +105,17 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   @Override
   public void run(
       String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
-    var turn = new TurnExecution(kind, code, finished, abandoned);
+    run(kind, Ticket.PLAIN, code, finished, abandoned);
+  }
+
+  @Override
+  public void run(
+      String kind,
+      Ticket ticket,
+      Supplier<Outcome> code,
+      Consumer<Outcome> finished,
+      Runnable abandoned) {
+    var turn = new TurnExecution(kind, ticket, code, finished, abandoned);
     if (Thread.currentThread().equals(finisher) && sequel == null) {
       sequel = turn;
     } else {
@@ -143,7 +159,8 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
       runTask(due);
       hasRun = true;
     }
-    Runnable task = tasks.poll();
+    Runnable task = nextTask != null ? nextTask : tasks.poll();
+    nextTask = null;
     if (task != null) {
       runTask(task);
     }
@@ -164,7 +181,7 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     if (resumption != null) {
       return resumption.isDone() ? 0 : Long.MAX_VALUE;
     }
-    return tasks.isEmpty() ? timers.nanosUntilNext(nowNanos) : 0;
+    return tasks.isEmpty() && nextTask == null ? timers.nanosUntilNext(nowNanos) : 0;
   }
 
   static void runTask(Runnable task) {
@@ -194,32 +211,52 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
 
   /** Returns the turn that its end has asked for, or null. */
   private TurnExecution start(TurnExecution turn) {
-    if (lanes.divert(turn)) {
-      return null;
+    return lanes.divert(turn) || costly.defer(turn) ? null : runHere(turn);
+  }
+
+  /** Returns whether this thread still has the loop. */
+  private boolean runDeferred(TurnExecution turn) {
+    queue(lanes.divert(turn) ? null : runHere(turn));
+    return !TurnThread.current().hasLostLoop();
+  }
+
+  /** A turn that has a queue of its own to wait in need not wait for the loop's tasks first. */
+  private void queue(TurnExecution turn) {
+    if (turn != null && !lanes.divert(turn) && !costly.defer(turn)) {
+      execute(() -> runSlice(turn));
     }
+  }
+
+  private TurnExecution runHere(TurnExecution turn) {
     turn.assignToThisThread();
     inline.set(turn);
     watchdog.wake();
+    long startedNanos = nanoTime();
     Outcome outcome = turn.runCode();
     if (inline.compareAndSet(turn, null)) {
-      return finish(turn, outcome);
+      costly.ran(turn, nanoTime() - startedNanos);
+      return sequelOf(outcome, () -> turn.finish(outcome));
     }
     TurnThread.current().loseLoop();
     endedAside(turn, turn.end(outcome));
     return null;
   }
 
-  private TurnExecution finish(TurnExecution turn, Outcome outcome) {
+  private TurnExecution sequelOf(Outcome outcome, Runnable finish) {
     finisher = Thread.currentThread();
-    runTask(() -> turn.finish(outcome));
+    runTask(finish);
     finisher = null;
     TurnExecution next = sequel;
     sequel = null;
+    if (next != null) {
+      next.keepsPlace = CALLED_OFF.equals(outcome);
+    }
     return next;
   }
 
+  /** News of side threads goes first, or a late loop would start only two turns in each pass. */
   private void endedAside(TurnExecution turn, Outcome outcome) {
-    execute(() -> lanes.ended(turn, outcome));
+    executeFirst(() -> queue(sequelOf(outcome, () -> lanes.ended(turn, outcome))));
   }
 
   private final class Watched implements Watchdog.Watched {
@@ -234,18 +271,22 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
         return false;
       }
       turn.thread().setName(turn.thread().getName() + "-side");
-      carrier.moveToNewThread(() -> lanes.adopt(turn, stalled));
+      carrier.moveToNewThread(
+          () -> {
+            lanes.adopt(turn, stalled);
+            costly.resume();
+          });
       return true;
     }
 
     @Override
     public void foundSlow(TurnExecution turn) {
-      execute(() -> lanes.foundSlow(turn));
+      executeFirst(() -> lanes.foundSlow(turn));
     }
 
     @Override
     public void abandon(TurnExecution turn) {
-      execute(() -> lanes.abandon(turn));
+      executeFirst(() -> lanes.abandon(turn));
     }
   }
 }

@@ -15,9 +15,24 @@ final class QuickRun {
   /** The run must be this dense. A method that is called less often is cheap to keep aside. */
   static final long WITHIN_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A host that is short of cores makes no dense run, and its detour is the dearest of all. */
+  static final int HELD_UP_TURNS = 16;
+
+  private int heldUpTurns;
+  private long heldUpRanNanos;
   private long startedNanos;
   private int turns;
   private long ranNanos;
+
+  /**
+   * For a turn that had to wait long for a thread. Returns whether it completes a run of such turns
+   * that on average would not have stalled the loop.
+   */
+  boolean isCompletedByHeldUp(long turnNanos) {
+    heldUpRanNanos = turnNanos + (heldUpTurns == 0 ? 0 : heldUpRanNanos);
+    heldUpTurns = (heldUpTurns + 1) % HELD_UP_TURNS;
+    return heldUpTurns == 0 && heldUpRanNanos < HELD_UP_TURNS * Watchdog.TICK_NANOS / 2;
+  }
 
   /** Returns whether this turn completes a run that together would not have stalled the loop. */
   boolean isCompletedBy(long turnNanos, long nowNanos) {

@@ -3,12 +3,10 @@ package io.tenure.runtime.scheduling;
 import io.tenure.loop.Loop;
 import io.tenure.runtime.Outcome;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -43,7 +41,7 @@ final class SideLanes {
 
   private static final class Lane {
     final Set<TurnExecution> fresh = new HashSet<>();
-    final Queue<TurnExecution> waiting = new ArrayDeque<>();
+    final MethodQueue waiting;
     final Set<TurnExecution> abandoned = new HashSet<>();
     final QuickRun quickRun = new QuickRun();
 
@@ -53,6 +51,11 @@ final class SideLanes {
     boolean hasStalled;
     long spellNanos;
     long spellEndNanos;
+
+    Lane(long nowNanos) {
+      waiting = new MethodQueue(nowNanos);
+      spellEndNanos = nowNanos;
+    }
   }
 
   private final Loop loop;
@@ -84,7 +87,7 @@ final class SideLanes {
     if (loop.nanoTime() - lane.spellEndNanos >= 0 && hasRoom(lane)) {
       return false;
     }
-    lane.waiting.add(turn);
+    lane.waiting.add(turn, loop.nanoTime());
     advance(lane);
     return true;
   }
@@ -95,8 +98,7 @@ final class SideLanes {
   void adopt(TurnExecution turn, boolean stalled) {
     Lane lane = lanes.get(turn.kind());
     if (lane == null) {
-      lane = new Lane();
-      lane.spellEndNanos = loop.nanoTime();
+      lane = new Lane(loop.nanoTime());
       lanes.put(turn.kind(), lane);
       loop.after(2 * FIRST_SPELL_NANOS, () -> forgetOnceQuiet(turn.kind()));
     }
@@ -115,6 +117,7 @@ final class SideLanes {
   void ended(TurnExecution turn, Outcome outcome) {
     Lane lane = lanes.get(turn.kind());
     lane.fresh.remove(turn);
+    lane.waiting.charge(turn, turn.ranAsideNanos());
     if (lane.abandoned.remove(turn)) {
       abandonedTurns.decrementAndGet();
     } else {
@@ -123,7 +126,11 @@ final class SideLanes {
       turn.finish(outcome);
     }
     boolean hasSlowTurns = lane.threads > lane.fresh.size() || !lane.abandoned.isEmpty();
-    if (lane.quickRun.isCompletedBy(turn.ranAsideNanos(), loop.nanoTime()) && !hasSlowTurns) {
+    boolean isQuick =
+        lane.quickRun.isCompletedBy(turn.ranAsideNanos(), loop.nanoTime())
+            || (MethodQueue.isHeldUp(turn, loop.nanoTime())
+                && lane.quickRun.isCompletedByHeldUp(turn.ranAsideNanos()));
+    if (isQuick && !hasSlowTurns) {
       forgive(lane);
     }
     offerFreedThread(lane);
@@ -133,8 +140,9 @@ final class SideLanes {
     lane.hasStalled = false;
     lane.spellNanos = 0;
     lane.spellEndNanos = loop.nanoTime();
-    lane.waiting.forEach(loopThread);
-    lane.waiting.clear();
+    while (!lane.waiting.isEmpty()) {
+      loopThread.accept(lane.waiting.remove());
+    }
   }
 
   void foundSlow(TurnExecution turn) {
@@ -169,6 +177,7 @@ final class SideLanes {
   }
 
   private void advance(Lane lane) {
+    lane.waiting.refuseOverdue(loop.nanoTime());
     while (!lane.waiting.isEmpty() && lane.fresh.size() < MAX_FRESH_TURNS && hasRoom(lane)) {
       TurnExecution turn = lane.waiting.remove();
       lane.fresh.add(turn);

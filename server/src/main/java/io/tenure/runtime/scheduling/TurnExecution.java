@@ -1,6 +1,7 @@
 package io.tenure.runtime.scheduling;
 
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -9,6 +10,14 @@ import java.util.function.Supplier;
  * watchdog from acting on a thread that has moved on to another turn.
  */
 final class TurnExecution {
+  final Ticket ticket;
+
+  /**
+   * Its object's previous turn was called off. If it went to the back of the queue, its call might
+   * expire there too, and so might every later one.
+   */
+  boolean keepsPlace;
+
   private final String kind;
   private final Consumer<Outcome> finished;
   private final Runnable abandoned;
@@ -17,13 +26,20 @@ final class TurnExecution {
   private TurnThread thread;
   private boolean ended;
   private Outcome stopped;
+  private boolean hasWaited;
+  private long waitBeganNanos;
 
   /** A turn that was taken off the loop is not timed, but has lasted for a tick at least. */
   private long ranAsideNanos = Watchdog.TICK_NANOS;
 
   TurnExecution(
-      String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
+      String kind,
+      Ticket ticket,
+      Supplier<Outcome> code,
+      Consumer<Outcome> finished,
+      Runnable abandoned) {
     this.kind = kind;
+    this.ticket = ticket;
     this.code = code;
     this.finished = finished;
     this.abandoned = abandoned;
@@ -31,6 +47,16 @@ final class TurnExecution {
 
   String kind() {
     return kind;
+  }
+
+  /** A turn that goes from one queue to another keeps the time at which it joined the first. */
+  void beginWait(long nowNanos) {
+    waitBeganNanos = hasWaited ? waitBeganNanos : nowNanos;
+    hasWaited = true;
+  }
+
+  long waitedNanos(long nowNanos) {
+    return hasWaited ? nowNanos - waitBeganNanos : 0;
   }
 
   TurnThread thread() {

@@ -103,6 +103,37 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void lightClientsKeepComing_aHeavyOneStillGetsAPlace() {
+    overloadTheLane();
+    hog.wasBusySince(loop.nanoTime() - Duration.ofSeconds(5).toNanos(), loop.nanoTime());
+    call("heavy", hog, OBJECT);
+
+    for (int i = 0; i < 20; i++) {
+      call("light", new Client(), OBJECT);
+      endOpenCalls(1);
+    }
+
+    assertThat(admitted).contains("heavy");
+  }
+
+  @Test
+  void aCrowdWaits_callsOfAnotherMethodOrObjectPassIt_andSoDoesOneThatWasRefusedBefore() {
+    overloadTheLane();
+    for (int i = 0; i < 1000; i++) {
+      call("crowd", new Client(), OBJECT);
+    }
+    var unlucky = new Client();
+    unlucky.wasRefused(loop.nanoTime());
+
+    call("method", new Client(), OBJECT, "other");
+    call("object", new Client(), ON_ANOTHER_LOOP);
+    call("unlucky", unlucky, OBJECT);
+    endOpenCalls(8);
+
+    assertThat(admitted).contains("method", "object", "unlucky");
+  }
+
+  @Test
   void theOldestAreOverdue_aPlaceGoesToTheNewest() {
     overloadTheLane();
     for (int i = 0; i < 5000; i++) {
@@ -280,14 +311,18 @@ class AdmissionControllerTest {
 
   /** Makes a write, as a lane does for an HTTP request. */
   private void call(String label, Client client, String object) {
+    call(label, client, object, "add");
+  }
+
+  private void call(String label, Client client, String object, String method) {
     Consumer<Result> end = admission.admit(client, object, true, 0, _ -> {});
     if (end != null) {
       admitted.add(label);
       open.add(end);
     } else {
       admission.addWaiting(
-          admission.beginWait(client, object, true, () -> {}),
-          WaitingCall.of(100, () -> call(label, client, object), _ -> refused.add(label)));
+          admission.beginWait(client, object, method, true, () -> {}),
+          WaitingCall.of(100, () -> call(label, client, object, method), _ -> refused.add(label)));
     }
   }
 

@@ -100,7 +100,7 @@ class CallQueueTest {
     for (; queue.pressure() == 0 && waiting < CallQueue.MAX_WAITING; waiting += 4) {
       arrive(5);
       nowNanos += 10_000;
-      queue.served(10_000, nowNanos);
+      queue.served(10_000, 10_000, nowNanos);
     }
 
     assertThat(waiting).isLessThan(CallQueue.MAX_WAITING / 2);
@@ -123,6 +123,42 @@ class CallQueueTest {
       serve(2000);
     }
 
+    assertThat(queue.pressure()).isPositive();
+  }
+
+  @Test
+  void aLateHostHasMadeACheapObjectOverloaded_aFewCallsAreNoReasonToLimitIt() {
+    overloadByALateHost();
+
+    for (int turn = 0; turn < 10; turn++) {
+      arrive(3 - queue.size());
+      serve(500, 10_000);
+    }
+
+    assertThat(queue.pressure()).isLessThan(50);
+  }
+
+  @Test
+  void theHostIsPromptAgainAndEdgesLetOnlyATrickleThrough_theOverloadSoonEnds() {
+    overloadByALateHost();
+    while (!queue.isEmpty()) {
+      serve(0, 10_000);
+    }
+
+    for (int turn = 0; turn < 6; turn++) {
+      nowNanos += 300 * MILLI;
+      arrive(1);
+      serve(0, 10_000);
+    }
+
+    assertThat(queue.pressure()).isZero();
+  }
+
+  private void overloadByALateHost() {
+    for (int turn = 0; turn < 10; turn++) {
+      arrive(25);
+      serve(500, 10_000);
+    }
     assertThat(queue.pressure()).isPositive();
   }
 
@@ -166,8 +202,12 @@ class CallQueueTest {
   }
 
   private void serve(int turnMillis) {
+    serve(turnMillis, turnMillis * MILLI);
+  }
+
+  private void serve(int turnMillis, long codeNanos) {
     nowNanos += turnMillis * MILLI;
-    long waitNanos = nowNanos - queue.served(turnMillis * MILLI, nowNanos).queuedNanos;
+    long waitNanos = nowNanos - queue.served(turnMillis * MILLI, codeNanos, nowNanos).queuedNanos;
     longestWaitMillis = Math.max(longestWaitMillis, waitNanos / MILLI);
     queue
         .takeExcess()

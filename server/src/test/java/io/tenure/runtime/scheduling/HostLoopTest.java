@@ -73,6 +73,60 @@ class HostLoopTest {
   }
 
   @Test
+  void eachOfTheLoopsOtherTasksIsLong_aCostlyMethodStillGetsManyTurnsBetweenThem()
+      throws Exception {
+    var tasks = new AtomicInteger();
+    var ended = new CountDownLatch(300);
+    loop.execute(
+        () -> {
+          for (int i = 0; i < 300; i++) {
+            loop.run("costly", () -> spin(1), _ -> ended.countDown(), () -> {});
+          }
+          repeatLongTask(tasks, ended);
+        });
+
+    ended.await();
+
+    assertThat(tasks.get()).isLessThan(200);
+  }
+
+  private void repeatLongTask(AtomicInteger tasks, CountDownLatch until) {
+    if (until.getCount() > 0) {
+      tasks.incrementAndGet();
+      spin(30);
+      loop.execute(() -> repeatLongTask(tasks, until));
+    }
+  }
+
+  private static Outcome spin(long millis) {
+    for (long start = System.nanoTime(); System.nanoTime() - start < millis * 1_000_000; ) {
+      Thread.onSpinWait();
+    }
+    return DONE;
+  }
+
+  @Test
+  void aThousandTurnsOfAMillisecondWait_aTurnOfAnotherMethodPassesMostOfThem() throws Exception {
+    var started = new AtomicInteger();
+    Supplier<Outcome> costly =
+        () -> {
+          started.incrementAndGet();
+          return spin(1);
+        };
+    var passed = new CompletableFuture<Integer>();
+
+    loop.execute(
+        () -> {
+          for (int i = 0; i < 1000; i++) {
+            loop.run("costly", costly, _ -> {}, () -> {});
+          }
+          loop.run("cheap", () -> DONE, _ -> passed.complete(1000 - started.get()), () -> {});
+        });
+
+    assertThat(passed.get()).isGreaterThan(500);
+  }
+
+  @Test
   void anObjectsTurnsAreQuick_itGetsSeveralInOneRoundOfTheLoop() throws Exception {
     assertThat(roundsTakenBy(100_000, () -> DONE)).isLessThan(50_000);
   }

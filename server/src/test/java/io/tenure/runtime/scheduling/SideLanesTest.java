@@ -12,6 +12,8 @@ import io.tenure.loop.Loop;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
+import io.tenure.runtime.Ticket;
+import io.tenure.runtime.Turns;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,7 +60,8 @@ class SideLanesTest {
   private SideLanes lanes = new SideLanes(loop, SideLimits.LARGEST, running::add, backOnLoop::add);
 
   private TurnExecution turn(String kind) {
-    return new TurnExecution(kind, () -> DONE, answers::add, () -> answers.add("abandoned"));
+    return new TurnExecution(
+        kind, Ticket.PLAIN, () -> DONE, answers::add, () -> answers.add("abandoned"));
   }
 
   private void stallOnce(String kind) {
@@ -88,6 +91,68 @@ class SideLanesTest {
       assertThat(lanes.divert(turn)).isTrue();
       lanes.foundSlow(turn);
     }
+  }
+
+  @Test
+  void laneIsFlooded_objectWithOtherHabitsPassesTheFlood_andTheFloodIsShed() {
+    for (int i = 0; i < 4; i++) {
+      stallTwice("mill");
+    }
+    for (int i = 0; i < 2000; i++) {
+      divertWithHabit(1);
+    }
+    for (int i = 0; i < 500; i++) {
+      loop.pass(15_000_000);
+      lanes.ended(running.removeFirst(), DONE);
+      divertWithHabit(1);
+    }
+    assertThat(answers).contains(Turns.REFUSED);
+
+    TurnExecution bystander = divertWithHabit(2);
+    for (int i = 0; i < 2; i++) {
+      lanes.ended(running.removeFirst(), DONE);
+    }
+    assertThat(running).contains(bystander);
+  }
+
+  @Test
+  void quickTurnsQueueForThreadsThatAreSlowToGetACore_theyGoBackToTheLoop() {
+    for (int i = 0; i < 4; i++) {
+      stallTwice("mill");
+    }
+    for (int i = 0; i < 2000; i++) {
+      divertWithHabit(1);
+    }
+
+    for (int i = 0; i < 50 && backOnLoop.isEmpty(); i++) {
+      loop.pass(20_000_000);
+      running.getFirst().ranAsideFor(20_000);
+      lanes.ended(running.removeFirst(), DONE);
+    }
+
+    assertThat(backOnLoop).hasSizeGreaterThan(1900);
+  }
+
+  @Test
+  void turnWasCalledOff_itsObjectsNextTurnKeepsItsPlace() {
+    stallTwice("mill");
+    for (int i = 0; i < 100; i++) {
+      lanes.divert(turn("mill"));
+    }
+    TurnExecution next = turn("mill");
+    next.keepsPlace = true;
+
+    lanes.divert(next);
+    lanes.ended(running.removeFirst(), DONE);
+
+    assertThat(running).contains(next);
+  }
+
+  private TurnExecution divertWithHabit(int habit) {
+    var ticket = new Ticket(habit, loop.nanoTime(), 1, /* mayBeRefused= */ true);
+    var turn = new TurnExecution("mill", ticket, () -> DONE, answers::add, () -> {});
+    assertThat(lanes.divert(turn)).isTrue();
+    return turn;
   }
 
   @Test

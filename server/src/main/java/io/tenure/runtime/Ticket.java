@@ -1,0 +1,14 @@
+package io.tenure.runtime;
+
+/**
+ * What the scheduler needs to know of a turn, should it have to wait with others of its method.
+ *
+ * @param habit a small number that is equal for objects that have lately behaved alike
+ * @param sinceNanos when its call reached the object
+ * @param calls how many calls wait for the object, this one included
+ * @param mayBeRefused whether a caller waits for it that can be told to try again
+ */
+public record Ticket(int habit, long sinceNanos, int calls, boolean mayBeRefused) {
+  /** For a turn of which nothing is known. It is never refused. */
+  public static final Ticket PLAIN = new Ticket(0, 0, 1, false);
+}

@@ -1,0 +1,194 @@
+package io.tenure.host;
+
+import static io.tenure.flow.OverloadDetector.ON_TARGET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.loop.Loop;
+import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
+import io.tenure.runtime.Turns;
+import io.tenure.wire.Call;
+import io.tenure.wire.Priority;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.WakeUp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class HostAdmissionTest {
+  private static final ByteString ADD = ByteString.copyFromUtf8("{\"by\":1}");
+  private static final ByteString POST =
+      ByteString.copyFromUtf8("{\"text\":\"" + "x".repeat(2000) + "\"}");
+
+  private final ManualLoop loop = new ManualLoop();
+  private final List<Reply> replies = new ArrayList<>();
+  private final List<Ticket> tickets = new ArrayList<>();
+  private final StubbedHost host =
+      new StubbedHost(
+          new SlowLoop(),
+          new NotingTurns(),
+          IdleRelease.after(Duration.ofHours(1)),
+          1L << 30,
+          replies::add);
+  private boolean refusesTurns;
+  private int sent;
+  private long passNanos;
+
+  private final class SlowLoop implements Loop {
+    @Override
+    public long nanoTime() {
+      return loop.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+      return loop.wallMillis();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.after(passNanos, task);
+    }
+
+    @Override
+    public void after(long delayNanos, Runnable task) {
+      loop.after(delayNanos, task);
+    }
+  }
+
+  private final class NotingTurns implements Turns {
+    @Override
+    public void run(String kind, Supplier<Outcome> code, Consumer<Outcome> then, Runnable lost) {
+      loop.execute(() -> then.accept(refusesTurns ? REFUSED : code.get()));
+    }
+
+    @Override
+    public void run(
+        String kind, Ticket ticket, Supplier<Outcome> code, Consumer<Outcome> then, Runnable lost) {
+      tickets.add(ticket);
+      run(kind, code, then, lost);
+    }
+  }
+
+  @Test
+  void commitsTakeALongerWay_thatIsNoOverload() {
+    offer(1000, 100, 0);
+    host.extraCommitTime = Duration.ofMillis(280);
+    offer(5000, 100, 0);
+
+    assertThat(replies).allMatch(reply -> reply.getHostPressure() == 0);
+  }
+
+  @Test
+  void aShardIsFlooded_thatIsOverload() {
+    host.shardBytesPerSecond = 2_000_000;
+    for (int tick = 0; tick < 400; tick++) {
+      for (int i = 0; i < 30; i++) {
+        host.take(call("chat/" + sent++ % 3000, "post").setArguments(POST).build());
+      }
+      loop.runFor(10);
+    }
+
+    assertThat(replies.getLast().getHostPressure()).isGreaterThan(ON_TARGET);
+  }
+
+  @Test
+  void recoveryFloodsTheLoop_itIsShed_andNewWorkIsNeitherRefusedNorLimited() {
+    offerToASlowLoop(/* newWork= */ 3, /* recovery= */ 40);
+
+    assertThat(repliesTo(Priority.RECOVERY)).anyMatch(it -> it.getStatus() == Status.OVERLOADED);
+    assertThat(repliesTo(Priority.NEW_WORK))
+        .hasSizeGreaterThan(2500)
+        .allMatch(it -> it.getStatus() == Status.OK && it.getHostPressure() < ON_TARGET);
+  }
+
+  @Test
+  void newWorkFloodsTheLoop_itIsLimitedAndShed_andRecoveryIsNot() {
+    offerToASlowLoop(/* newWork= */ 40, /* recovery= */ 3);
+
+    assertThat(repliesTo(Priority.NEW_WORK))
+        .anyMatch(it -> it.getStatus() == Status.OVERLOADED)
+        .anyMatch(it -> it.getHostPressure() > ON_TARGET);
+    assertThat(repliesTo(Priority.RECOVERY))
+        .hasSizeGreaterThan(2500)
+        .allMatch(it -> it.getStatus() == Status.OK);
+  }
+
+  @Test
+  void theHostIsOverloaded_someAlarmsStillRing() {
+    host.mailboxLag = Duration.ofSeconds(1);
+    offer(4000, 60, 0);
+    assertThat(host.saidItIsFull).isTrue();
+    double claims = host.meters.counter("tenure.host.claims").count();
+
+    for (int i = 0; i < 100; i++) {
+      host.hear(WakeUp.newBuilder().setShard(StubbedHost.SHARD).setObject("chat/" + i).build());
+    }
+
+    assertThat(host.meters.counter("tenure.host.claims").count() - claims).isBetween(1.0, 50.0);
+  }
+
+  @Test
+  void aTurnIsRefused_itsCallerHearsOfOverload_andTheObjectServesOn() {
+    refusesTurns = true;
+    add("counter/x");
+    refusesTurns = false;
+    add("counter/x");
+
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.OVERLOADED, Status.OK);
+    assertThat(replies.getLast().getValue().toStringUtf8()).isEqualTo("1");
+  }
+
+  @Test
+  void objectsAreNewOrBusyOrHaveRested_theirTurnsWaitInDifferentLines() {
+    add("counter/x");
+    add("counter/x");
+    loop.runFor(3000);
+    add("counter/x");
+
+    assertThat(tickets).map(Ticket::habit).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  private void add(String object) {
+    host.take(call(object, "add").setArguments(ADD).build());
+    loop.runFor(200);
+  }
+
+  /** Sends so many calls of each class every 10 ms. */
+  private void offer(int millis, int newWork, int recovery) {
+    for (int tick = 0; tick < millis / 10; tick++) {
+      for (int i = 0; i < newWork + recovery; i++) {
+        Priority priority = i < newWork ? Priority.NEW_WORK : Priority.RECOVERY;
+        Call.Builder call = call("counter/" + sent++ % 1000, "add").setArguments(ADD);
+        host.take(call.setPriority(priority).setId(idOf(priority)).build());
+      }
+      loop.runFor(10);
+    }
+  }
+
+  /** Each pass of the loop takes 40 ms, in which it serves 64 calls. */
+  private void offerToASlowLoop(int newWork, int recovery) {
+    passNanos = Duration.ofMillis(40).toNanos();
+    host.mailboxLag = Duration.ofMillis(200);
+    offer(14_000, newWork, recovery);
+  }
+
+  private List<Reply> repliesTo(Priority priority) {
+    return replies.stream().filter(reply -> reply.getId() == idOf(priority)).toList();
+  }
+
+  private static long idOf(Priority priority) {
+    return 1L + priority.getNumber();
+  }
+
+  private static Call.Builder call(String object, String method) {
+    return Call.newBuilder().setShard(StubbedHost.SHARD).setObject(object).setMethod(method);
+  }
+}

@@ -1,0 +1,159 @@
+package io.tenure.runtime.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TestObject;
+import io.tenure.runtime.Ticket;
+import io.tenure.runtime.Turns;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class CostlyMethodsTest {
+  private static final long MILLI = 1_000_000;
+  private static final Outcome DONE = TestObject.returned("null");
+  private static final int FLOOD_HABIT = 1;
+  private static final int OTHER_HABIT = 2;
+
+  private final ManualLoop loop = new ManualLoop();
+  private final CostlyMethods costly = new CostlyMethods(loop, loop, this::run);
+  private final List<Long> bystanderWaitsMillis = new ArrayList<>();
+  private final Map<TurnExecution, Integer> millisOfTurns = new HashMap<>();
+  private int served;
+  private int refused;
+
+  @Test
+  void oneMethodIsFlooded_anotherHardlyWaits_whetherItIsCheapOrCostly() {
+    flood(3000, /* mayBeRefused= */ true);
+    loop.runFor(1000);
+    bystander("cheap", FLOOD_HABIT, 0);
+    bystander("costly", FLOOD_HABIT, 5);
+    loop.runFor(20_000);
+
+    assertThat(bystanderWaitsMillis).hasSizeGreaterThan(100).allMatch(millis -> millis < 50);
+  }
+
+  @Test
+  void aMethodIsFlooded_anObjectWithOtherHabitsPassesTheFlood_andTheFloodIsShed() {
+    flood(3000, /* mayBeRefused= */ true);
+    loop.runFor(1000);
+    bystander("flooded", OTHER_HABIT, 5);
+    loop.runFor(20_000);
+
+    assertThat(bystanderWaitsMillis).hasSizeGreaterThan(50).allMatch(millis -> millis < 50);
+    assertThat(served).isGreaterThan(3000);
+    assertThat(refused).isGreaterThan(3000);
+  }
+
+  @Test
+  void oneObjectAlwaysHasAnotherCall_itGetsOnlyItsShare() {
+    flood(100, /* mayBeRefused= */ true);
+    keepBusy();
+    loop.runFor(10_000);
+
+    assertThat(served).isBetween(900, 1100);
+  }
+
+  @Test
+  void aFloodedMethodIsFarCostlierThanABusyOne_theyShareTheTimeAndNotTheTurns() {
+    flood(100, /* mayBeRefused= */ true);
+    for (int i = 0; i < 100; i++) {
+      bystander("busy", OTHER_HABIT, 1);
+    }
+    loop.runFor(10_000);
+
+    assertThat(bystanderWaitsMillis).hasSizeGreaterThan(3000);
+  }
+
+  @Test
+  void aBurstOfEightSecondsDrains_noneOfItIsRefused() {
+    for (int i = 0; i < 1600; i++) {
+      submit("flooded", ticket(FLOOD_HABIT, true), 5, this::count);
+    }
+    loop.runFor(9000);
+
+    assertThat(served).isEqualTo(1600);
+  }
+
+  @Test
+  void turnsThatNobodyCouldRepeat_areNeverRefused() {
+    flood(3000, /* mayBeRefused= */ false);
+    flood(3000, /* mayBeRefused= */ true);
+    loop.runFor(20_000);
+
+    assertThat(refused).isPositive();
+  }
+
+  @Test
+  void aCheapMethodMeetsOnePause_itsTurnsStillRunAtOnce() {
+    var turn = new TurnExecution("unlucky", Ticket.PLAIN, () -> DONE, _ -> {}, () -> {});
+    costly.ran(turn, 3000 * MILLI);
+
+    assertThat(costly.defer(turn)).isFalse();
+  }
+
+  /** Each object calls again when it has been served, or a second after it has been refused. */
+  private void flood(int objects, boolean mayBeRefused) {
+    for (int i = 0; i < objects; i++) {
+      submit(
+          "flooded",
+          ticket(FLOOD_HABIT, mayBeRefused),
+          5,
+          outcome -> {
+            count(outcome);
+            assertThat(mayBeRefused || outcome.equals(DONE)).isTrue();
+            loop.after(outcome.equals(DONE) ? 0 : 1000 * MILLI, () -> flood(1, mayBeRefused));
+          });
+    }
+  }
+
+  private void keepBusy() {
+    submit("flooded", ticket(OTHER_HABIT, true), 5, _ -> keepBusy());
+  }
+
+  private void bystander(String kind, int habit, int millis) {
+    long sinceNanos = loop.nanoTime();
+    submit(
+        kind,
+        ticket(habit, true),
+        millis,
+        outcome -> {
+          assertThat(outcome).isEqualTo(DONE);
+          bystanderWaitsMillis.add((loop.nanoTime() - sinceNanos) / MILLI);
+          loop.after(250 * MILLI, () -> bystander(kind, habit, millis));
+        });
+  }
+
+  private void count(Outcome outcome) {
+    served += outcome.equals(DONE) ? 1 : 0;
+    refused += outcome.equals(Turns.REFUSED) ? 1 : 0;
+  }
+
+  private Ticket ticket(int habit, boolean mayBeRefused) {
+    return new Ticket(habit, loop.nanoTime(), 1, mayBeRefused);
+  }
+
+  private void submit(String kind, Ticket ticket, int millis, Consumer<Outcome> finished) {
+    var turn = new TurnExecution(kind, ticket, () -> DONE, finished, () -> {});
+    millisOfTurns.put(turn, millis);
+    loop.execute(
+        () -> {
+          if (!costly.defer(turn)) {
+            run(turn);
+          }
+        });
+  }
+
+  private boolean run(TurnExecution turn) {
+    int millis = millisOfTurns.remove(turn);
+    loop.standStill(millis);
+    costly.ran(turn, millis * MILLI);
+    turn.finish(DONE);
+    return true;
+  }
+}
