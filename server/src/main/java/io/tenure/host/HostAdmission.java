@@ -16,9 +16,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -70,10 +68,6 @@ final class HostAdmission {
   private long lagNanos;
   private long worstDelayNanos;
   private boolean isStopping;
-  private boolean standsAside;
-
-  /** The edges that have heard that this host stands aside. */
-  private final Set<Address> warnedEdges = new LinkedHashSet<>();
 
   HostAdmission(HostContext shared, Consumer<Request> starter) {
     this.subscriptions = shared.subscriptions();
@@ -115,6 +109,10 @@ final class HostAdmission {
         Math.min(overload.pressure(commitNanos), shares.mostPressure(1)));
   }
 
+  void describeQueueTo(ClaimPolicy policy, boolean isStanding) {
+    policy.observeQueue(isStanding, mailboxLength.getAsInt() + limiter.calls(), lagNanos);
+  }
+
   Deadline deadlineOf(Address edge, Call call) {
     long nowNanos = context.nanoTime();
     return edgeClocks
@@ -125,7 +123,6 @@ final class HostAdmission {
 
   void linkLost(String node) {
     edgeClocks.keySet().removeIf(clock -> clock.node().equals(node));
-    warnedEdges.removeIf(edge -> edge.node().equals(node));
   }
 
   /** Every reply from now on says so. */
@@ -135,19 +132,6 @@ final class HostAdmission {
 
   boolean isStopping() {
     return isStopping;
-  }
-
-  /** Edges hear of this as they do of a stop. They then send no calls, so its end is announced. */
-  void standAside(boolean standsAside) {
-    this.standsAside = standsAside;
-    Reply toNoCall =
-        Reply.newBuilder().setStatus(Status.NOT_HERE).setHostIsStopping(isStopping).build();
-    warnedEdges.forEach(edge -> context.outbox().send(edge, toNoCall));
-    warnedEdges.clear();
-  }
-
-  boolean standsAside() {
-    return standsAside;
   }
 
   boolean admit(Call call) {
@@ -183,11 +167,7 @@ final class HostAdmission {
 
   /** For a call that was never admitted. */
   void send(Address edge, Call call, Reply.Builder reply) {
-    reply.setId(call.getId()).setHostPressure(pressureOn(call));
-    reply.setHostIsStopping(isStopping || standsAside);
-    if (standsAside) {
-      warnedEdges.add(edge);
-    }
+    reply.setId(call.getId()).setHostPressure(pressureOn(call)).setHostIsStopping(isStopping);
     context.outbox().send(edge, reply.build());
     if (reply.getStatus() == Status.OVERLOADED || reply.getStatus() == Status.EXPIRED) {
       (reply.getStatus() == Status.EXPIRED ? expiries : refusals).increment();

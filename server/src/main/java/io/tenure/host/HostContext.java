@@ -11,7 +11,6 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.Turns;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What all of a host's tenancies and activations use. */
 public record HostContext(
@@ -25,8 +24,7 @@ public record HostContext(
     OutputSizes outputSizes,
     OverloadDetector overload,
     Messaging messaging,
-    AtomicBoolean nodeIsCatchingUp,
-    AtomicBoolean doubtsPeers,
+    ClaimPolicy claimPolicy,
     Counter strikes,
     Counter claims,
     Counter inherited,
@@ -49,14 +47,13 @@ public record HostContext(
         turns,
         idleRelease,
         new GroupClient(context),
-        new Subscriptions(context),
+        new Subscriptions(context, budget.buffers().subscriptions()),
         new Memory(context, budget),
         budget.buffers(),
         new OutputSizes(),
         new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
         messaging,
-        new AtomicBoolean(),
-        new AtomicBoolean(),
+        new ClaimPolicy(),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.claims.inherited"),

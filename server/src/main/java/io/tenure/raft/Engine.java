@@ -52,6 +52,7 @@ public final class Engine implements AutoCloseable {
   final CheckpointTransfers transfers;
   private final CheckpointSchedule schedule;
   final Slack slack = new Slack();
+  FormerLog formerLog;
   private VoteFile vote;
   private RaftLog log;
   private Applier applier;
@@ -84,6 +85,7 @@ public final class Engine implements AutoCloseable {
     Folders.sync(checkpoints);
     CheckpointFiles.checkLengths(checkpoints);
     vote = new VoteFile(context.folder().resolve("meta"), latch);
+    formerLog = new FormerLog(context);
     log =
         new RaftLog(
             context.folder().resolve("log"),
@@ -140,8 +142,19 @@ public final class Engine implements AutoCloseable {
     return applier.leader();
   }
 
-  long appliedIndex() {
+  /** A leader serves once it has applied all of the log that it was elected with. */
+  boolean servesIn(long term) {
+    return applier.proposals.isOpenIn(term);
+  }
+
+  /** It moves with every entry, where JRaft's moves only at the end of a batch. */
+  public long appliedIndex() {
     return applier.appliedIndex();
+  }
+
+  /** See {@link RaftLog#requireSaved}. */
+  void requireSavedLog() {
+    log.requireSaved();
   }
 
   void entriesArrive() {
@@ -162,6 +175,9 @@ public final class Engine implements AutoCloseable {
     transfers.close();
     if (applier != null) {
       applier.close();
+    }
+    if (formerLog != null) {
+      formerLog.close();
     }
     if (log != null) {
       log.close();

@@ -11,9 +11,11 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One call's way to its object: by hint, guess or directory, by redirect, and again if need be. */
 public final class RoutedCall extends PendingCall implements Hosts.Listener {
@@ -34,10 +36,19 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private final Arrival arrival;
   private Consumer<Hint> onHolderCutOff = _ -> {};
   private Predicate<Call.Builder> beforeAttempt = _ -> true;
+
+  /** The hint that the latest attempt went around, because its host is lost. Or else null. */
+  private Hint bypassed;
+
   private int shard;
   private int retries;
   private boolean contests;
   private boolean hasAskedDirectory;
+
+  /** The shard among whose hosts the latest attempt's was chosen. */
+  private int crewShard;
+
+  private List<String> decliners = List.of();
 
   /** With {@code subscribe} not null, the call starts a subscription where it arrives. */
   public RoutedCall(Router router, Invocation invocation, Subscribe subscribe, Arrival arrival) {
@@ -84,19 +95,22 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     shard = hint == null ? shard : hint.shard();
     boolean isHeld = hint != null && hint.namesHost() && !router.rosters.hasEnded(hint);
     contests = isHeld && router.hosts.isCutOff(hint.host());
+    bypassed = isHeld && !contests ? null : hint;
     if (!isHeld || contests) {
       sendToCandidate(shard, shard);
     } else if (router.isBlocked(hint)) {
       router.park(this, hint);
     } else {
-      send(hint);
+      send(hint, /* mayDecline= */ false);
     }
   }
 
   private void guessOrAsk() {
-    Optional<Hint> guess = retries == 0 ? router.guesses.make(invocation) : Optional.empty();
+    Optional<Hint> guess =
+        retries == 0 && decliners.isEmpty() ? router.guesses.make(invocation) : Optional.empty();
     if (guess.isPresent()) {
-      send(guess.get());
+      crewShard = guess.get().shard();
+      send(guess.get(), /* mayDecline= */ true);
     } else {
       router.homes.find(object(), () -> !isFinished(), this::found);
     }
@@ -136,22 +150,25 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   private void sendToCandidate(int servingShard, int callShard) {
-    Optional<String> host = router.candidates.choose(object(), servingShard);
-    if (host.isPresent()) {
-      send(new Hint(callShard, host.get(), 0, 0));
+    Optional<Candidates.Candidate> chosen =
+        router.candidates.choose(object(), servingShard, decliners);
+    if (chosen.isPresent()) {
+      crewShard = servingShard;
+      send(new Hint(callShard, chosen.get().host(), 0, 0), chosen.get().mayDecline());
     } else {
       retries = Math.max(retries, PROMPT_RETRIES);
       retry();
     }
   }
 
-  private void send(Hint route) {
+  private void send(Hint route, boolean mayDecline) {
     boolean isNewWork = retries == 0 && route.tenancy() != 0 && !invocation.method().isEmpty();
     // The host has to know which calls were exempt from this edge's limit on new work.
     isNewWork &= !(invocation.mayWrite() && route.awaitsFirstWrites());
     Call.Builder call =
         toCall(route.shard(), isNewWork ? Priority.NEW_WORK : Priority.RECOVERY)
             .setChosen(route.tenancy() == 0)
+            .setMayDecline(mayDecline)
             .setContests(contests);
     call.setGuessed(isGuess(route));
     if (subscribe != null) {
@@ -177,12 +194,26 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     Hint route = sent.route();
     sent = null;
     Code code = Code.of(reply.getStatus());
-    if (isGuess(route)) {
+    if (reply.getStatus() == Status.DECLINED) {
+      declinedBy(route, reply);
+    } else if (isGuess(route)) {
       guessAnswered(route, code, reply);
     } else if (route.shard() == 0) {
       tried(code, reply);
     } else {
       answeredAtHome(route, code, reply);
+    }
+  }
+
+  /** Asking the next host is no retry, and needs no pause. Only a faulty host declines twice. */
+  private void declinedBy(Hint route, Reply reply) {
+    if (route.tenancy() != 0 || decliners.contains(route.host())) {
+      router.hints.evict(object(), route);
+      retry();
+    } else {
+      router.candidates.declined(crewShard, route.host(), reply.getLagMillis());
+      decliners = Stream.concat(decliners.stream(), Stream.of(route.host())).toList();
+      route();
     }
   }
 
@@ -203,6 +234,10 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   private void answeredAtHome(Hint route, Code code, Reply reply) {
+    if (bypassed != null && bypassed.namesHost() && reply.getEpoch() != 0) {
+      // Its epoch is only a host's word, and if that was too high, no true hint would replace it.
+      router.hints.evict(object(), bypassed);
+    }
     if (renewKey(reply)) {
       retry();
     } else if (code != null) {
@@ -225,14 +260,25 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   /** A host has tried the call on empty state, or has found that the name is in use after all. */
   private void tried(Code code, Reply reply) {
-    if (reply.getHome() != 0) {
+    if (router.context.layout().isShard(reply.getHome())) {
       settle(reply.getHome());
-    } else if (reply.getStatus() == Status.NOT_HERE) {
+    } else if (reply.getHome() != 0 || reply.getStatus() == Status.NOT_HERE) {
       retry();
+    } else if (code == null && invocation.isReadersJoin() && reply.getHasNoSocketHooks()) {
+      router.homes.confirm(object(), () -> !isFinished(), home -> settleIfUsed(home, reply));
     } else if (code == null) {
       create();
     } else {
       finish(code, reply, "");
+    }
+  }
+
+  /** Otherwise the join succeeds with no owner, which its reply shows by still needing a home. */
+  private void settleIfUsed(int home, Reply reply) {
+    if (home != 0) {
+      settle(home);
+    } else {
+      finish(Code.OK, reply, "");
     }
   }
 
@@ -247,8 +293,8 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     ClaimAhead claim = ClaimAhead.newBuilder().setShard(proposed).setObject(object()).build();
     router
         .candidates
-        .choose(object(), proposed)
-        .ifPresent(host -> router.context.outbox().send(Address.host(host), claim));
+        .choose(object(), proposed, decliners)
+        .ifPresent(chosen -> router.context.outbox().send(Address.host(chosen.host()), claim));
   }
 
   private void turnedAway(Hint route, Reply reply) {
@@ -267,6 +313,10 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
         && router.context.layout().isShard(reply.getMovedTo())) {
       shard = reply.getMovedTo();
       router.hints.forward(object(), route.shard(), shard);
+    } else if (reply.getStatus() == Status.NEEDS_HOME) {
+      // Whoever named this shard was wrong, so the directory is asked again.
+      router.hints.forget(object(), shard);
+      shard = 0;
     } else if (reply.getStatus() == Status.SHARD_UNREACHABLE) {
       router.candidates.shun(shard, route.host());
       askWhetherItHasMoved(shard);
@@ -279,9 +329,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
    * names is safe to try, even an older one, because every former home leads to the object.
    */
   private void askWhetherItHasMoved(int unreachable) {
-    if (!hasAskedDirectory && router.context.layout().generatedHome(object()) == 0) {
+    if (!hasAskedDirectory) {
       hasAskedDirectory = true;
-      router.homes.find(
+      router.homes.findInDirectory(
           object(),
           () -> !isFinished(),
           home -> {
