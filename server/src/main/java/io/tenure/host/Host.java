@@ -121,7 +121,7 @@ public final class Host implements Receiver {
             idleRelease,
             memory,
             new Messaging(context, types, router, effectThreads, memory));
-    this.admission = new HostAdmission(shared);
+    this.admission = new HostAdmission(shared, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
@@ -310,10 +310,7 @@ public final class Host implements Receiver {
     } else if (declined.isPresent()) {
       admission.send(edge, call, withLag(Reply.newBuilder().setStatus(declined.get())));
     } else if (!admission.admit(call)) {
-      admission.send(
-          edge,
-          call,
-          Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
+      admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
     } else {
       type = type != null ? type : new UnknownType();
       var request =
@@ -321,13 +318,18 @@ public final class Host implements Receiver {
       request.mistake = mistake;
       request.plan = plan;
       observe(request);
-      if (call.getShard() == 0) {
-        guesses.takeAsNew(request);
-      } else if (call.getGuessed()) {
-        guesses.take(request);
-      } else {
-        residenceOf(call.getShard()).offer(request);
-      }
+      admission.schedule(request);
+    }
+  }
+
+  private void start(Request request) {
+    Call call = request.call;
+    if (call.getShard() == 0) {
+      guesses.takeAsNew(request);
+    } else if (call.getGuessed()) {
+      guesses.take(request);
+    } else {
+      residenceOf(call.getShard()).offer(request);
     }
   }
 
@@ -454,8 +456,7 @@ public final class Host implements Receiver {
     hotObjects.tick(context.nanoTime());
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
-    admission.tick(
-        residences.values().stream().mapToLong(ShardClient::commitDelayNanos).max().orElse(0));
+    admission.tick(residences);
     admission.describeQueueTo(shared.claimPolicy(), shared.isFull());
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
