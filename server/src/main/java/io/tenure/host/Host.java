@@ -121,7 +121,7 @@ public final class Host implements Receiver {
             idleRelease,
             memory,
             new Messaging(context, types, router, effectThreads, memory));
-    this.admission = new HostAdmission(shared);
+    this.admission = new HostAdmission(shared, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
@@ -290,6 +290,12 @@ public final class Host implements Receiver {
       admission.send(edge, call, refusal);
       return;
     }
+    long wallMillis = context.loop().wallMillis();
+    if (call.getGivenUpWallMillis() != 0 && wallMillis > call.getGivenUpWallMillis()) {
+      // Either clock may be wrong. If the edge still waits, it sends the call again by this one.
+      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(wallMillis));
+      return;
+    }
     if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;
@@ -304,10 +310,7 @@ public final class Host implements Receiver {
     } else if (declined.isPresent()) {
       admission.send(edge, call, withLag(Reply.newBuilder().setStatus(declined.get())));
     } else if (!admission.admit(call)) {
-      admission.send(
-          edge,
-          call,
-          Replies.error(Status.OVERLOADED, "the object's host has too many calls waiting"));
+      admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
     } else {
       type = type != null ? type : new UnknownType();
       var request =
@@ -315,13 +318,18 @@ public final class Host implements Receiver {
       request.mistake = mistake;
       request.plan = plan;
       observe(request);
-      if (call.getShard() == 0) {
-        guesses.takeAsNew(request);
-      } else if (call.getGuessed()) {
-        guesses.take(request);
-      } else {
-        residenceOf(call.getShard()).offer(request);
-      }
+      admission.schedule(request);
+    }
+  }
+
+  private void start(Request request) {
+    Call call = request.call;
+    if (call.getShard() == 0) {
+      guesses.takeAsNew(request);
+    } else if (call.getGuessed()) {
+      guesses.take(request);
+    } else {
+      residenceOf(call.getShard()).offer(request);
     }
   }
 
@@ -390,6 +398,7 @@ public final class Host implements Receiver {
   }
 
   private void heardOf(Address from, Leader leader) {
+    shared.asker().leaders().answeredBy(from);
     boolean isNews = shared.asker().heardOf(leader);
     if (context.layout().group(leader.getGroup()).getKind() == Group.Kind.PARTITION) {
       return;
@@ -447,8 +456,7 @@ public final class Host implements Receiver {
     hotObjects.tick(context.nanoTime());
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
-    admission.tick(
-        residences.values().stream().mapToLong(ShardClient::commitDelayNanos).max().orElse(0));
+    admission.tick(residences);
     admission.describeQueueTo(shared.claimPolicy(), shared.isFull());
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
