@@ -35,6 +35,6 @@ An edge without a hint may pay a redirect to reach an object that the host does 
 ## Tests
 
 `DecliningHostsTest` has a case for each way in, and for every host declining. Six of its ten cases fail if hosts never decline; the others show that somebody still serves. `CatchUpWatchTest` has the node's side.
-The script's longest wait was 5.7 s on the fixed code.
+The script's longest wait was 5.7 s on the fixed code, and 1.5 s once the changes to elections were in. One more run could not set up, because the machine was too busy.
 In one run of the check from outside, on four cores at 800 requests a second, the longest waits were 4.9 s in `moved-to-restarted:500`, 8.5 s in `old-disk:502` and 4.6 s in `empty-disk:504`.
 That run still broke promises 8 and 31 in its first minute, before any node was stopped, when three cold nodes could not carry the load.
