@@ -33,3 +33,4 @@ A probe and `WhoLeads` each have a new field. An older build ignores it, and wai
 
 With `--rate 60 --objects 300 --warm 40`, the longest wait during that fault is now 6.4 s. In three runs the new leaders were elected 3.9 to 4.3 s after the cut, all in the near region. Before, that took 4.4 to 6.7 s.
 At `--rate 400` on four busy cores the check still fails, both before and after the fix. Writes there wait up to 18 s in the warm-up, with no fault at all, so those runs do not show a margin. The lighter run had such waits in its warm-up too.
+Torture with seed 1 and four `one-way` cuts kept every promise, with a longest wait of 7.1 s.
