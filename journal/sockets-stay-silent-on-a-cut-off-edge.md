@@ -10,7 +10,7 @@ A socket was sent away only when the shard confirmed that the owner lived out of
 
 ## Fix
 
-While a question of a lane is overdue, or an owner says that it is suspended, the lane asks every replica of that group who leads. If no node of another region says anything for 20 s, no majority is in reach, and the lane closes its sockets with 1013 (`IsolationDetector`).
+While a question of a lane is overdue, or an owner says that it is suspended, the lane asks every replica of that group who leads, and after a few seconds pings hosts of other regions too. If no node of another region says anything for 20 s, no majority is in reach, and the lane closes its sockets with 1013 (`IsolationDetector`).
 In a cluster of one region, any other node counts. The time is counted in ticks, so a pause of the edge does not pass for silence. A failover, however long, closes nothing as long as another region answers.
 
 ## Cost
