@@ -288,6 +288,10 @@ final class RunningReplica {
   }
 
   private void answer(ReplicaId peer, Probe probe) {
+    if (voter != null && probe.getResignedTerm() != 0) {
+      voter.leaderResigned(peer.node(), probe.getResignedTerm());
+      return;
+    }
     if (probe.getIsStopping()) {
       orderlyStop.noticeFrom(peer, context.loop().nanoTime());
     }
@@ -326,7 +330,7 @@ final class RunningReplica {
     gate.heard(peer, answer.getNonce(), testimony);
     updateGate();
     if (gate.waitsForLostLogs()) {
-      engine.formerLog.lendTo(peer, testimony.standing().log(), context.loop().nanoTime());
+      engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
     }
     List<ReplicaId> wanted = placement.get().wantedVoters();
     List<ReplicaId> pair = emptiedPair.pairIn(standing(), wanted);

@@ -56,7 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean inputEnded;
   private Ending ending;
   private boolean wantsBody;
-  private String corsHeaders = "";
+  private String moreHeaders = "";
   private int bells;
   private Runnable whenAllAnswered;
   private AtomicReference<Consumer<Result>> expected;
@@ -127,7 +127,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     holding.taken();
     ending = endingFor(request);
     wantsBody = !request.method().equals(HttpMethod.HEAD);
-    corsHeaders = routes.origins.corsHeaders(request);
+    moreHeaders = routes.origins.corsHeaders(request).concat(Proxies.headersFor(request));
     try {
       if (request.decoderResult().cause() instanceof Refusal refusal) {
         throw refusal;
@@ -195,7 +195,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private ByteBuf encode(EncodedResponse response) {
     ending = bells > 0 ? Ending.CLOSE : ending;
-    return response.with(corsHeaders).encode(context.alloc(), ending, wantsBody);
+    return response.with(moreHeaders).encode(context.alloc(), ending, wantsBody);
   }
 
   private void send(ByteBuf last, ChannelFutureListener whenSent) {
