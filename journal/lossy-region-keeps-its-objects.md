@@ -27,4 +27,4 @@ A hello has a new field that marks a trial. An older build takes a trial for a c
 
 ## Tests
 
-`DetourTest.aRouteLosesHalfItsPackets_messagesGoRound_untilTrialsLoseNone` and `aLossyRouteIsAllThatIsLeft_itIsUsedAgain` fail without the hold-down. They make up the kernel's counts, since loopback loses nothing. `LossMeterTest` has the thresholds, and `SocketsTest` reads real counts. The script passed three times of three, with longest waits of 4.3, 6.0 and 7.2 s.
+`DetourTest.aRouteLosesHalfItsPackets_messagesGoRound_untilTrialsLoseNone` and `aLossyRouteIsAllThatIsLeft_itIsUsedAgain` fail without the hold-down. They make up the kernel's counts, since loopback loses nothing. `LossMeterTest` has the thresholds, and `SocketsTest` reads real counts. The script passed four times of four, with longest waits of 4.3, 6.0, 7.2 and 5.8 s.
