@@ -231,7 +231,7 @@ public final class OutboxDispatcher {
     if (!mayReadItems()) {
       return 0;
     }
-    long averageBytes = head.getBytes() / Math.max(1, head.getItems());
+    long averageBytes = Math.max(0, head.getBytes()) / Math.max(1, head.getItems());
     return wasBookkeepingRefused
         ? 1
         : Math.clamp(BYTES_PER_TURN / (averageBytes + 1), 1, ITEMS_PER_TURN);
