@@ -22,8 +22,13 @@ import java.util.function.Predicate;
 final class CostlyMethods {
   static final long CHEAP_NANOS = 250_000;
 
-  /** One turn that lost its core or met a pause counts for no more than half of this. */
-  private static final long COSTLY_DEBT_NANOS = 2 * Watchdog.TICK_NANOS;
+  private static final long COSTLY_DEBT_NANOS = Duration.ofMillis(200).toNanos();
+
+  /**
+   * A method may also have a fifth of the loop's time. On a host that is cold or short of cores no
+   * turn is cheap, and putting them all behind its other work would leave little time for any.
+   */
+  private static final int FREE_PARTS = 5;
 
   private static final long LONGEST_ROUND_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -34,9 +39,11 @@ final class CostlyMethods {
     long debtNanos;
 
     long usedNanos;
+    long lastRanNanos;
 
     Method(long nowNanos) {
       waiting = new MethodQueue(nowNanos);
+      lastRanNanos = nowNanos;
     }
   }
 
@@ -68,7 +75,7 @@ final class CostlyMethods {
   /** Takes the turn, unless it may run at once. */
   boolean defer(TurnExecution turn) {
     Method method = methods.isEmpty() ? null : methods.get(turn.kind());
-    if (method == null || (method.debtNanos <= COSTLY_DEBT_NANOS && method.waiting.isEmpty())) {
+    if (method == null || method.debtNanos <= COSTLY_DEBT_NANOS) {
       return false;
     }
     method.waiting.add(turn, loop.nanoTime());
@@ -88,7 +95,10 @@ final class CostlyMethods {
       method = new Method(loop.nanoTime());
       methods.put(turn.kind(), method);
     }
-    long excessNanos = Math.min(nanos, Watchdog.TICK_NANOS) - CHEAP_NANOS;
+    long freeNanos = CHEAP_NANOS + (loop.nanoTime() - method.lastRanNanos) / FREE_PARTS;
+    method.lastRanNanos = loop.nanoTime();
+    // A turn that has met a pause counts for little.
+    long excessNanos = Math.min(nanos, 2 * Watchdog.TICK_NANOS) - freeNanos;
     method.debtNanos = Math.clamp(method.debtNanos + excessNanos, 0, 2 * COSTLY_DEBT_NANOS);
     method.usedNanos += nanos;
     method.waiting.charge(turn, nanos);
