@@ -290,6 +290,12 @@ public final class Host implements Receiver {
       admission.send(edge, call, refusal);
       return;
     }
+    long wallMillis = context.loop().wallMillis();
+    if (call.getGivenUpWallMillis() != 0 && wallMillis > call.getGivenUpWallMillis()) {
+      // Either clock may be wrong. If the edge still waits, it sends the call again by this one.
+      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(wallMillis));
+      return;
+    }
     if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;
@@ -392,6 +398,7 @@ public final class Host implements Receiver {
   }
 
   private void heardOf(Address from, Leader leader) {
+    shared.asker().leaders().answeredBy(from);
     boolean isNews = shared.asker().heardOf(leader);
     if (context.layout().group(leader.getGroup()).getKind() == Group.Kind.PARTITION) {
       return;

@@ -1,7 +1,5 @@
 package io.tenure.edge.http;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -35,8 +33,6 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
-  private static final int LINGER_SECONDS = 5;
-
   /** Moving costs about as much as a request, so it is for connections that will stay. */
   private static final int SERVED_BEFORE_MOVING = 4;
 
@@ -60,7 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean inputEnded;
   private Ending ending;
   private boolean wantsBody;
-  private String corsHeaders = "";
+  private String moreHeaders = "";
   private int bells;
   private Runnable whenAllAnswered;
   private AtomicReference<Consumer<Result>> expected;
@@ -131,7 +127,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     holding.taken();
     ending = endingFor(request);
     wantsBody = !request.method().equals(HttpMethod.HEAD);
-    corsHeaders = routes.origins.corsHeaders(request);
+    moreHeaders = routes.origins.corsHeaders(request).concat(Proxies.headersFor(request));
     try {
       if (request.decoderResult().cause() instanceof Refusal refusal) {
         throw refusal;
@@ -199,7 +195,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private ByteBuf encode(EncodedResponse response) {
     ending = bells > 0 ? Ending.CLOSE : ending;
-    return response.with(corsHeaders).encode(context.alloc(), ending, wantsBody);
+    return response.with(moreHeaders).encode(context.alloc(), ending, wantsBody);
   }
 
   private void send(ByteBuf last, ChannelFutureListener whenSent) {
@@ -256,8 +252,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     channel.shutdownOutput();
     holding.throttle.setWanted(true);
-    var timeout = context.executor().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
-    channel.closeFuture().addListener(_ -> timeout.cancel(false));
+    if (channel.isActive()) {
+      channel.pipeline().addFirst(new LingeringClose());
+    }
   }
 
   /**

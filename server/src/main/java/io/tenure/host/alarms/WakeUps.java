@@ -51,9 +51,7 @@ public final class WakeUps {
     var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
     boolean hasNoRoom = shared.isFull() && beingWoken.size() >= ASSURED_WAKE_UPS;
     ShardClient shard = shards.apply(wakeUp.getShard());
-    if (wakeUp.getMayDecline()
-        && !shard.holds(wakeUp.getObject())
-        && (shard.declinesClaims() || shared.isFull())) {
+    if (wakeUp.getMayDecline() && shard.declinesClaims() && !shard.holds(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.setDeclined(true).build());
     } else if (hasNoRoom || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());
