@@ -167,7 +167,7 @@ class HostAdmissionTest {
       for (int i = 0; i < newWork + recovery; i++) {
         Priority priority = i < newWork ? Priority.NEW_WORK : Priority.RECOVERY;
         Call.Builder call = call("counter/" + sent++ % 1000, "add").setArguments(ADD);
-        host.take(call.setPriority(priority).setId(idOf(priority)).build());
+        host.take(call.setChosen(true).setPriority(priority).setId(idOf(priority)).build());
       }
       loop.runFor(10);
     }
