@@ -29,4 +29,6 @@ Availability. A host whose turns never end needs an operator's restart. An edge 
 ## Tests
 
 `StandingAsideTest`, `DecliningHostsTest` for the alarms, and `CodeRepairTest`, whose two cases that demanded the exit now demand the report.
+`StandingAsideTest` once demanded that the same hosts had traffic at its end as at its start, but for different names. Two edges race for each new name, so that depended on how many races the far edge won: one and then four, with the seed that failed.
+Each name had gone to its own host. The test now demands that of every answer, with the same calls and seeds.
 `checks/defects/stuck-reads-end-node-after-node.js` lost a node after 768 reads without the fix. With it all three hosts stood aside, and writes went on.

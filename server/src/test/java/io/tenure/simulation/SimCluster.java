@@ -300,7 +300,7 @@ final class SimCluster {
   }
 
   /** Null if the name has none yet. */
-  private Integer homeOf(String object) {
+  Integer homeOf(String object) {
     int generated = layout.generatedHome(object);
     Integer first = generated != 0 ? Integer.valueOf(generated) : homes.get(object);
     if (first == null || oracles.get(first).movedTo(object) == 0) {

@@ -28,9 +28,8 @@ class StandingAsideTest {
     cluster = new SimCluster(world, CALM, 2);
     clients = new Clients(world, cluster, CALM);
     world.runFor(5000);
-    Set<SimNode> usual = hostsThatServe("usual");
     SimNode first = cluster.hosts.getFirst();
-    assertThat(usual).contains(first);
+    assertThat(hostsThatServe("usual")).contains(first);
 
     standAside(List.of(first), true);
     // Each edge learns of it from its next answer.
@@ -45,8 +44,17 @@ class StandingAsideTest {
     assertThat(hostsThatServe("none")).isNotEmpty();
 
     standAside(cluster.hosts, false);
-    assertThat(hostsThatServe("again")).isEqualTo(usual);
+    assertThat(hostsThatServe("again")).contains(first);
     assertThat(clients.attempts).allMatch(Attempt::succeeded);
+    assertThat(clients.attempts)
+        .filteredOn(attempt -> attempt.object.startsWith("tape/again"))
+        .hasSize(80)
+        .allMatch(attempt -> attempt.result.owner().equals(rightfulOwnerOf(attempt.object)));
+  }
+
+  /** The edges race for each new name, so its region is a matter of chance. */
+  private String rightfulOwnerOf(String object) {
+    return cluster.layout.crew(cluster.homeOf(object)).ownerOf(object).orElseThrow();
   }
 
   private void standAside(List<SimNode> nodes, boolean standsAside) {
