@@ -13,6 +13,8 @@ A shard counts a tenancy from the arrival of each renewal, and the host from its
 The host watches how much time each answer leaves it (`LateRenewals`). If that is next to none, even for a batch that was sent a second after the first late answer, it drops its objects and has the shard end the tenancy, as a stopping host does.
 It then keeps an empty tenancy, and turns all claimants away until an answer to that is timely. For ten more seconds it [takes objects only if no other host will](restarted-host-is-chosen-too-early.md).
 
+A host that is late before it has a tenancy may never get an answer to judge, since each tenancy has ended when its first batch arrives. That counts as late too, until an answer is timely.
+
 ## Cost
 
 If a shard is that slow for all its hosts, they all give up their objects, which start from storage afterwards. They could not have served meanwhile.
@@ -21,3 +23,5 @@ If a shard is that slow for all its hosts, they all give up their objects, which
 
 `LateHostTest` tries round trips from 0.9 to 2.4 s, a late standby, an alarm, and the way back. Nine of its 16 cases fail without the fix.
 The script's longest wait was 6.8 s on the fixed code.
+An independent review found that a standby which was late before home was lost never declined. It held each call for seconds and was then chosen again, so that a third of the writes failed.
+`firstStandbyIsLateBeforeHomeIsLost_theNextTakesEveryName` and `everyHostWasLate_oneServesAsSoonAsItIsTimely` fail without the fix for that.

@@ -8,6 +8,7 @@ import io.tenure.edge.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,17 @@ class LateHostTest {
     assertThat(results.getLast().owner()).isEqualTo("c-host");
   }
 
+  /** Each tenancy of that standby may have ended before its first batch arrives. */
+  @ParameterizedTest
+  @ValueSource(ints = {1400, 1500, 1600})
+  void firstStandbyIsLateBeforeHomeIsLost_theNextTakesEveryName(int roundTripMillis) {
+    world.runFor(5000);
+    delay("b-host", roundTripMillis);
+    bench.cluster.hosts.subList(0, 2).forEach(SimNode::kill);
+
+    assertThat(writeFor(25_000, i -> "till/n" + i)).map(Result::code).containsOnly(Code.OK);
+  }
+
   @Test
   void everyHostWasLate_oneServesAsSoonAsItIsTimely() {
     add();
@@ -84,12 +96,16 @@ class LateHostTest {
     bench.cluster.network.extraDelayNanos.put(host, MILLISECONDS.toNanos(roundTripMillis / 2));
   }
 
-  /** An edge fails a call that it could not deliver within ten seconds. */
   private List<Result> writeFor(int millis) {
+    return writeFor(millis, _ -> "till/x");
+  }
+
+  /** An edge fails a call that it could not deliver within ten seconds. */
+  private List<Result> writeFor(int millis, IntFunction<String> objects) {
     List<Result> results = new ArrayList<>();
     int calls = millis / 50;
     for (int i = 0; i < calls; i++) {
-      bench.send("till/x", "add", Map.of(), "", results::add);
+      bench.send(objects.apply(i), "add", Map.of(), "", results::add);
       world.runFor(50);
     }
     while (results.size() < calls) {

@@ -42,12 +42,21 @@ final class LateRenewals {
     }
   }
 
+  /** A round trip longer than the tenancy yields no late answer: the first batch finds it ended. */
+  void firstBatchCameTooLate(long nowNanos) {
+    if (!isLate) {
+      firstLateNanos = nowNanos;
+    }
+    isLate = true;
+    isPersistent = true;
+  }
+
   /** As of the latest answer. */
   boolean arePersistent() {
     return isPersistent;
   }
 
   boolean wereRecent(long nowNanos) {
-    return nowNanos - doubtedUntilNanos < 0;
+    return isPersistent || nowNanos - doubtedUntilNanos < 0;
   }
 }

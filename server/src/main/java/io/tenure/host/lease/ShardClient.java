@@ -280,6 +280,9 @@ public final class ShardClient {
     tenancy = null;
     sweep = null;
     rebalancer = null;
+    if (why == BatchResult.Verdict.TENANCY_ENDED && ended.lastAppliedBatch() == 0) {
+      lateRenewals.firstBatchCameTooLate(nanoTime());
+    }
     ended.end();
     hasLostTenancy = true;
     boolean reopens = isAtFront() && departure == null;
