@@ -56,6 +56,9 @@ public final class UnfinishedTurns {
         UnfinishedTurn.newBuilder()
             .setCallKey(request.savedWorkKey())
             .putAllReads(request.waitingTurn.reads.results());
+    if (request.unfinished != null) {
+      row.setObstacleMillis(request.unfinished.getObstacleMillis());
+    }
     if (request.call.hasOrigin()) {
       row.setCall(essenceOf(request.call, request.call.getObject()));
     } else if (request.plan != null) {

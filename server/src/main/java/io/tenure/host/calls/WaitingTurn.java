@@ -3,7 +3,6 @@ package io.tenure.host.calls;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
@@ -39,6 +38,9 @@ public final class WaitingTurn {
 
   private static final long CHECK_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A call that was given less time may have timed out although its callee is sound. */
+  private static final long FAIR_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
   public final CallJournal journal;
   final RecordedReads reads;
 
@@ -64,6 +66,7 @@ public final class WaitingTurn {
   private Wait wait;
 
   private boolean hasUnansweredCall;
+  private boolean hasTimedOutCall;
 
   public WaitingTurn(
       Activation activation, Request request, CallJournal journal, String turnKey, long leftNanos) {
@@ -108,9 +111,13 @@ public final class WaitingTurn {
     return isSavedWork && hasFailed && history.insistOnLeftover();
   }
 
-  /** Whether a call of this attempt timed out, and nothing is known of what became of it. */
+  /** Whether a call of this attempt had a fair wait, and nothing is known of what became of it. */
   public boolean hasUnansweredCall() {
     return hasUnansweredCall;
+  }
+
+  boolean hasTimedOutCall() {
+    return hasTimedOutCall;
   }
 
   /** For an attempt that has not returned. */
@@ -150,10 +157,10 @@ public final class WaitingTurn {
     List<String> chain = new ArrayList<>(callers);
     chain.add(activation.object);
     int start = chain.indexOf(started.call.callee());
-    ByteString read = isSavedWork ? reads.find(started.readId()) : null;
+    CallAnswer read = isSavedWork ? reads.find(started.readId()) : null;
     if (read != null) {
-      Reply reply = Reply.newBuilder().setStatus(Status.OK).setIsReadOnly(true).build();
-      context.loop().execute(() -> started.end(new CallAnswer.Returned(read), reply));
+      Reply reply = Reply.newBuilder().setIsReadOnly(true).build();
+      context.loop().execute(() -> started.end(read, reply));
     } else if (start >= 0) {
       messaging.cycles.increment();
       context
@@ -178,6 +185,7 @@ public final class WaitingTurn {
             .setNumber(++messaging.lastCallNumber)
             .build();
     private final long untilNanos;
+    private final boolean isFairWait;
     private boolean hasPassedGate;
     private boolean needsAttempt;
 
@@ -197,6 +205,7 @@ public final class WaitingTurn {
       Duration left = Duration.ofNanos(deadlineNanos - nowNanos);
       this.untilNanos =
           nowNanos + NANOSECONDS.convert(Collections.min(List.of(call.timeout(), left)));
+      this.isFairWait = untilNanos - nowNanos >= FAIR_WAIT_NANOS;
     }
 
     /** Another attempt at the turn may have had the rival key, and made this call under that. */
@@ -279,9 +288,7 @@ public final class WaitingTurn {
         if (reply.getEpoch() != 0 && !reply.getIsReadOnly()) {
           release.add(call.callee(), key, reply.getValue().size());
         }
-        if (isSavedWork && isCurrent() && reply.getIsReadOnly() && reply.getStatus() == Status.OK) {
-          reads.add(readId(), reply.getValue());
-        }
+        hasTimedOutCall |= isCurrent() && reply.getStatus() == Status.CALLEE_TIMED_OUT;
         hasUnansweredCall |= isCurrent() && reply.getHasUnansweredCall();
         end(answer, reply);
       } else {
@@ -300,7 +307,8 @@ public final class WaitingTurn {
         return;
       }
       if (leftNanos() < MILLISECONDS.toNanos(1)) {
-        hasUnansweredCall |= !wasRefused;
+        hasTimedOutCall = true;
+        hasUnansweredCall |= isFairWait && !wasRefused;
         end(new CallAnswer.Failed(CallAnswer.TIMEOUT, "it did not answer in time" + lastTrouble));
         return;
       }
@@ -322,6 +330,9 @@ public final class WaitingTurn {
     private void end(CallAnswer answer, Reply reply) {
       if (isCurrent()) {
         wait = null;
+        if (isSavedWork && (reply.getIsReadOnly() || (reply.getEpoch() == 0 && !wantsToWrite()))) {
+          reads.add(readId(), StoredAnswers.of(answer));
+        }
         history.add(key, answer, reply);
         resume.run();
       }

@@ -33,18 +33,26 @@ public final class WriteBarrier {
   private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** For a known obstacle. It is limited, because only a write may be able to remove that. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final Duration OBSTACLE_PATIENCE = Duration.ofSeconds(30);
 
   /** It is longer than an alarm's longest backoff, so that no retry finds fresh patience. */
-  private static final long PATIENCE_RETURNS_NANOS = Duration.ofMinutes(15).toNanos();
+  private static final Duration OBSTACLE_PERIOD = Duration.ofMinutes(15);
+
+  /** It is limited, because a callee that is always too slow looks like one that is down. */
+  private static final Duration SILENCE_PATIENCE = Duration.ofMinutes(10);
+
+  private static final Duration SILENCE_PERIOD = Duration.ofHours(1);
 
   /** Why an attempt did not take effect. */
   enum Setback {
     /** No call has changed anything, so the next attempt may pass what it likes. */
     HARMLESS,
-    /** A call got no answer. Writers are refused until it has one. */
+    /** A call got no answer. Writers are refused until it has one, or for minutes. */
     UNANSWERED,
-    /** A callee failed or had no room, or the outbox was full. Writers are refused for a while. */
+    /**
+     * A callee failed or had no room, the outbox was full, or the turn was short of time. Writers
+     * are refused for seconds.
+     */
     OBSTACLE,
     /** The turn's own code failed. The first writer has it run once more, and then goes ahead. */
     OWN_FAILURE
@@ -63,24 +71,24 @@ public final class WriteBarrier {
   }
 
   private final Activation activation;
+  private final Patience withObstacles = new Patience(OBSTACLE_PATIENCE, OBSTACLE_PERIOD);
+  private final Patience withSilence = new Patience(SILENCE_PATIENCE, SILENCE_PERIOD);
 
   /** The attempt that a writer has caused, until it runs the object's code or is turned away. */
   private Request resumed;
 
   private long refusesUntilNanos;
-  private long patientSinceNanos;
-  private String patientWithKey = "";
   private String loggedKey = "";
 
   public WriteBarrier(Activation activation) {
     this.activation = activation;
     this.refusesUntilNanos = activation.tenancy.nanoTime();
-    this.patientSinceNanos = refusesUntilNanos - PATIENCE_RETURNS_NANOS;
   }
 
   /** Whether a new one would do as well, if there is no row. */
   public boolean isSpent() {
-    return activation.tenancy.nanoTime() - patientSinceNanos >= PATIENCE_RETURNS_NANOS;
+    long nowNanos = activation.tenancy.nanoTime();
+    return withObstacles.isWhole(nowNanos) && withSilence.isWhole(nowNanos);
   }
 
   /**
@@ -136,19 +144,25 @@ public final class WriteBarrier {
     if (outcome instanceof Outcome.Returned
         || (row.hasCall() && !(outcome instanceof Outcome.Unavailable))) {
       UnfinishedTurns.remove(saved);
-      if (row.getCallKey().equals(patientWithKey)) {
-        patientSinceNanos = nowNanos - PATIENCE_RETURNS_NANOS;
-      }
+      withObstacles.turnFinished(row.getCallKey());
+      withSilence.turnFinished(row.getCallKey());
       return;
     }
     Setback setback = setbackOf(request, outcome);
-    if (setback == Setback.UNANSWERED || (setback == Setback.OBSTACLE && hasPatienceWith(row))) {
+    if (setback == Setback.OBSTACLE && row.getObstacleMillis() == 0) {
+      row = row.toBuilder().setObstacleMillis(wallMillis()).build();
+    }
+    if (hasPatienceWith(row, setback)) {
       refusesUntilNanos = nowNanos + PAUSE_NANOS;
     } else if (setback == Setback.HARMLESS || isWriterWaiting) {
       UnfinishedTurns.remove(saved);
-    } else if (row.getReadsCount() > 0) {
+      return;
+    } else if (request.waitingTurn == null || !request.waitingTurn.hasTimedOutCall()) {
       // It may fail because of what it has read, and would then fail for ever.
-      UnfinishedTurns.write(saved, row.toBuilder().clearReads().build());
+      row = row.toBuilder().clearReads().build();
+    }
+    if (!row.equals(request.unfinished)) {
+      UnfinishedTurns.write(saved, row);
     }
   }
 
@@ -160,13 +174,20 @@ public final class WriteBarrier {
     return outcome instanceof Outcome.Unavailable ? Setback.OBSTACLE : Setback.OWN_FAILURE;
   }
 
-  private boolean hasPatienceWith(UnfinishedTurn row) {
+  private boolean hasPatienceWith(UnfinishedTurn row, Setback setback) {
     long nowNanos = activation.tenancy.nanoTime();
-    if (isSpent()) {
-      patientSinceNanos = nowNanos;
-      patientWithKey = row.getCallKey();
-    }
-    return nowNanos - patientSinceNanos < PATIENCE_NANOS;
+    return switch (setback) {
+      case UNANSWERED -> withSilence.isLeftFor(row.getCallKey(), nowNanos);
+      // An object that is written rarely has a new activation, and so new patience, for each write.
+      case OBSTACLE ->
+          wallMillis() - row.getObstacleMillis() < OBSTACLE_PATIENCE.toMillis()
+              && withObstacles.isLeftFor(row.getCallKey(), nowNanos);
+      case HARMLESS, OWN_FAILURE -> false;
+    };
+  }
+
+  private long wallMillis() {
+    return activation.tenancy.shared.context().loop().wallMillis();
   }
 
   private void logRefusal(UnfinishedTurn row) {

@@ -2,6 +2,7 @@ package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.TurnPlan;
+import io.tenure.host.calls.StoredAnswers;
 import io.tenure.host.calls.UnfinishedTurns;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.Arguments;
@@ -68,7 +69,7 @@ final class Completion implements TurnPlan {
       ChannelPosition next = Channel.after(rows.sentTo(item.getReceiver()), item);
       otherWrites = it -> it.putSentTo(item.getReceiver(), next);
     }
-    var resumed = new Completion(outbox, item, HookInputs.answerIn(input), otherWrites);
+    var resumed = new Completion(outbox, item, StoredAnswers.answerIn(input.getAnswer()), otherWrites);
     resumed.isResumed = true;
     resumed.prepareReport();
     return resumed;
@@ -121,7 +122,7 @@ final class Completion implements TurnPlan {
     UnfinishedTurn earlier = UnfinishedTurns.read(turn);
     if (earlier != null && earlier.hasHook() && earlier.getCallKey().equals(callKey())) {
       // An effect's second run may end otherwise, but the hook has already passed on the first's.
-      answer = HookInputs.answerIn(earlier.getHook());
+      answer = StoredAnswers.answerIn(earlier.getHook().getAnswer());
       report = new Report(report.item(), answer);
     }
     // This loads the head, which the removal will need.
@@ -161,7 +162,7 @@ final class Completion implements TurnPlan {
 
   @Override
   public HookInput hookInput() {
-    return HookInputs.of(item, answer);
+    return HookInput.newBuilder().setItemNumber(item.getId().getNumber()).setAnswer(StoredAnswers.of(answer)).build();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.security.tokens.TokenIssuer;
@@ -7,6 +8,7 @@ import io.tenure.wire.CallerKeys;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +27,17 @@ class UncheckedTokenTest {
     assertThat(add("key", issuer.issue("ann", List.of(), Duration.ofDays(1))))
         .contains("'key_expired'");
     assertThat(add("key", issuer.issue("bob", List.of(), Duration.ofDays(1)))).endsWith("\n2");
+  }
+
+  @Test
+  void tokenIsNestedAsDeeplyAsItsLengthAllows_theCallIsServed() {
+    Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
+    String header = encoder.encodeToString("{\"alg\":\"HS256\"}".getBytes(UTF_8));
+    String claims = "{\"sub\":%s%s}".formatted("[".repeat(2900), "]".repeat(2900));
+    String deep = encoder.encodeToString(claims.getBytes(UTF_8));
+
+    assertThat(add("one", header + "." + deep + ".AAAA")).endsWith("\n1");
+    assertThat(add("two", deep + "." + header + ".AAAA")).endsWith("\n2");
   }
 
   private String add(String key, String token) {
