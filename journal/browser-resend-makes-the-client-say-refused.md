@@ -32,3 +32,4 @@ ones use keys without a time.
 An independent review read the fix and found no hole in it.
 
 For proxies there are `CallsTest.answerShowsAProxy…`, the like tests of the TypeScript client, and `ProxiedTest`. `CallsTest.hiddenProxyRepeats…` is expected to fail. No real proxy was tried.
+An independent review saw `answerShowsAProxy…` and `ProxiedTest` fail without the fix.

@@ -19,3 +19,4 @@ None.
 ## Tests
 
 `ExactTextsTest.dateIsFromBeforeYearOne...`, which fails without the fix. A day that such a year lacks is still refused.
+An independent review read the rule and found no fault.

@@ -20,3 +20,4 @@ The first such effect makes its host read all classes of its jars once more.
 ## Tests
 
 `OutgoingValuesTest.olderVersionSavedASubclass...` and `ApplicationTest.olderVersionSavedAnEffect...`, which fail without the fix.
+An independent review read the search and found no fault.

@@ -23,3 +23,4 @@ Protocol: a new header, and a new field of `Call`. Older edges and hosts ignore 
 ## Tests
 
 `CallsTest.interfaceReadsWithJsonParameters_…` and `readWithoutAnInterface_…`, the like test of the TypeScript client, and `StringsHeaderTest` for the edge and the host.
+An independent review saw `readWithoutAnInterface_…` and `StringsHeaderTest` fail without the fix, and found no hole in it.

@@ -34,3 +34,4 @@ A key that was used without tokens, or by an operator, is refused for every call
 `RetriedKeysTest` tries both directions and both kinds of key, at once, later, after a move and beyond the window, and with a turn that has called another object. Sixteen of
 those cases fail without the fix. The script and its control exit with 0.
 An independent review read markers against unfinished records and replaced failures, and found [a false `applied: "no"`](refused-call-has-charged-another-object.md). `RetriedKeysTest.olderEdgeTookTheCall...` and `UncheckedTokenTest` try a call of d105f5d5. Its retry with no token is expected to fail.
+An independent review found that the unchecked subject never reaches a host or a rate limit, and that a deeply nested token does no harm (`UncheckedTokenTest`).
