@@ -21,3 +21,4 @@ None.
 ## Tests
 
 `TrueAnswersTest.keyedTurnsCallTimesOutAtTheOutputGate_...`, which fails with that exception without the fix. So does seed 108 of `TradingStorm`. No test shows the race between the threads.
+The test later failed because the edge sent the call again just before it heard the answer, which it may. It now loses that copy, and demands all that it did before.

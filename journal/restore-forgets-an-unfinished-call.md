@@ -20,4 +20,4 @@ A backup that has such a record of a moved object is read once more before it is
 ## Tests
 
 `MovedObjectsTest.anEarlierHomeHasUnfinishedTurns...`, whose record was dropped before.
-An independent review saw that test fail without the change to `MovedObjects`. The change to `KeyLookup` has no test of its own.
+An independent review saw that test fail without the change to `MovedObjects`, and added `KeyLookupTest` for the host.

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
+import io.tenure.wire.Entry;
 import io.tenure.wire.Methods;
+import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
+import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +66,39 @@ class ChangedArgumentsTest {
 
     assertSums(3, 5);
     assertThatTheNextTurnTakesEffect(turn);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void ownerRestartsOrIsOfAnOlderVersion_itsAlarmEndsBeforeAWaitingCall(
+      boolean restarts, boolean isOlder) {
+    SimNode owner = ownerOfPart();
+    network.forger =
+        (_, _, message) -> isOlder && message instanceof Batch it ? withoutTheRow(it) : message;
+    beginAndLoseTheAnswer("alarm");
+    bench.send(PART, "add", Map.of("amount", 3), "three", _ -> {});
+    crash(owner);
+    if (restarts) {
+      owner.start();
+    }
+    bench.world.runFor(30_000);
+
+    assertSums(3, 5);
+  }
+
+  /** Hosts of version d105f5d5 save no row for an unfinished turn. */
+  private static Batch withoutTheRow(Batch batch) {
+    Batch.Builder older = batch.toBuilder();
+    for (Operation.Builder operation : older.getOperationsBuilderList()) {
+      if (operation.hasCommit()) {
+        List<Entry> others =
+            operation.getCommit().getWritesList().stream()
+                .filter(it -> it.getKey().byteAt(0) != StateKeys.UNFINISHED_TURN)
+                .toList();
+        operation.getCommitBuilder().clearWrites().addAllWrites(others);
+      }
+    }
+    return older.build();
   }
 
   private void assertThatTheNextTurnTakesEffect(String turn) {

@@ -82,8 +82,11 @@ class TrueAnswersTest {
     billing.bench.cluster.stores.forEach(SimNode::freeze);
     billing.bench.send(PAYER, "bill", Map.of("style", "plain"), "key", _ -> {});
     billing.world.runFor(6000);
+    // The edge may send the call again before it hears the answer, and that would be the retry.
+    billing.network.loses = it -> it instanceof Call call && call.getMethod().equals("bill");
     billing.bench.cluster.stores.forEach(SimNode::thaw);
     billing.world.runFor(10_000);
+    billing.mendNetwork();
 
     Result read = billing.bench.await(PAYER, "notes", Map.of(), "");
     assertThat(read.owner()).isEqualTo(owner.id());

@@ -1,0 +1,34 @@
+package io.tenure.host.idempotency;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.wire.Answer;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class KeyLookupTest {
+  @Test
+  void twoShardsLeaveTheKeyFree_theRecordThatTellsOfACallCountsInEitherOrder() {
+    FoundKey unfinished = found(CallRecords.unfinished(KeyRecord.newBuilder()));
+    FoundKey refused = found(KeyRecord.newBuilder().setStatus(Status.OVERLOADED));
+
+    assertThat(bestOf(refused, unfinished)).isEqualTo(unfinished);
+    assertThat(bestOf(unfinished, refused)).isEqualTo(unfinished);
+  }
+
+  private static FoundKey found(KeyRecord.Builder record) {
+    return FoundKey.newBuilder().setRecord(record).build();
+  }
+
+  private static FoundKey bestOf(FoundKey first, FoundKey second) {
+    List<FoundKey> best = new ArrayList<>();
+    var lookup = new KeyLookup(2, best::add);
+    lookup.accept(Answer.newBuilder().setKey(first).build());
+    lookup.accept(Answer.newBuilder().setKey(second).build());
+    return best.getFirst();
+  }
+}
