@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.cluster.Layout;
 import io.tenure.coordinator.Fleet;
 import io.tenure.coordinator.Policy;
 import io.tenure.coordinator.Spread;
@@ -168,6 +169,11 @@ class RefugesTest {
       IntStream.range(0, nodesInEach).forEach(i -> fleet.join(region + "-host-store-" + i));
     }
     while (stores > 0 && fleet.shards().isEmpty()) {
+      fleet.run(1);
+    }
+    // The first map that gives shards hosts is the first in which the directory has had leaders.
+    for (int second = 0; Layout.awaitsDirectory(fleet.layout().map()); second++) {
+      assertThat(second).isLessThan(10);
       fleet.run(1);
     }
   }
