@@ -29,6 +29,9 @@ public final class Limits {
   /** What each write counts for beyond its bytes, since millions of tiny ones are not cheap. */
   public static final int WRITE_OVERHEAD_BYTES = 32;
 
+  /** How many maps a turn may clear. A shard refuses a batch in which an object clears more. */
+  public static final int CLEARED_MAPS = 1 << 10;
+
   private static final int QUOTED_CHARS = 1_000;
 
   private Limits() {}

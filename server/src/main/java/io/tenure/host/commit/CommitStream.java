@@ -6,6 +6,7 @@ import io.tenure.flow.DelayWindow;
 import io.tenure.flow.ExtraDelay;
 import io.tenure.host.HostContext;
 import io.tenure.loop.Pacer;
+import io.tenure.runtime.Limits;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Hashes;
@@ -55,6 +56,7 @@ public final class CommitStream {
   private final Batch.Builder open;
   private ExtraDelay delay = new ExtraDelay();
   private int openBytes;
+  private int openClears;
   private boolean openIsAwaited;
   private long lastSealedNanos;
   private long lastAwaitedNanos;
@@ -84,7 +86,12 @@ public final class CommitStream {
 
   /** Returns the number of the batch that carries the operation. */
   public long add(Operation operation) {
+    int clears = operation.getCommit().getClearsCount();
+    if (openClears + clears > Limits.CLEARED_MAPS) {
+      seal();
+    }
     long number = nextBatch();
+    openClears += clears;
     open.addOperations(operation);
     openBytes += operation.getSerializedSize();
     if (openBytes >= BATCH_BYTES || open.getOperationsCount() >= BATCH_OPERATIONS) {
@@ -231,6 +238,7 @@ public final class CommitStream {
     Batch batch = open.setHostIsFull(shared.isFull() || declinesClaims.getAsBoolean()).build();
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
+    openClears = 0;
     openIsAwaited = false;
     lastSealedNanos = context.nanoTime();
     if (inFlight.isEmpty()) {

@@ -9,8 +9,10 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One turn's state, held to the rules. It remembers the first thing that went wrong in it: object
@@ -23,6 +25,7 @@ public final class GuardedState implements TurnState {
   private long writtenBytes;
   private int postedItems;
   private long postedBytes;
+  private Set<ByteString> cleared = Set.of();
   private Throwable fault;
 
   public GuardedState(TurnState state) {
@@ -92,6 +95,11 @@ public final class GuardedState implements TurnState {
   @Override
   public void clear(ByteString from, ByteString to) {
     admitWrite(from.size() + to.size());
+    cleared = cleared.isEmpty() ? new HashSet<>() : cleared;
+    cleared.add(from);
+    if (cleared.size() > Limits.CLEARED_MAPS) {
+      throw remember(new Violation("a turn may clear at most " + Limits.CLEARED_MAPS + " maps"));
+    }
     try {
       state.clear(from, to);
     } catch (Error e) {

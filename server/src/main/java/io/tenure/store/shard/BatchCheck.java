@@ -42,7 +42,8 @@ final class BatchCheck {
 
   /**
    * An object clears one range for each of its stored maps. A store's work grows with the square of
-   * this number, and a batch of a million ranges would stop every replica for an hour.
+   * this number, and a batch of a million ranges would stop every replica for an hour. Honest hosts
+   * keep to the same number.
    */
   private static final int MOST_RANGES_PER_OBJECT = 1 << 10;
 
