@@ -27,3 +27,4 @@ A shard's leader reads each claimed lease before it logs the claim, and answers 
 ## Tests
 
 In `WrongShardTest`, the forged claims and the false replies fail without the fix. `SimulationTest.withShardsThatDoubtTheirPeers_everyPromiseHolds` runs it amid faults and moves. With the check turned on in all of that class's scenarios, `-Dseeds=600` broke no promise.
+An independent review read it against aborted moves, restores, deletions, inherited leases and nodes of d105f5d5, and found no second copy. It found [a fault in availability](silent-partition-holds-up-other-names.md).

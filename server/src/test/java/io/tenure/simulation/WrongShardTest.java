@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.micrometer.core.instrument.Counter;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Address;
@@ -145,6 +146,25 @@ class WrongShardTest {
       append(object);
       assertIsUnchanged(object);
     }
+  }
+
+  @Test
+  void theDirectoryIsSilent_aClaimThatNoCallAwaitsIsGivenUp_andTheNameServesAfterwards() {
+    cluster.network.loses =
+        it ->
+            it instanceof Question question
+                && (question.hasConfirmHome() || question.hasCreateHome());
+    bench.send("tape/x", "append", Map.of("mark", 2, "padBytes", 0, "refuse", false), "", _ -> {});
+    bench.world.runFor(30_000);
+    Counter claims = cluster.meters.counter("tenure.host.claims");
+    double claimsSoFar = claims.count();
+
+    bench.world.runFor(5000);
+
+    assertThat(claims.count()).isPositive().isEqualTo(claimsSoFar);
+    cluster.network.loses = _ -> false;
+    append("tape/x");
+    assertIsUnchanged("tape/x");
   }
 
   /** For a second, every host gives this answer to every call. */

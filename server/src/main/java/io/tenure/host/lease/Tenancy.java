@@ -22,6 +22,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Release;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -33,6 +34,9 @@ import java.util.function.Consumer;
  */
 public final class Tenancy {
   public static final Reply NOT_HERE = Reply.newBuilder().setStatus(Status.NOT_HERE).build();
+
+  /** For so long a claim that is put off is repeated, although no call waits for it. */
+  private static final long UNAWAITED_CLAIM_NANOS = Duration.ofSeconds(10).toNanos();
 
   public final HostContext shared;
   final CommitStream stream;
@@ -238,6 +242,9 @@ public final class Tenancy {
     } else if (claim.getHasNoHome()) {
       activations.remove(activation);
       activation.close(Reply.newBuilder().setStatus(Status.NEEDS_HOME).build());
+    } else if (claim.getHolder().isEmpty() && isAbandoned(activation)) {
+      activations.remove(activation);
+      activation.close(NOT_HERE);
     } else if (claim.getHolder().isEmpty()) {
       // The claim was put off, the lease has just become free, or a move is in its last moments.
       sendClaim(claim.getObject(), false);
@@ -251,6 +258,10 @@ public final class Tenancy {
               .setEpoch(claim.getLease().getEpoch())
               .build());
     }
+  }
+
+  private boolean isAbandoned(Activation unclaimed) {
+    return !unclaimed.isInUse() && nanoTime() - unclaimed.claimedNanos > UNAWAITED_CLAIM_NANOS;
   }
 
   /**

@@ -3,8 +3,10 @@ package io.tenure.store.shard;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Question;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -17,17 +19,20 @@ import java.util.Set;
  * either still is, or has a forwarding record, on which no lease is granted.
  */
 final class HomeProofs {
-  /** Further claims are put off without a question, until some have been answered. */
-  private static final int MOST_ASKED = 4096;
+  /**
+   * For each partition, so that one which is down holds up only its own names. Further claims are
+   * put off without a question, until some have been answered.
+   */
+  private static final int MOST_ASKED = 1024;
 
   /** An answer is kept until its host claims again. One that is dropped is asked for afresh. */
-  private static final int MOST_ANSWERS = 4 * MOST_ASKED;
+  private static final int MOST_ANSWERS = 16 * MOST_ASKED;
 
   private final int shard;
   private final Ledger ledger;
   private final GroupLocator groups;
   private final PeerClient peers;
-  private final Set<String> asked = new HashSet<>();
+  private final Map<Integer, Set<String>> askedByPartition = new HashMap<>();
 
   /** Each name's shard, or 0 if it has none. The oldest answer is first. */
   private final SequencedMap<String, Integer> answers = new LinkedHashMap<>();
@@ -86,16 +91,18 @@ final class HomeProofs {
 
   /** The questions were cancelled with the term. */
   void leaderChanged() {
-    asked.clear();
+    askedByPartition.clear();
     answers.clear();
   }
 
   private void ask(String object) {
+    int partition = groups.partitionOf(object);
+    Set<String> asked = askedByPartition.computeIfAbsent(partition, _ -> new HashSet<>());
     if (asked.size() >= MOST_ASKED || !asked.add(object)) {
       return;
     }
     peers.ask(
-        groups.partitionOf(object),
+        partition,
         Question.newBuilder().setObject(object).setConfirmHome(Question.Plain.getDefaultInstance()),
         answer -> {
           asked.remove(object);

@@ -1,0 +1,58 @@
+package io.tenure.store.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.loop.ManualLoop;
+import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Question;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HomeProofsTest {
+  private static final int SHARD = 3;
+
+  /** The names of the type "a" are in one partition, and all others in another. */
+  private static final GroupLocator GROUPS =
+      new GroupLocator() {
+        @Override
+        public List<String> membersOf(int group) {
+          return List.of("store");
+        }
+
+        @Override
+        public boolean isShard(int group) {
+          return group == SHARD;
+        }
+
+        @Override
+        public int partitionOf(String object) {
+          return object.startsWith("a/") ? 1 : 2;
+        }
+      };
+
+  @Test
+  void onePartitionAnswersNothing_theNamesOfAnotherAreStillProved() {
+    var table = new MemoryTable();
+    List<Question> sent = new ArrayList<>();
+    var parts =
+        new Machine.Parts(
+            SHARD, "store", table, _ -> {}, new ManualLoop(), (_, it) -> sent.add((Question) it));
+    var peers = new PeerClient(parts, GROUPS, () -> true);
+    var proofs = new HomeProofs(SHARD, new Ledger(table, 1, () -> 1 << 20), GROUPS, peers);
+    proofs.setRequired(true);
+    for (int i = 0; i < 5000; i++) {
+      proofs.admitsClaim("a/" + i);
+    }
+    sent.clear();
+
+    assertThat(proofs.admitsClaim("b/x")).isFalse();
+    for (Question question : sent) {
+      peers.answered("store", Answer.newBuilder().setId(question.getId()).setHome(SHARD).build());
+    }
+
+    assertThat(proofs.admitsClaim("b/x")).isTrue();
+  }
+}
