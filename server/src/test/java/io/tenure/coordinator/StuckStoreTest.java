@@ -2,6 +2,7 @@ package io.tenure.coordinator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Census;
@@ -119,6 +120,20 @@ class StuckStoreTest {
     assertThat(group().getRevision()).isZero();
   }
 
+  /** Expected to fail: see journal/store-that-dies-as-it-joins-fails-every-edge.md. */
+  @Test
+  void founderOfAPartitionIsGoneAfterAnEarlierVersionGaveAShardHosts_itIsReplaced_expectedToFail() {
+    beUnfoundedPartition();
+    addHostAndShard();
+    map = map.toBuilder().setGroups(1, map.getGroups(1).toBuilder().addHosts("a9")).build();
+    running.remove("c1");
+
+    run(600, "a1", "b1");
+
+    assertThatThrownBy(() -> assertThat(group().getMembersList()).contains("c2"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void aPartitionHasHadNoLeader_noShardGetsHostsUntilItHas() {
     beUnfoundedPartition();
@@ -134,7 +149,7 @@ class StuckStoreTest {
 
   @Test
   void replicaWorksNowAndThen_itIsReplaced() {
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 10; round++) {
       run(30, "c1");
       run(2);
     }

@@ -109,7 +109,8 @@ public final class OperatorRequests {
 
   /**
    * A restore begins once, with one backup, and is then completed once. No epoch has been granted
-   * before then, so the generation may still rise.
+   * before then, so the generation may still rise. It waits for every partition to be founded,
+   * since one that is not may begin again without its names.
    */
   private ClusterMap withWantedRestore(ClusterMap map) {
     Restore present = map.getRestore();
@@ -118,7 +119,7 @@ public final class OperatorRequests {
             ? !wantedRestore.getBackup().isEmpty() && !wantedRestore.getIsComplete()
             : wantedRestore.getIsComplete()
                 && wantedRestore.getBackup().equals(present.getBackup());
-    return isNextStep && Generations.awaitsRestore(map)
+    return isNextStep && Generations.awaitsRestore(map) && !Layout.awaitsDirectory(map)
         ? map.toBuilder()
             .setRestore(wantedRestore)
             .setGeneration(Math.max(map.getGeneration(), wantedRestore.getGeneration()))

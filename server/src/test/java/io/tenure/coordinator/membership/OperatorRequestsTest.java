@@ -16,6 +16,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Question;
 import io.tenure.wire.Report;
+import io.tenure.wire.Restore;
 import io.tenure.wire.Role;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.Wish;
@@ -162,6 +163,24 @@ class OperatorRequestsTest {
     assertThat(wish("a1", REMOVED)).contains("it has no leader");
     changeGroup(map.getGroups(0).toBuilder().setFounded(false));
     assertThat(wish("a1", REMOVED)).isEqualTo(GRANTED);
+  }
+
+  /** Such a partition may yet begin again, and would lose the names that were restored into it. */
+  @Test
+  void aPartitionIsNotKnownToHaveHadALeader_aRestoreBeginsOnlyOnceItIs() {
+    map = map.toBuilder().setGeneration(1).build();
+    changeGroup(map.getGroups(0).toBuilder().setKind(Group.Kind.PARTITION));
+    Question begin =
+        Question.newBuilder().setRestore(Restore.newBuilder().setBackup("monday")).build();
+
+    assertThat(operatorRequests.answer(begin, new Layout(map), census)).isPresent();
+    plan();
+    assertThat(map.getRestore().getBackup()).isEmpty();
+
+    changeGroup(map.getGroups(0).toBuilder().setFounded(true));
+    assertThat(operatorRequests.answer(begin, new Layout(map), census)).isPresent();
+    plan();
+    assertThat(map.getRestore().getBackup()).isEqualTo("monday");
   }
 
   /** Ten seconds on, and the first of them says that it leads. */
