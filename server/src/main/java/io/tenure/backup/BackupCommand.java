@@ -2,6 +2,7 @@ package io.tenure.backup;
 
 import io.tenure.backup.storage.BackupStorage;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,9 +43,16 @@ public final class BackupCommand implements Callable<Integer> {
       if (!(mibPerSecond > 0)) {
         throw new BackupException("--rate must be positive");
       }
-      if (storage.isTaken(Manifest.FILE)) {
+      if (storage.read(Manifest.FILE).isPresent()) {
         throw new BackupException(
             storageOptions.place + " already holds a backup; name a new place");
+      }
+      List<String> claims = storage.claims(Manifest.FILE);
+      if (!claims.isEmpty()) {
+        throw new BackupException(
+            ("%s holds no complete backup, but another has claimed it. Name a new place, or delete"
+                    + " %s there if that backup has failed")
+                .formatted(storageOptions.place, String.join(" and ", claims)));
       }
       Manifest manifest = write(clusterOptions.connect(), storage);
       System.out.printf("Backed up to %s: %s.%n", storageOptions.place, manifest.summary());

@@ -1,6 +1,7 @@
 package io.tenure.backup.storage;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** The files of one backup, by their relative names. Any thread may use it. */
@@ -18,9 +19,9 @@ public interface BackupStorage extends AutoCloseable {
    */
   boolean create(String name, byte[] content) throws IOException;
 
-  /** Whether {@link #create} would fail just now. */
-  default boolean isTaken(String name) throws IOException {
-    return read(name).isPresent();
+  /** The files by which writers that have not finished keep others from creating this one. */
+  default List<String> claims(String name) throws IOException {
+    return List.of();
   }
 
   /** Empty if there is no such file. */

@@ -66,24 +66,35 @@ public final class S3Storage implements BackupStorage {
    * goes on only once a listing shows no other. Of two writers, at least one sees the other's
    * claim. The one whose claim sorts last gives way.
    *
-   * <p>After a failure the claim stays, since the put that failed may yet arrive.
+   * <p>If the put itself fails, the claim stays, since that put may yet arrive.
    */
   @Override
   public boolean create(String name, byte[] content) throws IOException {
     String claim = claimsOn(name) + UUID.randomUUID();
-    write(claim, new byte[0]);
-    boolean isCreated = awaitRivals(name, claim) && read(name).isEmpty() && put(name, content);
+    boolean isFree;
     try {
-      delete(claim);
-    } catch (IOException _) {
-      // It does no harm beside the file.
+      write(claim, new byte[0]);
+      isFree = awaitRivals(name, claim) && read(name).isEmpty();
+    } catch (IOException e) {
+      withdraw(claim);
+      throw e;
     }
+    boolean isCreated = isFree && put(name, content);
+    withdraw(claim);
     return isCreated;
   }
 
+  private void withdraw(String claim) {
+    try {
+      delete(claim);
+    } catch (IOException _) {
+      // It does no harm beside the file, and without the file the next backup names it.
+    }
+  }
+
   @Override
-  public boolean isTaken(String name) throws IOException {
-    return read(name).isPresent() || !list(claimsOn(name)).isEmpty();
+  public List<String> claims(String name) throws IOException {
+    return list(claimsOn(name));
   }
 
   private static String claimsOn(String name) {

@@ -3,6 +3,7 @@ package io.tenure.backup.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -33,6 +34,7 @@ class S3StorageTest {
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final S3Storage storage;
   private volatile Consumer<String> beforePut = _ -> {};
+  private volatile boolean refusesListings;
   private volatile Runnable afterListing = () -> {};
 
   S3StorageTest() throws IOException {
@@ -104,11 +106,21 @@ class S3StorageTest {
 
   @Test
   void aWriterDiedWithItsClaim_theNameIsKnownToBeTaken() throws IOException {
-    assertThat(storage.isTaken("MANIFEST")).isFalse();
+    assertThat(storage.claims("MANIFEST")).isEmpty();
 
     objects.put("monday/MANIFEST.claim-0", new byte[0]);
 
-    assertThat(storage.isTaken("MANIFEST")).isTrue();
+    assertThat(storage.claims("MANIFEST")).containsExactly("MANIFEST.claim-0");
+  }
+
+  @Test
+  void theStoreFailsBeforeThePut_noClaimIsLeft_andTheNextTrySucceeds() throws IOException {
+    refusesListings = true;
+    assertThatThrownBy(() -> create("first")).isInstanceOf(IOException.class);
+    refusesListings = false;
+
+    assertThat(objects).isEmpty();
+    assertThat(create("second")).isTrue();
   }
 
   private boolean create(String content) throws IOException {
@@ -117,7 +129,10 @@ class S3StorageTest {
 
   private void serve(HttpExchange exchange) throws IOException {
     URI uri = exchange.getRequestURI();
-    if (uri.getQuery() != null) {
+    if (uri.getQuery() != null && refusesListings) {
+      answer(exchange, 403, "<Error><Code>AccessDenied</Code></Error>".getBytes(UTF_8));
+      return;
+    } else if (uri.getQuery() != null) {
       String prefix = uri.getQuery().replaceAll(".*prefix=([^&]*).*", "$1");
       String listing =
           objects.keySet().stream()
