@@ -28,3 +28,4 @@ The copy begins later by the time that the slowest replica needs, and by up to 1
 
 `ExportImportTest.groupHasLostItsQuorum_aReplicaStillKeepsItsSnapshotWhileItIsAskedTo` fails without the first fix. `BackupWriterTest.twoReplicasAreLostAsSoonAsTheSnapshotsAreReported_theThirdIsEnough` fails without the second, against a stand-in for the relay.
 The script exited with 0 in one run with both fixes.
+An independent review read the wait against a replica that is down, frozen or behind. Each delays the copy, and none fails it.

@@ -21,3 +21,4 @@ A region that has only edges no longer lengthens the timers. If it is over 650 m
 ## Tests
 
 All three cases of `ForgedDistancesTest` fail without the fix.
+An independent review read it against the first layout and a region that gets its first store, and found no fault.

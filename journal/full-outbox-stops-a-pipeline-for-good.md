@@ -23,3 +23,4 @@ An outbox can hold 64 MiB, where it held 32. Work that multiplies for ever no lo
 ## Tests
 
 `PipelineTest`, whose first two cases fail on d105f5d5. `workStillGrowsAfterTheLastStage...` fails without the rule for standstills. The script exits with 0.
+An independent review read the rule for standstills against clients, a receiver that is down and the write barrier, and found no fault.

@@ -30,3 +30,4 @@ A comparison before each such call. Turns that need very large arrays at the sam
 
 `LargeAllocationTest`, which fails without the fix. The script passed five times in five.
 An independent review added the method references, and found the way round by reflection. The four cases of `hugeSizeByReflection_isCheckedToo` failed before that was closed.
+A second independent review read the checks of reflective calls, and found no fault in them.

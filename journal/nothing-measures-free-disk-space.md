@@ -32,3 +32,4 @@ None.
 ## Tests
 
 `DiskSpaceTest` has the metrics. The check above needs a mount namespace, so CI does not run it. The torture fault `full-disk` covers one disk.
+`DamageTest.diskIsFull_…` shows that a replica with a full disk tells an edge nothing, and is expected to fail.

@@ -19,7 +19,7 @@ An edge could make up any number of subscriptions, and report any number of sock
 
 ## Still open
 
-A message counts at its encoded size, and one of many tiny fields takes much more once it is decoded. A flood of such batches did not end the node, but an honest write took up to 3.8 s. No test shows that. Revoke the certificate of a peer that does this.
+A message counts at its encoded size, and one of many tiny fields takes much more once it is decoded. A flood of such batches did not end the node, but an honest write took up to 3.8 s. `MailboxTest.batchesHaveManyTinyFields_…` shows the miscount, and is expected to fail. A bound on the number of fields would have to pass the hundreds of thousands that one honest turn may write. Revoke the certificate of a peer that does this.
 
 ## Cost
 
@@ -28,3 +28,4 @@ A connection that passes a bound is closed, and its messages are sent again. An 
 ## Tests
 
 `PeerQuotasTest`, `ForgedPresenceTest`, and the new cases in `MailboxTest`, `ForgedCallTest` and `ForgedBatchTest`, fail without the fix. `KeyMakerTest` has the forged time. The script exits 1 without the fix, and 0 with it.
+An independent review found that [honest code could pass the bound on ranges](clearing-many-maps-costs-a-host-its-tenancy.md).

@@ -28,3 +28,4 @@ A payload that was let go costs a read from the shard each time that it is sent.
 
 `WaitingMessagesTest`, whose first three cases fail on d105f5d5. `moreSendersWait...` fails if senders are never let go. The script and its control exit with 0.
 An independent review read the budget against closing, stopped effects and finished items, and found no fault.
+A second one read the letting go of senders against running effects, hooks for undelivered messages and the write barrier, and found nothing that is lost or doubled.

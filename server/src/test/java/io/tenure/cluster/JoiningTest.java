@@ -273,6 +273,19 @@ class JoiningTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: see journal/emptied-coordinators-found-a-second-cluster.md. */
+  @Test
+  void anEdgeNamesAClusterThatItMadeUp_theSeedsFoundTheirs_expectedToFail() {
+    List<Node> seeds = emptySeeds();
+    seeds.getLast().isCalledBy(info("a9", Role.EDGE), "made up");
+
+    loop.runFor(60_000);
+
+    assertThat(seeds.getLast().whyItWaits).contains("such as a9");
+    assertThatThrownBy(() -> assertThat(seeds).extracting(Node::outcome).containsOnly("founded"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private Node storeBesideAnOldSeed(boolean awaitsRestore) {
     List.of(empty(0), empty(1)).forEach(seed -> seed.awaitsRestore = true);
     new Node(SEEDS.getLast(), OLD);

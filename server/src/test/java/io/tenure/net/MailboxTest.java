@@ -10,6 +10,7 @@ import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
@@ -17,6 +18,7 @@ import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.RaftMessage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -109,6 +111,32 @@ class MailboxTest {
 
     assertThat(inbox.messages.size()).isEqualTo(64 + 1);
     assertThat(inbox.lostLinks).containsExactly("forger");
+  }
+
+  /** Expected to fail: see journal/peer-fills-a-node-through-its-links.md. */
+  @Test
+  void batchesHaveManyTinyFields_theyCountAtTheirDecodedSize_expectedToFail() {
+    int budgetBytes = 64 << 20;
+    int fields = 100_000;
+    int leastBytesOfADecodedField = 16;
+    var loop = new ManualLoop();
+    var inbox = new Inbox();
+    var mailbox = new Mailbox(loop, inbox, new ByteBudget(0, budgetBytes, budgetBytes));
+    Batch.Builder builder = Batch.newBuilder();
+    builder
+        .addOperationsBuilder()
+        .getCommitBuilder()
+        .addAllWrites(Collections.nCopies(fields, Entry.getDefaultInstance()));
+    Batch batch = builder.build();
+
+    for (int i = 0; i < 1000; i++) {
+      mailbox.receive(Address.host("forger"), batch);
+    }
+    loop.runFor(1);
+
+    long heldBytes = (long) inbox.messages.size() * fields * leastBytesOfADecodedField;
+    assertThatThrownBy(() -> assertThat(heldBytes).isLessThan(2L * budgetBytes))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -3,19 +3,24 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.Folders;
+import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.WhoLeads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -218,6 +223,27 @@ class DamageTest extends GroupTestBase {
     group.awaitAllSavedOn("c");
     group.awaitWaitingFor("c", "again and again");
     await().until(() -> group.status("c").admitted());
+  }
+
+  /** Expected to fail: see journal/nothing-measures-free-disk-space.md. */
+  @Test
+  void diskIsFull_theReplicaTellsAnEdgeThatAsksIt_expectedToFail() {
+    group.beforeApplying.put(
+        "c",
+        _ -> {
+          throw DiskException.of(new IOException("No space left on device"));
+        });
+    group.write("a", 1);
+    group.awaitWaitingFor("c", "No space left");
+    Address edge = Address.edgeLane("a", 0);
+    var answer = new CompletableFuture<String>();
+    group.network.listen(edge, (_, message) -> answer.complete(message.toString()));
+
+    group.network.outbox(edge).send(Address.replica("c", group.id), WhoLeads.getDefaultInstance());
+
+    String heard = answer.completeOnTimeout("nothing", 1, SECONDS).join();
+    assertThatThrownBy(() -> assertThat(heard).contains("No space left"))
+        .isInstanceOf(AssertionError.class);
   }
 
   private Path setAside(String node) {
