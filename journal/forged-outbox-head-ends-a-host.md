@@ -19,3 +19,4 @@ None.
 ## Tests
 
 `ForgedMessagesTest` found it, and passed on the same code with this fix. It draws its forgeries at random, so later changes may lead that seed elsewhere.
+An independent review added `ForgedOutboxHeadTest`, which stores such a head directly. Its two cases with a negative count of bytes fail without the fix. Extreme values in the head's other counts ended no host.
