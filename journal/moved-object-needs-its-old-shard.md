@@ -30,3 +30,4 @@ An independent review attacked the gap and the lookup in the directory. It found
 By reading, placement follows its rules, and the script's distances leave the outcome to chance. The directory is led from the two most central regions, and from any that tie with the second (`Centre`).
 Region c is first, at 50 ms, and a, b, d and e all tie at 80 ms, so a millisecond of measurement decides. A partition that is led from a or b has its second replica in the other, which is nearest.
 Distances are kept once the cluster is laid out, so that never changes, however long the script waits. With d 10 ms nearer to a and b, there would be no tie.
+A later review found that one miss, from a replica of the directory that was behind, held for all calls that went on sharing that lookup. The directory is now asked every second while the lookup lasts, and a further case of `HardMovesTest` fails without that.

@@ -112,8 +112,12 @@ public final class Homes {
         };
     ask(lookup.object(), question, isWanted, answer);
     if (context.layout().generatedHome(lookup.object()) != 0) {
-      context.loop().after(SILENCE_NANOS, () -> askWhetherMoved(lookup.object(), isWanted, answer));
+      watchForMove(lookup.object(), isWanted, answer);
     }
+  }
+
+  private void watchForMove(String object, BooleanSupplier wanted, IntConsumer then) {
+    context.loop().after(SILENCE_NANOS, () -> askWhetherMoved(object, wanted, then));
   }
 
   /** A generated name's shard may be down, and the object may have left it. */
@@ -125,6 +129,9 @@ public final class Homes {
           home -> {
             if (home != 0) {
               then.accept(home);
+            } else {
+              // That replica may be behind, and later calls share this lookup.
+              watchForMove(object, wanted, then);
             }
           });
     }

@@ -11,6 +11,7 @@ import io.tenure.edge.Result;
 import io.tenure.quillroom.Board;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -130,6 +131,24 @@ class HardMovesTest {
 
     List<Result> results = add(inA, "");
     bench.world.runFor(11_000);
+
+    assertThat(results).map(it -> it.value().toStringUtf8()).containsExactly("2");
+  }
+
+  @Test
+  void oldShardIsDownAndTheDirectorysReplicaIsBehindAtFirst_anEdgeStillFindsAGeneratedName() {
+    till = "till/" + bench.cluster.layout.generateName("a", bench.world.random);
+    add(inC, "");
+    bench.world.runFor(2000);
+    moveAndLoseTheOldShard();
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            message instanceof Answer answer ? answer.toBuilder().clearHome().build() : message;
+
+    List<Result> results = add(inA, "");
+    bench.world.runFor(5000);
+    bench.cluster.network.forger = (_, _, message) -> message;
+    bench.world.runFor(6000);
 
     assertThat(results).map(it -> it.value().toStringUtf8()).containsExactly("2");
   }
