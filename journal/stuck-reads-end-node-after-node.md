@@ -32,3 +32,4 @@ Availability. A host whose turns never end needs an operator's restart. An edge 
 `StandingAsideTest` once demanded that the same hosts had traffic at its end as at its start, but for different names. Two edges race for each new name, so that depended on how many races the far edge won: one and then four, with the seed that failed.
 Each name had gone to its own host. The test now demands that of every answer, with the same calls and seeds.
 `checks/defects/stuck-reads-end-node-after-node.js` lost a node after 768 reads without the fix. With it all three hosts stood aside, and writes went on.
+An independent review ran the script once more. Since the nodes now stay ready, it sends all 20 waves and checks after each; no node ended, and every write was answered.

@@ -1,5 +1,5 @@
 // Happens: reads that block for ever, of some hundreds of names, make each host's node exit, with its store and its coordinator.
-// Should: no node ends, and writes go on. A host that has lost too many threads is not ready, and others take its objects while there are any.
+// Should: no node ends, and writes go on. A host that has lost too many threads stands aside, and others take its objects while there are any.
 const { check, defect, control, sleep, together, say, Cluster, THREE_NODES, jar, request, write, must, show } = require('./lib');
 
 check(async () => {
