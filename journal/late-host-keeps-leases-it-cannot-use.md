@@ -25,3 +25,5 @@ If a shard is that slow for all its hosts, they all give up their objects, which
 The script's longest wait was 6.8 s on the fixed code.
 An independent review found that a standby which was late before home was lost never declined. It held each call for seconds and was then chosen again, so that a third of the writes failed.
 `firstStandbyIsLateBeforeHomeIsLost_theNextTakesEveryName` and `everyHostWasLate_oneServesAsSoonAsItIsTimely` fail without the fix for that.
+It also found that a late host was the last resort when every host declined, although it then turns the call away. Such a host now names a lag of 10 s, and edges pass a host over for as long as its lag (`homeIsLateAndTheStandbysCatchUp_homeIsNotTheLastResort` fails without that).
+A call still has to ask each late host once. With three in line, each 2 s away, some of the first calls ran out of time in three of eight simulated runs.

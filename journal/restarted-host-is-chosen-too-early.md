@@ -15,7 +15,7 @@ A host can decline to claim an object (`ClaimPolicy`). Whoever chooses a host sa
 
 | The way in | What happens |
 |---|---|
-| An edge's choice or guess, a move, a call or a message from another object | The host answers `DECLINED`, and the caller asks the next at once. It passes the host over for a second, and brings it back over four more (`Candidates`) |
+| An edge's choice or guess, a move, a call or a message from another object | The host answers `DECLINED`, and the caller asks the next at once. It passes the host over for a second plus the lag that it names (at most 10 s), and brings it back over four more (`Candidates`) |
 | An old hint | The host answers `NOT_HERE`, and the edge chooses afresh |
 | A wake-up for an alarm or an outbox | The host declines, and the shard asks the next (`WakeUpTargets`) |
 | A hand-back, or a claim ahead of a call | The host's batches say that it is full, and it ignores the invitation |
@@ -38,3 +38,4 @@ An edge without a hint may pay a redirect to reach an object that the host does 
 The script's longest wait was 5.7 s on the fixed code, and 1.5 s once the changes to elections were in. One more run could not set up, because the machine was too busy.
 In one run of the check from outside, on four cores at 800 requests a second, the longest waits were 4.9 s in `moved-to-restarted:500`, 8.5 s in `old-disk:502` and 4.6 s in `empty-disk:504`.
 That run still broke promises 8 and 31 in its first minute, before any node was stopped, when three cold nodes could not carry the load.
+An independent review read the ways in for a refusal after a call has had an effect, and for calls or wake-ups that go round for ever, and found none. It added a case for a forged lag, and keeps declined calls out of the counts by method.

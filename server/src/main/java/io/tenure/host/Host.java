@@ -73,6 +73,9 @@ public final class Host implements Receiver {
 
   private static final int TRAFFIC_SECONDS = 5;
 
+  /** Longer than a call waits, so that edges prefer any host that is merely behind. */
+  private static final int LAG_WHEN_LATE_MILLIS = 10_000;
+
   private final Context context;
   private final Function<String, Optional<ObjectType>> types;
   private final HostContext shared;
@@ -186,13 +189,16 @@ public final class Host implements Receiver {
       // Not at once, since the object is in the middle of answering.
       context.loop().execute(() -> release(call.getObject()));
     }
-    admission.finish(edge, call, withLag(reply));
+    admission.finish(edge, call, withLag(call, reply));
   }
 
-  private Reply.Builder withLag(Reply.Builder reply) {
-    return reply.getStatus() == Status.DECLINED
-        ? reply.setLagMillis(shared.claimPolicy().lagMillis())
-        : reply;
+  private Reply.Builder withLag(Call call, Reply.Builder reply) {
+    if (reply.getStatus() != Status.DECLINED) {
+      return reply;
+    }
+    ShardClient shard = residences.get(call.getShard());
+    boolean isLate = shard != null && shard.isLate();
+    return reply.setLagMillis(isLate ? LAG_WHEN_LATE_MILLIS : shared.claimPolicy().lagMillis());
   }
 
   /** A call that names no shard is a trial, which any host can run. */
@@ -308,7 +314,7 @@ public final class Host implements Receiver {
     if (mistake != null && !needsKeyCheck(call, mistake) && plan == null) {
       admission.send(edge, call, mistake);
     } else if (declined.isPresent()) {
-      admission.send(edge, call, withLag(Reply.newBuilder().setStatus(declined.get())));
+      admission.send(edge, call, withLag(call, Reply.newBuilder().setStatus(declined.get())));
     } else if (!admission.admit(call)) {
       admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
     } else {

@@ -7,6 +7,7 @@ import io.tenure.edge.Result;
 import io.tenure.host.Host;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,19 @@ class DecliningHostsTest {
     world.runFor(3000);
 
     assertThat(results).map(Result::owner).contains("a-host-1", "b-host");
+  }
+
+  @Test
+  void homeHasOnceClaimedAnEndlessLag_itGetsNewObjectsAgainSoon() {
+    restart(inA, host -> host.watchNode(() -> true));
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            message instanceof Reply reply ? reply.toBuilder().setLagMillis(-1).build() : message;
+    addToAll("x");
+    configure(inA, host -> host.watchNode(() -> false));
+    world.runFor(15_000);
+
+    assertThat(addToAll("y")).containsExactly("a-host-1", "a-host-2");
   }
 
   @Test

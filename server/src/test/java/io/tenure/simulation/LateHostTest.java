@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.wire.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +64,33 @@ class LateHostTest {
     bench.cluster.hosts.subList(0, 2).forEach(SimNode::kill);
 
     assertThat(writeFor(25_000, i -> "till/n" + i)).map(Result::code).containsOnly(Code.OK);
+  }
+
+  /** Every host then declines, and only the standbys could serve. */
+  @ParameterizedTest
+  @ValueSource(ints = {1400, 1600, 2000})
+  void homeIsLateAndTheStandbysCatchUp_homeIsNotTheLastResort(int roundTripMillis) {
+    add();
+    bench.cluster.hosts.subList(0, 2).forEach(host -> delay(host.id(), roundTripMillis));
+    writeFor(15_000, i -> "till/m" + i);
+
+    bench.cluster.hosts.subList(2, 4).stream()
+        .flatMap(standby -> SimCluster.loopsOf(standby).stream())
+        .forEach(host -> host.watchNode(() -> true));
+    Set<String> lastResorts = new TreeSet<>();
+    bench.cluster.network.forger =
+        (_, to, message) -> {
+          if (message instanceof Call call
+              && call.getShard() != 0
+              && call.getChosen()
+              && !call.getMayDecline()) {
+            lastResorts.add(to.node());
+          }
+          return message;
+        };
+
+    assertThat(writeFor(25_000, i -> "till/n" + i)).map(Result::code).containsOnly(Code.OK);
+    assertThat(lastResorts).isNotEmpty().doesNotContain("a-host-1", "a-host-2");
   }
 
   @Test

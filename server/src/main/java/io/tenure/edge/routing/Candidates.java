@@ -31,6 +31,9 @@ final class Candidates {
   /** About what the way to another region costs. */
   private static final long LAG_TOLERANCE_MILLIS = 150;
 
+  /** A host's word must not keep it from its objects for long. */
+  private static final long LONGEST_LAG_MILLIS = 10_000;
+
   record Candidate(String host, boolean mayDecline) {}
 
   private record Seat(int shard, String host) {}
@@ -53,8 +56,8 @@ final class Candidates {
   }
 
   void declined(int shard, String host, int lagMillis) {
-    var decline = new Decline(context.nanoTime(), Integer.toUnsignedLong(lagMillis));
-    declines.put(new Seat(shard, host), decline);
+    long believedMillis = Math.min(Integer.toUnsignedLong(lagMillis), LONGEST_LAG_MILLIS);
+    declines.put(new Seat(shard, host), new Decline(context.nanoTime(), believedMillis));
   }
 
   /** The decliners are the hosts that have declined this very call. */
@@ -100,9 +103,12 @@ final class Candidates {
         && !hosts.isStopping(host);
   }
 
+  /** The time begins once the host could have worked its lag off. */
   private boolean hasDeclinedWithin(long nanos, int shard, String host) {
     Decline decline = declines.get(new Seat(shard, host));
-    return decline != null && context.nanoTime() - decline.nanos() <= nanos;
+    return decline != null
+        && context.nanoTime() - decline.nanos()
+            <= nanos + Duration.ofMillis(decline.lagMillis()).toNanos();
   }
 
   private boolean isWorthAsking(String host, List<String> decliners) {

@@ -124,6 +124,11 @@ public final class ShardClient {
         || (shared.claimPolicy().awaitsHomeLeaders() && !hasSeenHomeLead && isHomeLedFromAfar());
   }
 
+  /** It would turn a claimant away even if no other host were left. */
+  public boolean isLate() {
+    return lateRenewals.arePersistent();
+  }
+
   private boolean isHomeLedFromAfar() {
     Layout layout = shared.context().layout();
     String home = layout.group(shard).getHome();

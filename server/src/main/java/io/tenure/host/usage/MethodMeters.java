@@ -28,6 +28,7 @@ public final class MethodMeters {
           Status.NEEDS_HOME,
           Status.REDIRECT,
           Status.NOT_HERE,
+          Status.DECLINED,
           Status.SHARD_UNREACHABLE,
           Status.INTERRUPTED);
 
