@@ -33,3 +33,6 @@ So this has not yet made that failover faster. The measurements show where the t
 
 Bringing a host back gradually, giving its shares up, and preferring the host that is least behind were each tried for this, and kept. Not tried: a limit on the claims that a loop
 may have open, which would also send a strong heir's objects far away, and a slower return for a host that has been full twice.
+
+An independent review ran the script with the round's other fixes merged: the last object was back after 13.6 s. With a host passed over for as long as its lag, it was 12.9 s. That is one run each, so the difference may be chance.
+In both, fewer than 5,000 writes of the steady load on lost objects had been acknowledged after 6 s. Calls that the heir has once taken cannot go elsewhere, and they hold the script's connections meanwhile.
