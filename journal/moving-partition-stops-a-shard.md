@@ -35,8 +35,9 @@ We keep 1 and 3. The window lasts from the 45th second of an outage until the th
 
 ## Cost
 
-Stopping one of two voters takes longer while the third is catching up.
+Stopping one of two voters takes longer while the third is catching up, and about a second longer while it is silent.
 
 ## Tests
 
 `OrderlyStopTest.theThirdHasJustReturned_…` shows the orderly stop. The script kills its node, and is still expected to fail.
+An independent review found that the stop took the third for silent if it answered a quarter of a second later than the partner. It now gets five probes, and `StopBesideTwoVotersTest` failed before.

@@ -30,4 +30,5 @@ Availability. A stop takes 2 to 3 s longer while a voter is silent, and waits fo
 
 ## Tests
 
-`OrderlyStopTest` stops the leader and the follower. It waits on a method that is new, so it was not run on the old code. `checks/defects/restart-soon-after-a-loss-waits-for-good.js`, which failed before, passes.
+`OrderlyStopTest` stops the leader and the follower. `checks/defects/restart-soon-after-a-loss-waits-for-good.js`, which failed before, passes.
+An independent review saw its three cases with a silent voter fail when the stop does not wait, and added a stop of all three in turn, which passed.

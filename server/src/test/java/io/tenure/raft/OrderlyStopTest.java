@@ -54,6 +54,20 @@ class OrderlyStopTest extends GroupTestBase {
     await().until(() -> group.node("a").areReadyToStop() && group.node("b").areReadyToStop());
   }
 
+  @Test
+  void allStopOneAfterAnother_theyComeBackWithNoOperator() {
+    stopInOrder("c");
+    group.write("a", 3);
+    stopInOrder("a");
+    stopInOrder("b");
+
+    group.start("c", "b", "a");
+
+    await().until(() -> group.status("a").voters().size() == 3);
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("b", "c");
+  }
+
   private void stopInOrder(String node) {
     group.node(node).stopLeading();
     await().until(group.node(node)::areReadyToStop);

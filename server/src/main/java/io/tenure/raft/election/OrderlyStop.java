@@ -23,7 +23,7 @@ import java.util.Set;
 public final class OrderlyStop {
   private static final long NOTICE_LASTS_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** If no peer has answered so many probes, there is no quorum that could change the voters. */
+  /** A peer that has not answered so many probes is not waited for. */
   private static final int PATIENCE_PROBES = 4;
 
   private final ReplicaId self;
@@ -77,7 +77,9 @@ public final class OrderlyStop {
       return TwoVoters.survivors(voters, silentAmong(voters), wanted).isEmpty();
     }
     boolean mayGrow = silentAmong(wanted).isEmpty() && TwoVoters.mayChange(voters, wanted);
-    return isSettled && !mayGrow;
+    // The third may be farther away than the partner, or have to be dialled first.
+    boolean mayYetAnswer = !silentAmong(wanted).isEmpty() && probes <= PATIENCE_PROBES;
+    return isSettled && !mayGrow && !mayYetAnswer;
   }
 
   private List<ReplicaId> silentAmong(List<ReplicaId> replicas) {
