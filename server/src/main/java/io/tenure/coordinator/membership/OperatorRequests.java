@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Duties;
 import io.tenure.cluster.Layout;
+import io.tenure.store.kv.Snapshot;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
@@ -21,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /**
@@ -28,8 +31,15 @@ import java.util.stream.Stream;
  * lists them, and they have rows of their own, which is all that an earlier version knows.
  */
 public final class OperatorRequests {
+  private static final String ROW_PREFIX = "r";
+
   private final Table table;
   private final Map<String, Wish> wishes = new HashMap<>();
+
+  /** The ids that have rows. Another thread adds them, some time after the first plan. */
+  private final Set<String> removedByRows = new ConcurrentSkipListSet<>();
+
+  private boolean hasReadRows;
   private Restore wantedRestore = Restore.getDefaultInstance();
 
   public OperatorRequests(Table table) {
@@ -81,12 +91,13 @@ public final class OperatorRequests {
   /** For a change of leader. Whoever asked will ask the next, and may change their mind there. */
   public void forgetWishes() {
     wishes.clear();
+    hasReadRows = false;
     wantedRestore = Restore.getDefaultInstance();
   }
 
   /** The map with the wishes that still stand, and without removed nodes that no group names. */
   public ClusterMap amend(Layout layout, Census census) {
-    ClusterMap map = withWantedRestore(layout.map());
+    ClusterMap map = withRemovedByRows(withWantedRestore(layout.map()));
     if (wishes.isEmpty() && removedIn(map).isEmpty()) {
       return map;
     }
@@ -105,6 +116,33 @@ public final class OperatorRequests {
         .filter(node -> !amended.getRemovedList().contains(node))
         .forEachOrdered(amended::addRemoved);
     return amended.build();
+  }
+
+  /** An earlier version removed nodes without listing them in the map. */
+  private ClusterMap withRemovedByRows(ClusterMap map) {
+    if (!hasReadRows) {
+      hasReadRows = true;
+      Snapshot rows = table.snapshot();
+      table.readAside(() -> readRemovedIn(rows));
+    }
+    List<String> unlisted =
+        removedByRows.stream().filter(node -> !map.getRemovedList().contains(node)).toList();
+    return unlisted.isEmpty() ? map : map.toBuilder().addAllRemoved(unlisted).build();
+  }
+
+  private void readRemovedIn(Snapshot rows) {
+    try (rows) {
+      rows.scan(
+          rowOf(""),
+          (key, _) -> {
+            String name = new String(key, UTF_8);
+            boolean isRemoval = name.startsWith(ROW_PREFIX);
+            if (isRemoval) {
+              removedByRows.add(name.substring(ROW_PREFIX.length()));
+            }
+            return isRemoval;
+          });
+    }
   }
 
   /**
@@ -148,7 +186,7 @@ public final class OperatorRequests {
   }
 
   private static byte[] rowOf(String removed) {
-    return ("r" + removed).getBytes(UTF_8);
+    return (ROW_PREFIX + removed).getBytes(UTF_8);
   }
 
   private static List<String> removedIn(ClusterMapOrBuilder map) {

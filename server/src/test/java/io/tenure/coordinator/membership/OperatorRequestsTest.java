@@ -3,13 +3,17 @@ package io.tenure.coordinator.membership;
 import static io.tenure.wire.NodeInfo.State.DRAINING;
 import static io.tenure.wire.NodeInfo.State.REMOVED;
 import static io.tenure.wire.NodeInfo.State.SERVING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
 import io.tenure.store.kv.MemoryTable;
+import io.tenure.store.kv.Rocks;
+import io.tenure.store.kv.RocksTable;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -19,10 +23,13 @@ import io.tenure.wire.Report;
 import io.tenure.wire.Role;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.Wish;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** One shard on a1, b1 and c1, and a spare store a2. */
 class OperatorRequestsTest {
@@ -66,6 +73,26 @@ class OperatorRequestsTest {
     assertThat(new OperatorRequests(table).objectionToReturnOf("a1", new Layout(map))).isPresent();
     assertThat(operatorRequests.objectionToReturnOf("a3", new Layout(map))).isEmpty();
     assertThat(wish("a1", SERVING)).isEqualTo("a1 has been removed");
+  }
+
+  @Test
+  void anEarlierVersionRemovedANode_theMapComesToListIt(@TempDir Path folder) {
+    try (var rocks = new Rocks(folder, 8 << 20);
+        var old = RocksTable.open(rocks, folder.resolve("table"))) {
+      old.put(new byte[] {'m'}, map.toByteArray());
+      old.put("ra3".getBytes(UTF_8), new byte[] {1});
+      old.commit(1);
+      var upgraded = new OperatorRequests(old);
+
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .pollInSameThread()
+          .until(() -> upgraded.amend(new Layout(map), census).getRemovedCount() > 0);
+      map = upgraded.amend(new Layout(map), census);
+
+      assertThat(upgraded.amend(new Layout(map), census).getRemovedList()).containsExactly("a3");
+    }
+    assertThat(operatorRequests.objectionToReturnOf("a3", new Layout(map))).isPresent();
   }
 
   @Test
