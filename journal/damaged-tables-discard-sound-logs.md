@@ -27,8 +27,8 @@ Its log is still sound in those last two cases, and a peer that is behind may ha
 
 ## What remains impossible
 
-If both holders have cut their logs beyond the third's last entry, the entries in between are only in the files that were damaged. No disk has those writes any more, so this is outside
-[assumption 2](../docs/guarantees.md#assumptions). The group waits for one of the disks, or for `vouch`. A log reaches back by at least one interval between checkpoints, 128 MiB by default.
+If both holders have cut their logs beyond the third's last entry, the entries in between are only in the files that were damaged. No replica can read those writes any more, so this is outside
+[assumption 2](../docs/guarantees.md#assumptions). Parts of both damaged tables may still be sound, but nothing pieces a table together from two. The group waits for one of the disks, or for `vouch`. A log reaches back by at least one interval between checkpoints, 128 MiB by default.
 
 We weighed two more copies. Checkpoints that share no files with the table would double each shard's disk and the writing of its table, and the same damage to twice as many files would end in the same way.
 A log that is never cut while a replica is away fills both disks in a long outage.
@@ -45,3 +45,4 @@ The examination reads the checkpoint and the log once more. A replica that sends
 An independent review added a checkpoint that came from a peer, and one whose files are gone as after a crash in its repair. Both passed. It found that [`vouch` stopped replicas with damaged logs](vouch-stops-replicas-with-damaged-logs.md).
 The cases `DerivedDataTest.sharedFiles…` destroy every table file of the holders. The one in which the logs do not meet demands that the third is not elected.
 `models/moves.pml` with `FORMER_LOGS` checks the gate's rule, and `models/restart.pml` that a follower may take any higher log.
+A second independent review saw the five cases that need a former log fail with the sending turned off, and added a gap of 2.5 MB with a crash of all three in mid-transfer, which passed. It found that [a former log was ignored beside an old disk](set-aside-log-is-ignored-beside-an-old-disk.md).

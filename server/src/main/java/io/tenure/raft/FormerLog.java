@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,8 +29,9 @@ import org.slf4j.LoggerFactory;
  * high as the former one, this replica has lost nothing, and no longer counts as emptied.
  *
  * <p>Where the log ended is noted in the name of an empty file, until the replica has caught up.
- * {@code models/moves.pml} and {@code models/restart.pml} check the rules. Only the raft loop calls
- * this.
+ * That file is set aside with the folder, so that no crash can part them, and the next start moves
+ * it to the new one. {@code models/moves.pml} and {@code models/restart.pml} check the rules. Only
+ * the raft loop calls this.
  */
 final class FormerLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FormerLog.class);
@@ -48,27 +50,29 @@ final class FormerLog implements AutoCloseable {
 
   FormerLog(ReplicaContext context) throws IOException {
     this.context = context;
-    this.end =
-        Folders.list(context.folder().resolve("meta")).stream()
-            .map(file -> MARKER.matcher(file.getFileName().toString()))
-            .filter(Matcher::matches)
-            .map(it -> new Position(Long.parseLong(it.group(1)), Long.parseLong(it.group(2))))
-            .findAny();
+    Path damaged = ReplicaFolders.damaged(context.folder());
+    Path meta = context.folder().resolve("meta");
+    for (Position noted : endsNotedIn(damaged)) {
+      Folders.rename(markerIn(damaged, noted), markerIn(meta, noted));
+      Folders.sync(damaged);
+    }
+    this.end = endsNotedIn(meta).stream().findAny();
   }
 
   /**
-   * Call this once the folder has been set aside. It does nothing unless the log there ends with
+   * Call this just before the folder is set aside. It does nothing unless the log there ends with
    * the last entry that the replica had acknowledged, as far as its other files can tell.
    */
   static void noteIfWhole(Path folder, long checkpointIndex) throws IOException {
-    Path damaged = ReplicaFolders.damaged(folder);
-    long committedIndex = new CommitMarkFile(damaged, Runnable::run, 0).load().index();
-    try (SetAsideLog log = SetAsideLog.open(damaged.resolve("log"))) {
+    for (Position outdated : endsNotedIn(folder)) {
+      Files.delete(markerIn(folder, outdated));
+    }
+    long committedIndex = new CommitMarkFile(folder, Runnable::run, 0).load().index();
+    try (SetAsideLog log = SetAsideLog.open(folder.resolve("log"))) {
       var end = new Position(log.termAt(log.lastIndex()), log.lastIndex());
       if (end.term() > 0
           && end.index() >= Math.max(checkpointIndex, committedIndex)
-          && !new RefillMarker(damaged, end).isEmptied()) {
-        Folders.create(folder.resolve("meta"));
+          && !new RefillMarker(folder, end).isEmptied()) {
         Folders.sync(Files.createFile(markerIn(folder, end)).getParent());
       }
     } catch (DiskException e) {
@@ -130,7 +134,7 @@ final class FormerLog implements AutoCloseable {
     if (end.isPresent()) {
       close();
       try {
-        Path marker = markerIn(context.folder(), end.get());
+        Path marker = markerIn(context.folder().resolve("meta"), end.get());
         Files.deleteIfExists(marker);
         Folders.sync(marker.getParent());
       } catch (IOException e) {
@@ -152,6 +156,15 @@ final class FormerLog implements AutoCloseable {
   }
 
   private static Path markerIn(Path folder, Position end) {
-    return folder.resolve("meta").resolve("former-log-" + end.term() + "-" + end.index());
+    return folder.resolve("former-log-" + end.term() + "-" + end.index());
+  }
+
+  private static List<Position> endsNotedIn(Path folder) throws IOException {
+    List<Path> files = Files.isDirectory(folder) ? Folders.list(folder) : List.of();
+    return files.stream()
+        .map(file -> MARKER.matcher(file.getFileName().toString()))
+        .filter(Matcher::matches)
+        .map(it -> new Position(Long.parseLong(it.group(1)), Long.parseLong(it.group(2))))
+        .toList();
   }
 }

@@ -329,7 +329,9 @@ final class RunningReplica {
     Testimony testimony = Testimony.in(message);
     gate.heard(peer, answer.getNonce(), testimony);
     updateGate();
-    if (gate.waitsForLostLogs()) {
+    // A peer that has restarted since this replica was let in may be waiting for its former log.
+    boolean mayHoldPeerBack = voter != null && !engine.raft.knowsLeader() && !answer.getAdmitted();
+    if (gate.waitsForLostLogs() || mayHoldPeerBack) {
       engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
     }
     List<ReplicaId> wanted = placement.get().wantedVoters();

@@ -32,8 +32,8 @@ final class Salvage {
     boolean hasCheckpoint = index > 0 && checkpoint.makeSound(index);
     if (!LogRepair.covers(hasCheckpoint ? index : 0, index, folder.resolve("log"))) {
       Folders.delete(ReplicaFolders.damaged(folder));
-      Folders.rename(folder, ReplicaFolders.damaged(folder));
       FormerLog.noteIfWhole(folder, index);
+      Folders.rename(folder, ReplicaFolders.damaged(folder));
       return false;
     }
     // To build it again takes about as long as to check it.

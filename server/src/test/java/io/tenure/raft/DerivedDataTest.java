@@ -3,6 +3,8 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.store.kv.Folders;
+import io.tenure.store.kv.Rocks;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -206,6 +209,100 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
     await().until(() -> group.status("a").voters().size() == 3);
     group.write("a", 1);
+  }
+
+  @Test
+  void sharedFilesOfOneHolderAreDamaged_andTheOtherHasAnOldDisk_theLogThatWasSetAsideIsUsed()
+      throws IOException {
+    cutAllLogs();
+    group.stop("b");
+    group.backUp("b");
+    group.start("b");
+    await().until(() -> group.status("b").admitted());
+    group.stop("c");
+    group.write("a", 3);
+    stopHolders();
+    group.rollBack("b");
+    destroyTableFiles("a");
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesAreDamaged_andTheProcessEndsAsItSetsTheFolderAside_theLogIsStillUsed()
+      throws IOException {
+    cutAllLogs();
+    group.stop("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    try (Rocks rocks = new Rocks(group.folder("a").getParent(), 8 << 20)) {
+      assertThat(Salvage.run(rocks, group.folder("a"))).isFalse();
+    }
+    // Whatever was written after the renaming is lost.
+    Folders.delete(group.folder("a"));
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesOfTheLeaderAreDamaged_andItsPeersRestartOnceItIsLetIn_theGroupGoesOn()
+      throws IOException {
+    cutAllLogs();
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft && raft.hasCall()
+                ? raft.toBuilder().clearCall().build()
+                : message);
+    group.notebook("a").propose("only on a");
+    await().until(() -> !group.leads("a"));
+    group.stop("a");
+    destroyTableFiles("a");
+    group.start("a");
+    group.awaitWaitingFor("a", "Catching up");
+    group.stop("b", "c");
+    group.network.tamper(message -> message);
+
+    group.start("b", "c");
+
+    group.awaitLeader("a", "b", "c");
+  }
+
+  @Test
+  void sharedFilesAreDamaged_andAllCrashInALongTransfer_itGoesOnAfterwards() throws IOException {
+    cutAllLogs();
+    group.stop("a", "b", "c");
+    group.checkpointBytes = 64 << 20;
+    group.start("a", "b", "c");
+    await().until(() -> Stream.of("a", "b", "c").allMatch(it -> group.status(it).admitted()));
+    group.awaitLeader("a");
+    group.awaitAllSavedOn("a", "b", "c");
+    group.stop("c");
+    // Three batches' worth, in steps that the leader never refuses.
+    IntStream.range(0, 5).forEach(_ -> group.write("a", 500));
+    stopHolders();
+    destroyTableFiles();
+    AtomicInteger batches = new AtomicInteger();
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft
+                    && raft.hasFormerEntries()
+                    && batches.incrementAndGet() > 1
+                ? raft.toBuilder().clearFormerEntries().build()
+                : message);
+    group.start("a", "b", "c");
+    await().until(() -> batches.get() > 2);
+
+    group.stop("a", "b", "c");
+    group.network.tamper(message -> message);
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
   }
 
   /**

@@ -85,10 +85,16 @@ final class ProbeRound {
         .isEmpty();
   }
 
-  /** The voters that are known to have lost logs that no other may match, if they are a quorum. */
+  /**
+   * The voters that are known to have lost logs that no other may match, if they are a quorum. One
+   * that has set a higher log aside counts by itself, since the rest of its quorum may be old.
+   */
   List<ReplicaId> emptiedQuorum() {
     Position highest = highestAmongVoters();
-    return quorumOf(voter -> says(voter, it -> it.mayHaveLostMoreThan(highest)));
+    List<ReplicaId> quorum = quorumOf(voter -> says(voter, it -> it.mayHaveLostMoreThan(highest)));
+    return quorum.isEmpty()
+        ? voters().filter(voter -> says(voter, it -> it.canLendTo(highest))).distinct().toList()
+        : quorum;
   }
 
   /**

@@ -222,7 +222,7 @@ public final class RestartGate {
     return admitted && floor.equals(Position.EMPTY);
   }
 
-  /** Whether a quorum has been emptied, so that any log that was set aside may be needed. */
+  /** Whether it waits for emptied voters, so that any log that was set aside may be needed. */
   public boolean waitsForLostLogs() {
     return isProbing() && obstacle() == Obstacle.EMPTIED_QUORUM;
   }

@@ -78,6 +78,11 @@ public record Testimony(
     return memory == Memory.EMPTIED && formerLog.map(log::isBelow).orElse(true);
   }
 
+  /** Whether it is emptied, and has set a higher log than this one aside. */
+  boolean canLendTo(Position log) {
+    return formerLog.isPresent() && mayHaveLostMoreThan(log);
+  }
+
   /** Whether both name the same incarnation of the replica, as far as they know of any. */
   boolean agreesWith(Testimony other, ReplicaId replica) {
     return incarnations.isEmpty()
