@@ -38,3 +38,4 @@ The map and the reports have a new field, `rounded_term`. Files are kept only if
 
 `FalseVouchTest`. Five cases fail without the checks, and two without the copy; those two start the group again from the copy alone. `theHolderIsRetiredBeforeItMeetsTheNewLeader_…` was an expected failure until retired files were kept. `CoordinatorTest` shows that the map keeps the term.
 An independent review added the copy, and looked by reading for a false stop after a power cut, a salvage, a refill or a rollback. It found [one](copied-folder-stops-its-replica.md).
+A second independent review read the retirement against rounded terms, logs that are cut or damaged, and false reports, and found no way to delete such files.

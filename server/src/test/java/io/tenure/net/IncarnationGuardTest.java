@@ -1,6 +1,7 @@
 package io.tenure.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
@@ -15,7 +16,6 @@ import io.tenure.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,12 +25,8 @@ class IncarnationGuardTest {
   private static final long FIRST = 1;
   private static final long SECOND = 2;
 
-  private final Transport transport =
-      new Transport(
-          node("self").toBuilder().addRoles(Role.STORE).build(),
-          new EmbeddedChannel().eventLoop(),
-          _ -> 0);
   private final Inbox inbox = new Inbox();
+  private Transport transport = newTransport();
 
   /** The far end of one connection. */
   private final class Peer {
@@ -74,9 +70,11 @@ class IncarnationGuardTest {
     }
   }
 
-  @BeforeEach
-  void listen() {
-    transport.register(Address.host("self"), inbox);
+  private Transport newTransport() {
+    NodeInfo self = node("self").toBuilder().addRoles(Role.STORE).build();
+    var fresh = new Transport(self, new EmbeddedChannel().eventLoop(), _ -> 0);
+    fresh.register(Address.host("self"), inbox);
+    return fresh;
   }
 
   private Peer established(long process) {
@@ -218,6 +216,36 @@ class IncarnationGuardTest {
     long laterNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
 
     assertThat(transport.ownClaim.isEstablished(laterNanos)).isTrue();
+  }
+
+  /** Expected to fail: see journal/two-processes-one-id.md. */
+  @Test
+  void newTwinReachesOneNodeBeforeTheRunningProcessDoes_oneOfThemIsLeft_expectedToFail() {
+    Peer connected = established(FIRST);
+    new Peer().greet(SECOND);
+    connected.answerChallenge();
+    boolean twinEnds = isDismissed(SECOND);
+
+    // Another node, whose connection with the running process had been closed as unused.
+    transport = newTransport();
+    established(FIRST).channel.close();
+    established(SECOND).channel.close();
+    boolean runningProcessEnds = isDismissed(FIRST);
+
+    assertThatThrownBy(() -> assertThat(twinEnds && runningProcessEnds).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void laterProcessHasAClockThatIsBehind_onlyOneIsHeardAtATime_andOneIsLeft() {
+    established(SECOND).channel.close();
+    Peer successor = established(FIRST);
+
+    Peer woken = new Peer().say(hello(SECOND).setIsEstablished(true).build());
+
+    assertThat(successor.isHeard()).isFalse();
+    assertThat(woken.isHeard()).isTrue();
+    assertThat(isDismissed(FIRST)).isTrue();
   }
 
   @Test
