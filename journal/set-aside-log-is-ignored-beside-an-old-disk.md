@@ -15,10 +15,12 @@ It also sends them if it has been let in already, knows no leader, and hears fro
 
 The note of where the log ended was written after the folder had been renamed, and after the whole log had been read. A crash in between left the log unused, and the group waiting for `vouch`. The note is now written first, and is renamed with the folder.
 
+If the first guess at where the logs part was wrong, only the first MiB after the peer's committed index was ever offered. Retries now go on from there, one batch at a time.
+
 ## Cost
 
 Availability. If the former log can no longer be read, or does not reach back far enough, such a group waits for `vouch` where it used to go on. The models do not have the new rule, which only keeps a gate shut for longer.
 
 ## Tests
 
-`DerivedDataTest.sharedFilesOfOneHolder…` lost three writes without the fix. `…andTheProcessEndsAsItSetsTheFolderAside…` and `…andItsPeersRestartOnceItIsLetIn…` each failed without their part of it.
+`DerivedDataTest.sharedFilesOfOneHolder…` lost three writes without the fix. `…andTheProcessEndsAsItSetsTheFolderAside…`, `…andTheLogsPartFarBeyond…` and `…andItsPeersRestartOnceItIsLetIn…` each failed without their part of it.

@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import com.google.protobuf.ByteString;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.log.SetAsideLog;
@@ -39,8 +40,12 @@ final class FormerLog implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 20;
   private static final long SEND_AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** When entries were last sent to a peer, and where its log ended then. */
-  private record Sent(Position theirs, long nanos, boolean fromCommitted) {}
+  /**
+   * When entries were last sent to a peer, and where its log ended then.
+   *
+   * @param retryIndex the entry after which to send next, if the peer's log stays as it is
+   */
+  private record Sent(Position theirs, long nanos, long retryIndex) {}
 
   private final ReplicaContext context;
   private final Map<ReplicaId, Sent> sent = new HashMap<>();
@@ -95,13 +100,21 @@ final class FormerLog implements AutoCloseable {
     if (end.isEmpty() || theirs.compareTo(end.get()) >= 0 || isOnItsWay || isUnreadable) {
       return;
     }
-    // After several failed leaders the logs may part earlier than their terms show.
-    boolean fromCommitted = isUnchanged && !last.fromCommitted;
-    long index =
-        Math.min(theirs.index(), fromCommitted ? testimony.committedIndex() : Long.MAX_VALUE);
-    sent.put(peer, new Sent(theirs, nowNanos, fromCommitted));
     try {
-      send(peer, new Position(theirs.term(), index), end.get());
+      if (log == null) {
+        log = SetAsideLog.open(ReplicaFolders.damaged(context.folder()).resolve("log"));
+      }
+      // The peer's log may end with entries that a later leader has replaced.
+      long guess = Math.min(theirs.index(), end.get().index());
+      while (log.termAt(guess) > theirs.term()) {
+        guess--;
+      }
+      // After several failed leaders the logs may part earlier than their terms show. So retries
+      // go through all that the peer does not know to be committed, one batch at a time.
+      long committedIndex = Math.max(testimony.committedIndex(), log.firstIndex());
+      long index = isUnchanged ? Math.min(guess, last.retryIndex) : guess;
+      long lastSentIndex = sendAfter(index, peer, end.get());
+      sent.put(peer, new Sent(theirs, nowNanos, index == guess ? committedIndex : lastSentIndex));
     } catch (IOException | DiskException e) {
       isUnreadable = true;
       LOG.warn(
@@ -109,24 +122,20 @@ final class FormerLog implements AutoCloseable {
     }
   }
 
-  private void send(ReplicaId peer, Position theirs, Position end) throws IOException {
-    if (log == null) {
-      log = SetAsideLog.open(ReplicaFolders.damaged(context.folder()).resolve("log"));
-    }
-    // The peer's log may end with entries that a later leader has replaced.
-    long index = Math.min(theirs.index(), end.index());
-    while (log.termAt(index) > theirs.term()) {
-      index--;
-    }
+  /** Returns the index of the last entry that it has sent. */
+  private long sendAfter(long index, ReplicaId peer, Position end) throws IOException {
     var previous = new Position(log.termAt(index), index);
-    if (previous.term() > 0 && log.termAt(end.index()) == end.term()) {
-      FormerEntries.Builder entries =
-          FormerEntries.newBuilder()
-              .setPrevious(previous.toLogEnd())
-              .setRecords(log.recordsAfter(index, BATCH_BYTES))
-              .setLogEnd(end.toLogEnd());
-      context.send(peer.node(), RaftMessage.newBuilder().setFormerEntries(entries));
+    if (previous.term() == 0 || log.termAt(end.index()) != end.term()) {
+      return index;
     }
+    ByteString records = log.recordsAfter(index, BATCH_BYTES);
+    FormerEntries.Builder entries =
+        FormerEntries.newBuilder()
+            .setPrevious(previous.toLogEnd())
+            .setRecords(records)
+            .setLogEnd(end.toLogEnd());
+    context.send(peer.node(), RaftMessage.newBuilder().setFormerEntries(entries));
+    return index + SetAsideLog.entriesIn(records, index).size();
   }
 
   /** The replica has caught up, or an operator has given its old disk up. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -276,12 +277,7 @@ class DerivedDataTest extends GroupTestBase {
   @Test
   void sharedFilesAreDamaged_andAllCrashInALongTransfer_itGoesOnAfterwards() throws IOException {
     cutAllLogs();
-    group.stop("a", "b", "c");
-    group.checkpointBytes = 64 << 20;
-    group.start("a", "b", "c");
-    await().until(() -> Stream.of("a", "b", "c").allMatch(it -> group.status(it).admitted()));
-    group.awaitLeader("a");
-    group.awaitAllSavedOn("a", "b", "c");
+    makeNoMoreCheckpoints();
     group.stop("c");
     // Three batches' worth, in steps that the leader never refuses.
     IntStream.range(0, 5).forEach(_ -> group.write("a", 500));
@@ -302,6 +298,39 @@ class DerivedDataTest extends GroupTestBase {
     group.network.tamper(message -> message);
     group.start("a", "b", "c");
 
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesAreDamaged_andTheLogsPartFarBeyondWhatTheThirdKnowsToBeCommitted_theyStillMeet()
+      throws IOException {
+    cutAllLogs();
+    makeNoMoreCheckpoints();
+    IntStream.range(0, 3).forEach(_ -> group.write("a", 400));
+    group.awaitAllSavedOn("b", "c");
+    group.stop("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    Files.deleteIfExists(group.folder("c").resolve("meta/committed"));
+    Folders.delete(group.folder("c").resolve("table"));
+    // The first guess always fails, as if the third's last entry were of another leader.
+    List<Long> offers = new CopyOnWriteArrayList<>();
+    group.network.tamper(
+        message -> {
+          if (message instanceof RaftMessage raft && raft.hasFormerEntries()) {
+            offers.add(raft.getFormerEntries().getPrevious().getIndex());
+            if (offers.getLast().equals(offers.getFirst())) {
+              return raft.toBuilder().clearFormerEntries().build();
+            }
+          }
+          return message;
+        });
+
+    group.start("a", "b", "c");
+
+    await().until(() -> offers.size() > 1);
     group.awaitAllSavedOn("c", "a", "b");
   }
 
@@ -330,6 +359,15 @@ class DerivedDataTest extends GroupTestBase {
     }
     group.write("a", 1);
     group.awaitAllSavedOn("b", "c");
+  }
+
+  private void makeNoMoreCheckpoints() {
+    group.stop("a", "b", "c");
+    group.checkpointBytes = 64 << 20;
+    group.start("a", "b", "c");
+    await().until(() -> Stream.of("a", "b", "c").allMatch(it -> group.status(it).admitted()));
+    group.awaitLeader("a");
+    group.awaitAllSavedOn("a", "b", "c");
   }
 
   private void destroyTableFiles() throws IOException {

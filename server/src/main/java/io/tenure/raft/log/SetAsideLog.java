@@ -43,6 +43,10 @@ public final class SetAsideLog implements Closeable {
     }
   }
 
+  public long firstIndex() {
+    return segments.firstIndex();
+  }
+
   public long lastIndex() {
     return segments.nextIndex() - 1;
   }
