@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import com.google.protobuf.ByteString;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.log.SetAsideLog;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,8 +30,9 @@ import org.slf4j.LoggerFactory;
  * high as the former one, this replica has lost nothing, and no longer counts as emptied.
  *
  * <p>Where the log ended is noted in the name of an empty file, until the replica has caught up.
- * {@code models/moves.pml} and {@code models/restart.pml} check the rules. Only the raft loop calls
- * this.
+ * That file is set aside with the folder, so that no crash can part them, and the next start moves
+ * it to the new one. {@code models/moves.pml} and {@code models/restart.pml} check the rules. Only
+ * the raft loop calls this.
  */
 final class FormerLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FormerLog.class);
@@ -37,8 +40,12 @@ final class FormerLog implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 20;
   private static final long SEND_AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** When entries were last sent to a peer, and where its log ended then. */
-  private record Sent(Position theirs, long nanos, boolean fromCommitted) {}
+  /**
+   * When entries were last sent to a peer, and where its log ended then.
+   *
+   * @param retryIndex the entry after which to send next, if the peer's log stays as it is
+   */
+  private record Sent(Position theirs, long nanos, long retryIndex) {}
 
   private final ReplicaContext context;
   private final Map<ReplicaId, Sent> sent = new HashMap<>();
@@ -48,27 +55,29 @@ final class FormerLog implements AutoCloseable {
 
   FormerLog(ReplicaContext context) throws IOException {
     this.context = context;
-    this.end =
-        Folders.list(context.folder().resolve("meta")).stream()
-            .map(file -> MARKER.matcher(file.getFileName().toString()))
-            .filter(Matcher::matches)
-            .map(it -> new Position(Long.parseLong(it.group(1)), Long.parseLong(it.group(2))))
-            .findAny();
+    Path damaged = ReplicaFolders.damaged(context.folder());
+    Path meta = context.folder().resolve("meta");
+    for (Position noted : endsNotedIn(damaged)) {
+      Folders.rename(markerIn(damaged, noted), markerIn(meta, noted));
+      Folders.sync(damaged);
+    }
+    this.end = endsNotedIn(meta).stream().findAny();
   }
 
   /**
-   * Call this once the folder has been set aside. It does nothing unless the log there ends with
+   * Call this just before the folder is set aside. It does nothing unless the log there ends with
    * the last entry that the replica had acknowledged, as far as its other files can tell.
    */
   static void noteIfWhole(Path folder, long checkpointIndex) throws IOException {
-    Path damaged = ReplicaFolders.damaged(folder);
-    long committedIndex = new CommitMarkFile(damaged, Runnable::run, 0).load().index();
-    try (SetAsideLog log = SetAsideLog.open(damaged.resolve("log"))) {
+    for (Position outdated : endsNotedIn(folder)) {
+      Files.delete(markerIn(folder, outdated));
+    }
+    long committedIndex = new CommitMarkFile(folder, Runnable::run, 0).load().index();
+    try (SetAsideLog log = SetAsideLog.open(folder.resolve("log"))) {
       var end = new Position(log.termAt(log.lastIndex()), log.lastIndex());
       if (end.term() > 0
           && end.index() >= Math.max(checkpointIndex, committedIndex)
-          && !new RefillMarker(damaged, end).isEmptied()) {
-        Folders.create(folder.resolve("meta"));
+          && !new RefillMarker(folder, end).isEmptied()) {
         Folders.sync(Files.createFile(markerIn(folder, end)).getParent());
       }
     } catch (DiskException e) {
@@ -91,13 +100,21 @@ final class FormerLog implements AutoCloseable {
     if (end.isEmpty() || theirs.compareTo(end.get()) >= 0 || isOnItsWay || isUnreadable) {
       return;
     }
-    // After several failed leaders the logs may part earlier than their terms show.
-    boolean fromCommitted = isUnchanged && !last.fromCommitted;
-    long index =
-        Math.min(theirs.index(), fromCommitted ? testimony.committedIndex() : Long.MAX_VALUE);
-    sent.put(peer, new Sent(theirs, nowNanos, fromCommitted));
     try {
-      send(peer, new Position(theirs.term(), index), end.get());
+      if (log == null) {
+        log = SetAsideLog.open(ReplicaFolders.damaged(context.folder()).resolve("log"));
+      }
+      // The peer's log may end with entries that a later leader has replaced.
+      long guess = Math.min(theirs.index(), end.get().index());
+      while (log.termAt(guess) > theirs.term()) {
+        guess--;
+      }
+      // After several failed leaders the logs may part earlier than their terms show. So retries
+      // go through all that the peer does not know to be committed, one batch at a time.
+      long committedIndex = Math.max(testimony.committedIndex(), log.firstIndex());
+      long index = isUnchanged ? Math.min(guess, last.retryIndex) : guess;
+      long lastSentIndex = sendAfter(index, peer, end.get());
+      sent.put(peer, new Sent(theirs, nowNanos, index == guess ? committedIndex : lastSentIndex));
     } catch (IOException | DiskException e) {
       isUnreadable = true;
       LOG.warn(
@@ -105,24 +122,20 @@ final class FormerLog implements AutoCloseable {
     }
   }
 
-  private void send(ReplicaId peer, Position theirs, Position end) throws IOException {
-    if (log == null) {
-      log = SetAsideLog.open(ReplicaFolders.damaged(context.folder()).resolve("log"));
-    }
-    // The peer's log may end with entries that a later leader has replaced.
-    long index = Math.min(theirs.index(), end.index());
-    while (log.termAt(index) > theirs.term()) {
-      index--;
-    }
+  /** Returns the index of the last entry that it has sent. */
+  private long sendAfter(long index, ReplicaId peer, Position end) throws IOException {
     var previous = new Position(log.termAt(index), index);
-    if (previous.term() > 0 && log.termAt(end.index()) == end.term()) {
-      FormerEntries.Builder entries =
-          FormerEntries.newBuilder()
-              .setPrevious(previous.toLogEnd())
-              .setRecords(log.recordsAfter(index, BATCH_BYTES))
-              .setLogEnd(end.toLogEnd());
-      context.send(peer.node(), RaftMessage.newBuilder().setFormerEntries(entries));
+    if (previous.term() == 0 || log.termAt(end.index()) != end.term()) {
+      return index;
     }
+    ByteString records = log.recordsAfter(index, BATCH_BYTES);
+    FormerEntries.Builder entries =
+        FormerEntries.newBuilder()
+            .setPrevious(previous.toLogEnd())
+            .setRecords(records)
+            .setLogEnd(end.toLogEnd());
+    context.send(peer.node(), RaftMessage.newBuilder().setFormerEntries(entries));
+    return index + SetAsideLog.entriesIn(records, index).size();
   }
 
   /** The replica has caught up, or an operator has given its old disk up. */
@@ -130,7 +143,7 @@ final class FormerLog implements AutoCloseable {
     if (end.isPresent()) {
       close();
       try {
-        Path marker = markerIn(context.folder(), end.get());
+        Path marker = markerIn(context.folder().resolve("meta"), end.get());
         Files.deleteIfExists(marker);
         Folders.sync(marker.getParent());
       } catch (IOException e) {
@@ -152,6 +165,15 @@ final class FormerLog implements AutoCloseable {
   }
 
   private static Path markerIn(Path folder, Position end) {
-    return folder.resolve("meta").resolve("former-log-" + end.term() + "-" + end.index());
+    return folder.resolve("former-log-" + end.term() + "-" + end.index());
+  }
+
+  private static List<Position> endsNotedIn(Path folder) throws IOException {
+    List<Path> files = Files.isDirectory(folder) ? Folders.list(folder) : List.of();
+    return files.stream()
+        .map(file -> MARKER.matcher(file.getFileName().toString()))
+        .filter(Matcher::matches)
+        .map(it -> new Position(Long.parseLong(it.group(1)), Long.parseLong(it.group(2))))
+        .toList();
   }
 }

@@ -3,13 +3,17 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.store.kv.Folders;
+import io.tenure.store.kv.Rocks;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -208,6 +212,128 @@ class DerivedDataTest extends GroupTestBase {
     group.write("a", 1);
   }
 
+  @Test
+  void sharedFilesOfOneHolderAreDamaged_andTheOtherHasAnOldDisk_theLogThatWasSetAsideIsUsed()
+      throws IOException {
+    cutAllLogs();
+    group.stop("b");
+    group.backUp("b");
+    group.start("b");
+    await().until(() -> group.status("b").admitted());
+    group.stop("c");
+    group.write("a", 3);
+    stopHolders();
+    group.rollBack("b");
+    destroyTableFiles("a");
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesAreDamaged_andTheProcessEndsAsItSetsTheFolderAside_theLogIsStillUsed()
+      throws IOException {
+    cutAllLogs();
+    group.stop("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    try (Rocks rocks = new Rocks(group.folder("a").getParent(), 8 << 20)) {
+      assertThat(Salvage.run(rocks, group.folder("a"))).isFalse();
+    }
+    // Whatever was written after the renaming is lost.
+    Folders.delete(group.folder("a"));
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesOfTheLeaderAreDamaged_andItsPeersRestartOnceItIsLetIn_theGroupGoesOn()
+      throws IOException {
+    cutAllLogs();
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft && raft.hasCall()
+                ? raft.toBuilder().clearCall().build()
+                : message);
+    group.notebook("a").propose("only on a");
+    await().until(() -> !group.leads("a"));
+    group.stop("a");
+    destroyTableFiles("a");
+    group.start("a");
+    group.awaitWaitingFor("a", "Catching up");
+    group.stop("b", "c");
+    group.network.tamper(message -> message);
+
+    group.start("b", "c");
+
+    group.awaitLeader("a", "b", "c");
+  }
+
+  @Test
+  void sharedFilesAreDamaged_andAllCrashInALongTransfer_itGoesOnAfterwards() throws IOException {
+    cutAllLogs();
+    makeNoMoreCheckpoints();
+    group.stop("c");
+    // Three batches' worth, in steps that the leader never refuses.
+    IntStream.range(0, 5).forEach(_ -> group.write("a", 500));
+    stopHolders();
+    destroyTableFiles();
+    AtomicInteger batches = new AtomicInteger();
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft
+                    && raft.hasFormerEntries()
+                    && batches.incrementAndGet() > 1
+                ? raft.toBuilder().clearFormerEntries().build()
+                : message);
+    group.start("a", "b", "c");
+    await().until(() -> batches.get() > 2);
+
+    group.stop("a", "b", "c");
+    group.network.tamper(message -> message);
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesAreDamaged_andTheLogsPartFarBeyondWhatTheThirdKnowsToBeCommitted_theyStillMeet()
+      throws IOException {
+    cutAllLogs();
+    makeNoMoreCheckpoints();
+    IntStream.range(0, 3).forEach(_ -> group.write("a", 400));
+    group.awaitAllSavedOn("b", "c");
+    group.stop("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    Files.deleteIfExists(group.folder("c").resolve("meta/committed"));
+    Folders.delete(group.folder("c").resolve("table"));
+    // The first guess always fails, as if the third's last entry were of another leader.
+    List<Long> offers = new CopyOnWriteArrayList<>();
+    group.network.tamper(
+        message -> {
+          if (message instanceof RaftMessage raft && raft.hasFormerEntries()) {
+            offers.add(raft.getFormerEntries().getPrevious().getIndex());
+            if (offers.getLast().equals(offers.getFirst())) {
+              return raft.toBuilder().clearFormerEntries().build();
+            }
+          }
+          return message;
+        });
+
+    group.start("a", "b", "c");
+
+    await().until(() -> offers.size() > 1);
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
   /**
    * No disk has the entries in between any more: see journal/damaged-tables-discard-sound-logs.md.
    */
@@ -233,6 +359,15 @@ class DerivedDataTest extends GroupTestBase {
     }
     group.write("a", 1);
     group.awaitAllSavedOn("b", "c");
+  }
+
+  private void makeNoMoreCheckpoints() {
+    group.stop("a", "b", "c");
+    group.checkpointBytes = 64 << 20;
+    group.start("a", "b", "c");
+    await().until(() -> Stream.of("a", "b", "c").allMatch(it -> group.status(it).admitted()));
+    group.awaitLeader("a");
+    group.awaitAllSavedOn("a", "b", "c");
   }
 
   private void destroyTableFiles() throws IOException {
