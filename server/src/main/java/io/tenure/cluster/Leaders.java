@@ -14,6 +14,9 @@ public final class Leaders {
   private static final long DOUBT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long WATCH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** After such a pause, a question that was lost before it says nothing about the present. */
+  private static final long STOPPED_ASKING_NANOS = 3 * WATCH_INTERVAL_NANOS;
+
   private final Context context;
   private final Map<Integer, Leader> known = new HashMap<>();
   private final Map<Integer, Long> doubtedNanos = new HashMap<>();
@@ -61,9 +64,6 @@ public final class Leaders {
 
   /** Asks every replica who leads. This is for a shard's own few hosts. */
   public void doubt(int group) {
-    for (String member : members(group)) {
-      unansweredSinceNanos.putIfAbsent(Address.replica(member, group), context.nanoTime());
-    }
     ask(group, DOUBT_INTERVAL_NANOS);
   }
 
@@ -77,9 +77,13 @@ public final class Leaders {
     Long lastNanos = doubtedNanos.get(group);
     if (lastNanos == null || nowNanos - lastNanos >= intervalNanos) {
       doubtedNanos.put(group, nowNanos);
+      boolean hadStopped = lastNanos == null || nowNanos - lastNanos > STOPPED_ASKING_NANOS;
       for (String member : members(group)) {
         Address replica = Address.replica(member, group);
-        long unansweredNanos = nowNanos - unansweredSinceNanos.getOrDefault(replica, nowNanos);
+        if (hadStopped || !unansweredSinceNanos.containsKey(replica)) {
+          unansweredSinceNanos.put(replica, nowNanos);
+        }
+        long unansweredNanos = nowNanos - unansweredSinceNanos.get(replica);
         boolean isDeaf = unansweredNanos > context.layout().timeouts().electionNanos();
         context.outbox().send(replica, WhoLeads.newBuilder().setIsDeaf(isDeaf).build());
       }
