@@ -19,6 +19,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.net.detour.PacketCounts;
@@ -39,6 +40,8 @@ public final class Sockets {
   private static final int SILENCE_BEFORE_PROBES_SECONDS = 60;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
+  private static final IntegerUnixChannelOption TCP_MAXSEG =
+      new IntegerUnixChannelOption("TCP_MAXSEG", IPPROTO_TCP, 2);
 
   /** Linux's {@code struct tcp_info}, of which Netty knows only the older fields. */
   private static final RawUnixChannelOption TCP_INFO =
@@ -71,8 +74,21 @@ public final class Sockets {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
+  /**
+   * Neither end of it sends a packet that is larger than the {@link Padding}, even where jumbo
+   * frames are allowed. So a route that passes a hello passes everything.
+   */
   static Channel newChannel() {
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    if (!Epoll.isAvailable()) {
+      return new NioSocketChannel();
+    }
+    var channel = new EpollSocketChannel();
+    try {
+      channel.config().setOption(TCP_MAXSEG, Padding.BYTES.size());
+    } catch (ChannelException _) {
+      // Some sandboxes lack the option, and the link works without it.
+    }
+    return channel;
   }
 
   /**

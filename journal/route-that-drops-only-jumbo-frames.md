@@ -1,0 +1,25 @@
+# Links send no packet that is larger than a hello
+
+## How it showed
+
+It was found by reading. Two nodes allow jumbo frames of 9,000 bytes, and the route between them silently drops packets above some size of over 3 kB. Hellos and heartbeats pass, and large messages never do, so [the leader stays and commits nothing](leader-that-cannot-replicate-stays.md).
+
+## Cause
+
+The padding that proves a route has 3,000 bytes, and TCP sent larger packets than that. The padding cannot grow, because older builds refuse a hello of over 4,096 bytes.
+
+## Fix
+
+A node that dials limits TCP's segments to the size of the padding (`TCP_MAXSEG`, in `net/Sockets.java`). The handshake makes that limit hold in both directions. Such a route now carries everything, and needs no detour.
+
+## Cost
+
+With jumbo frames or on loopback, large messages between nodes take more packets. That cost was not measured. Nothing changes on a network with the usual 1,500 bytes.
+
+## What is open
+
+Java's own sockets lack the option, so it needs Netty's epoll. It does not reach beyond a TCP proxy, nor a connection that an older build dials.
+
+## Tests
+
+`PaddingTest.theNetworkAllowsLargerPackets_neitherEndSendsOneThatAHelloWouldNotFill` fails without the fix.
