@@ -81,7 +81,9 @@ final class Detours {
     } else if (message.getProbe().getAnswer()) {
       loop.schedule(() -> openTunnels(message.getFrom(), link.peer), GRACE_MILLIS, MILLISECONDS);
     } else {
-      link.relay(probe(message.getFrom(), /* isAnswer= */ true));
+      // An answer that was larger than its question would let a peer fill other nodes' links.
+      boolean isPadded = message.getProbe().getPadding().size() >= Padding.BYTES.size();
+      link.relay(probe(message.getFrom(), /* isAnswer= */ true, isPadded));
     }
   }
 
@@ -140,7 +142,8 @@ final class Detours {
     NodeInfo peer = transport.nodes().getOrDefault(id, NodeInfo.newBuilder().setId(id).build());
     for (String relay : RelayChoice.of(transport.self, peer, candidates(), attempt.number())) {
       transport.tally.routeProbes.incrementAndGet();
-      transport.linkTo(relay, TrafficClass.GENERAL).relay(probe(id, /* isAnswer= */ false));
+      Relayed question = probe(id, /* isAnswer= */ false, /* isPadded= */ true);
+      transport.linkTo(relay, TrafficClass.GENERAL).relay(question);
     }
   }
 
@@ -156,8 +159,11 @@ final class Detours {
     return candidates;
   }
 
-  private static Relayed probe(String to, boolean isAnswer) {
-    var probe = RouteProbe.newBuilder().setAnswer(isAnswer).setPadding(Padding.BYTES);
+  private static Relayed probe(String to, boolean isAnswer, boolean isPadded) {
+    var probe = RouteProbe.newBuilder().setAnswer(isAnswer);
+    if (isPadded) {
+      probe.setPadding(Padding.BYTES);
+    }
     return Relayed.newBuilder().setTo(to).setProbe(probe).build();
   }
 }

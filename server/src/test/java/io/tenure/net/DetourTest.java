@@ -3,6 +3,7 @@ package io.tenure.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -21,7 +22,9 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
+import io.tenure.wire.Relayed;
 import io.tenure.wire.Role;
+import io.tenure.wire.RouteProbe;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -234,6 +237,37 @@ class DetourTest {
     assertThat(b.gaps).hasValue(0);
   }
 
+  /** The sender keeps hearing its peer on the same connection, so only the peer can notice. */
+  @Test
+  void largePacketsAreDroppedInOneDirection_largeMessagesGoRound() throws Exception {
+    Node a = start("a");
+    Node b = start("b");
+    start("relay");
+    heartbeats(a, b);
+    heartbeats(b, a);
+    a.awaitNews(b.streamTo("a"));
+    network.dropLargePackets("a", "b");
+
+    loop.scheduleAtFixedRate(() -> a.send("b", LARGE), 0, 100, MILLISECONDS);
+
+    eventually(() -> b.others.contains(LARGE));
+  }
+
+  @Test
+  void aPeerSendsASmallProbe_theAnswerThatCrossesOtherLinksIsSmallToo() throws Exception {
+    Node edge = start("edge", Role.EDGE);
+    Node relay = start("relay", Role.STORE);
+    start("store", Role.STORE);
+    var probe = Relayed.newBuilder().setTo("store").setProbe(RouteProbe.getDefaultInstance());
+    Relayed question = probe.build();
+    AtomicLong relayedBytes = relay.transport.tally.relayedBytes;
+
+    loop.execute(() -> edge.transport.linkTo("relay", TrafficClass.GENERAL).relay(question));
+
+    eventually(() -> relayedBytes.get() > question.getSerializedSize());
+    assertThat(relayedBytes).hasValueLessThan(100);
+  }
+
   @Test
   void aLeadersEntriesDoNotPassAndThereIsNoDetour_itsHeartbeatsStopToo() throws Exception {
     Node leader = start("leader");
@@ -286,6 +320,43 @@ class DetourTest {
 
     eventually(() -> a.tunnels() == 0);
     b.awaitNews(toB);
+  }
+
+  /** Expected to fail: see journal/lossy-region-keeps-its-objects.md. */
+  @Test
+  void detoursAreForbidden_aLossyRouteIsHeldDown_expectedToFail() throws Exception {
+    Node a = start("a");
+    Node b = start("b");
+    a.transport.forbidDetours();
+    start("third", Role.STORE).awaitNews(a.streamTo("third"));
+    b.awaitNews(a.streamTo("b"));
+
+    var _ = losePackets(a, "b");
+    Thread.sleep(Duration.ofSeconds(6));
+
+    assertThatThrownBy(() -> assertHeldDown(a, "b")).isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/lossy-region-keeps-its-objects.md. */
+  @Test
+  void aRouteKeepsStallingBeyondAProxy_itIsHeldDown_expectedToFail() throws Exception {
+    Node a = start("a");
+    Node b = start("b");
+    start("third", Role.STORE).awaitNews(a.streamTo("third"));
+    b.awaitNews(a.streamTo("b"));
+
+    for (int i = 0; i < 4; i++) {
+      network.cut("a", "b");
+      Thread.sleep(1400);
+      network.heal();
+      Thread.sleep(100);
+    }
+
+    assertThatThrownBy(() -> assertHeldDown(a, "b")).isInstanceOf(AssertionError.class);
+  }
+
+  private void assertHeldDown(Node node, String peer) throws Exception {
+    assertThat(loop.submit(() -> node.transport.lossyRoutes.isHeldDown(peer)).get()).isTrue();
   }
 
   /** Loopback loses nothing, so this speaks for the kernel, of connections and of trials. */
