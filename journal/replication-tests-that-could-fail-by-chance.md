@@ -15,7 +15,9 @@ By reading, it also had to find a replicator at one moment. After a pause of a s
 The test waits for the two checkpoints, and for a replicator to replace. What it demands is unchanged, and it passes with the delay.
 
 We found no such race in `LongLogTest`. It passed six times on shared cores, four of them with the first appends to its third replica dropped. One further run of that kind, with the limit cut from 90 to 25 s, ran out of time on an overloaded machine, and was not traced.
-Like all tests of a `Group`, it would fail if a sync took over 2 s, because the leader then makes way and the test does not repeat its proposal.
+
+An independent review then stalled the leader of `LongLogTest` for 3 s, as a slow sync would, and the test failed: the leader made way, and the next proposals were dropped. The test now proposes the missing lines again once home leads a new term, and passes with that stall. It demands the same lines as before.
+Other tests of a `Group` still do not repeat their proposals.
 
 ## Cost
 
@@ -24,3 +26,4 @@ None.
 ## Tests
 
 `ReplacedReplicatorTest`.
+An independent review found that only its set-up has changed, and that it is as strict as before.

@@ -106,6 +106,41 @@ class ElectionTest extends GroupTestBase {
             });
   }
 
+  /** Holding back would break the run of requests for 600 ms in every 1,800. */
+  @Test
+  void resignedLeaderKeepsAskingForPreVotes_itsFollowerDoesNotHoldBack() {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    var runs = new RunsOfRequests();
+    group.network.cutOneWay("b", "a");
+    group.network.cutOneWay("c", "a");
+    group.network.cutOneWay("c", "b");
+    group.network.cutOneWay("a", "c");
+    group.network.listen(
+        Address.raft("c"),
+        (_, message) -> {
+          if (((RaftMessage) message).getCall().getKind() == Call.Kind.VOTE) {
+            runs.add(System.nanoTime());
+          }
+        });
+
+    Group.await().atMost(Duration.ofSeconds(60)).until(() -> runs.hasLongRun);
+  }
+
+  private static final class RunsOfRequests {
+    volatile boolean hasLongRun;
+    private long lastNanos = System.nanoTime();
+    private long firstNanos = lastNanos;
+
+    void add(long nowNanos) {
+      if (nowNanos - lastNanos > Duration.ofMillis(580).toNanos()) {
+        firstNanos = nowNanos;
+      }
+      lastNanos = nowNanos;
+      hasLongRun |= nowNanos - firstNanos > Duration.ofMillis(2500).toNanos();
+    }
+  }
+
   @Test
   void answersPauseForLongerThanTheElectionTimeOut_butTheLeaderIsHeard_itStays() {
     group.write("a", 1);

@@ -5,6 +5,7 @@ import static io.tenure.raft.Group.await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,10 +25,9 @@ class LongLogTest {
       group.stop("c");
       for (int batch = 0; batch < BATCHES; batch++) {
         for (int i = 0; i < LINES_PER_BATCH; i++) {
-          String line = "line " + group.saved.size();
-          group.notebook("a").propose(line + PADDING);
-          group.saved.add(line);
+          group.saved.add("line " + group.saved.size());
         }
+        proposeUntilApplied(group.notebook("a"), group.saved);
         group.awaitAllSavedOn("a");
       }
       group.stop("a", "b");
@@ -37,6 +37,18 @@ class LongLogTest {
 
       await().atMost(Duration.ofSeconds(90)).until(() -> group.leads("a"));
       group.awaitAllSavedOn("a", "b", "c");
+    }
+  }
+
+  /**
+   * A sync of two seconds makes home give up the lead for a while. What it has not applied when it
+   * leads again was dropped, so no line is proposed in a way that could save it twice.
+   */
+  private static void proposeUntilApplied(Notebook home, List<String> lines) {
+    while (home.lines.size() < lines.size()) {
+      long term = home.ledTerm;
+      lines.stream().skip(home.lines.size()).forEach(line -> home.propose(line + PADDING));
+      await().until(() -> home.lines.size() >= lines.size() || home.ledTerm != term);
     }
   }
 }

@@ -21,6 +21,10 @@ final class Notebook implements Machine {
   final Parts parts;
   final List<String> lines = new CopyOnWriteArrayList<>();
   volatile String leader = "";
+
+  /** The last term in which it has led. */
+  volatile long ledTerm;
+
   private final Consumer<String> beforeApplying;
 
   Notebook(Parts parts, Consumer<String> beforeApplying) {
@@ -52,6 +56,9 @@ final class Notebook implements Machine {
   @Override
   public void leaderChanged(String leader, long term) {
     this.leader = leader;
+    if (leader.equals(parts.node())) {
+      ledTerm = term;
+    }
   }
 
   /** Echoes. */
