@@ -29,8 +29,10 @@ A probe and `WhoLeads` each have a new field. An older build ignores it, and wai
 
 ## Tests
 
-`ElectionTest.leaderCanSendButNotReceive_theOthersElectWithoutWaitingForItsSilence` fails without the notice, and `DeafRegionTest`, a deterministic simulation, fails without the rule on grace. `ElectionTimerTest` has the order of the turns. No test shows by itself that the pre-votes are disregarded.
+`ElectionTest.leaderCanSendButNotReceive_theOthersElectWithoutWaitingForItsSilence` fails without the notice, and `DeafRegionTest`, a deterministic simulation, fails without the rule on grace. `ElectionTimerTest` has the order of the turns. `ElectionTest.resignedLeaderKeepsAskingForPreVotes_itsFollowerDoesNotHoldBack` fails if the pre-votes are heeded.
 
 With `--rate 60 --objects 300 --warm 40`, the longest wait during that fault is now 6.4 s. In three runs the new leaders were elected 3.9 to 4.3 s after the cut, all in the near region. Before, that took 4.4 to 6.7 s.
 At `--rate 400` on four busy cores the check still fails, both before and after the fix. Writes there wait up to 18 s in the warm-up, with no fault at all, so those runs do not show a margin. The lighter run had such waits in its warm-up too.
 Torture with seed 1 and four `one-way` cuts kept every promise, with a longest wait of 7.1 s.
+
+An independent review found no wait that safety rests on among those that were shortened, since a tenancy still lasts its full length from its last renewal. It found that [a sound host could call itself deaf](sound-host-says-that-it-is-deaf.md).

@@ -19,3 +19,4 @@ Nothing beyond that of the padding.
 ## Tests
 
 `DetourTest.aLinkPassesOnlyHeartbeats_largeMessagesGoRound_andStayOnTheirDetour` fails without the fix. The script passes, with a longest wait of 6.4 s.
+An independent review added `largePacketsAreDroppedInOneDirection_largeMessagesGoRound`, which passes.

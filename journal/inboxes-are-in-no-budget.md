@@ -19,3 +19,4 @@ A store that is behind drops messages sooner, and their senders repeat them. Mes
 ## Tests
 
 `InboxTest.manyGroupsAreFlooded_togetherTheyHoldNoMoreThanAnEighthOfTheHeap` fails without the shared budget.
+An independent review read the code for room that is never given back, and found none.

@@ -23,8 +23,10 @@ We did not make a leader step down when its appends go unanswered. Raft cannot t
 A new connection costs 3 kB more each way, and so does a probe. While a connection is overdue, its siblings each carry 3 kB a second more.
 A cluster in which *every* route drops full packets no longer forms, where it used to work until the first large message. Older builds ignore the padding.
 
-A route that passes packets of 3,000 bytes and drops only larger ones is not noticed. That needs jumbo frames at both ends. Older builds refuse a hello of over 4,096 bytes, so the padding cannot grow before they are gone.
+Where jumbo frames are allowed, links no longer use them: see [routes that drop only jumbo frames](route-that-drops-only-jumbo-frames.md).
 
 ## Tests
 
 `DetourTest.aLeadersEntriesDoNotPassAndThereIsNoDetour_itsHeartbeatsStopToo` fails without the fix. The script passes, with a longest wait of 7.2 s, and `full-links-depose-leaders.js` still does.
+
+An independent review tried a route that drops large packets in one direction, and the longest possible hello (`PaddingTest`), and found both sound. It found that [a small probe got a large answer](small-probe-gets-a-large-answer.md).

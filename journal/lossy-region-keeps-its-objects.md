@@ -21,10 +21,22 @@ A lossy route is better than none. So a node holds a peer down only while it rea
 The clients of a region with such losses are now cut off, where they used to be served with long waits. A group that has only two voters, one of them in that region, is down until the route is sound.
 The region returns about five seconds after its losses end.
 
-Each connection makes one more system call a second. The counts need Linux 4.19 and Netty's epoll; elsewhere, and with `--no-detours`, no peer is held down. Nor is one whose packets are lost beyond a TCP proxy.
+Each connection makes one more system call a second.
 
 A hello has a new field that marks a trial. An older build takes a trial for a connection for checkpoints that closes at once.
+
+## What is open
+
+In three cases no peer is held down, so a lossy region keeps its objects and writes wait as before.
+
+- The counts need Linux 4.19 and Netty's epoll. Java's own sockets do not give them.
+- Behind a TCP proxy the kernel sees only the leg to the proxy. Stalls could be timed instead, but they look the same on a [full link](full-links.md), which must not be given up.
+- With `--no-detours`, a node cannot tell a lossy region from one lossy link. Holding down that one link would leave a partial partition with no way round it, which is worse than the losses.
+
+The two `expectedToFail` tests of `DetourTest` show the last two cases.
 
 ## Tests
 
 `DetourTest.aRouteLosesHalfItsPackets_messagesGoRound_untilTrialsLoseNone` and `aLossyRouteIsAllThatIsLeft_itIsUsedAgain` fail without the hold-down. They make up the kernel's counts, since loopback loses nothing. `LossMeterTest` has the thresholds, and `SocketsTest` reads real counts. The script passed four times of four, with longest waits of 4.3, 6.0, 7.2 and 5.8 s.
+
+An independent review read the rules for false alarms (slow readers, paused peers, routes that are all lossy) and for trials from strangers and older builds, and found no fault. It ran no congested link.

@@ -25,3 +25,4 @@ One more election, in the cases that used to wait. No message has changed.
 ## Tests
 
 `ReplayingLeaderTest.leaderIsLostWhileHomeAppliesItsLog_theThirdServes` fails without the fix. The script passes, with a longest wait of 7.7 s.
+An independent review read the hand-over for a joint configuration and a partial voter, and found no fault: the heir stands in an ordinary election, and no read relies on a lease.
