@@ -22,3 +22,4 @@ One more decoder in front of TLS, which reads five bytes of each record. It has 
 ## Tests
 
 `TlsHalfCloseTest`. Its case `theClientEndsItsSide_itGetsItsAnswer` was expected to fail before the fix, and did.
+An independent review read the gate against moves between loops, pipelining and 100-continue. It found that [a large answer to such a client was cut short](idle-socket-drops-out-of-epoll.md), with or without TLS.

@@ -62,7 +62,7 @@ final class PollCoalescer implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return sockets.register(handle);
+    return new IdleRegistration(sockets.register(handle));
   }
 
   @Override
