@@ -20,3 +20,6 @@ An edge cannot tell being cut off from the loss of all other regions. In that ca
 ## Tests
 
 `StrandedTest` cuts off the edge alone, with its region, and together with the owner. One of its cases demanded the old behaviour. It now demands 1013 between 15 and 30 s, and a new one that cuts of 15 s close nothing. This has run only in the simulation.
+An independent review found that torture's `SocketCheck` still demanded the silence, if no other edge was served either, as in a slow `rollback`. A cut-off edge cannot tell that from `isolate-region`, where it must close.
+The check now also accepts 1013 from an edge that the run has cut off for 15 s, and `rollback` records that cut, so that calls which succeed in it count as violations too. Cuts in one direction are not recorded, and excuse nothing.
+The check from outside already accepted 1013 after 14 s without service.

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.tenure.torture.history.Answer;
 import io.tenure.torture.history.Entry.Call;
+import io.tenure.torture.history.Entry.Cutoff;
 import io.tenure.torture.history.Entry.Frame;
 import io.tenure.torture.history.History;
 import io.tenure.torture.history.Name;
@@ -23,15 +24,21 @@ final class SocketCheck {
   private static final long EVENTS_KEPT = 1000;
   private static final long EDGE_DEATH_MICROS = 3_000_000;
   private static final long STRANDED_MICROS = 10_000_000;
+  private static final long CUT_OFF_MICROS = 15_000_000;
+
+  /** Links take so long to be dialled again, and a close frame to reach its client. */
+  private static final long HEALING_MICROS = 3_000_000;
 
   private final Verdict verdict;
   private final Map<Name, Long> lastEvents = new HashMap<>();
   private final List<Call> calls;
   private final List<Call> disconnections;
+  private final List<Cutoff> cutoffs;
 
   private SocketCheck(History history, Verdict verdict) {
     this.verdict = verdict;
     calls = history.all(Call.class);
+    cutoffs = history.all(Cutoff.class);
     disconnections =
         calls.stream()
             .filter(call -> call.socket() == 0 && Answer.DISCONNECTED.equals(call.answer().code()))
@@ -89,7 +96,7 @@ final class SocketCheck {
         case BROKEN ->
             verdict.require(
                 SOCKETS,
-                !greeted || edgeDied(frame) || wasStranded(last, frame),
+                !greeted || edgeDied(frame) || wasStranded(last, frame) || wasCutOff(frame),
                 "a socket was closed though its edge lived",
                 frame);
         case LEFT -> {
@@ -124,6 +131,18 @@ final class SocketCheck {
     Predicate<Call> isHere = call -> call.edge().equals(broken.edge());
     return served.stream().anyMatch(isHere.negate().and(it -> it.answeredMicros() < sinceMicros))
         && served.stream().noneMatch(isHere.and(it -> it.atMicros() > sinceMicros));
+  }
+
+  /** It was closed with 1013 by an edge that cannot know whether the other regions are serving. */
+  private boolean wasCutOff(Frame broken) {
+    return broken.data().asString("").startsWith("1013 ")
+        && cutoffs.stream()
+            .filter(cutoff -> cutoff.edge().equals(broken.edge()))
+            .filter(cutoff -> broken.atMicros() < cutoff.untilMicros() + HEALING_MICROS)
+            .anyMatch(
+                cutoff ->
+                    Math.min(broken.atMicros(), cutoff.untilMicros()) - cutoff.atMicros()
+                        >= CUT_OFF_MICROS);
   }
 
   /** Probes call every edge all the time, so its death shows as their connections failing. */

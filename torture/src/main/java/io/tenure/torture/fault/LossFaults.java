@@ -7,6 +7,8 @@ import static io.tenure.torture.history.Promise.REPAIR;
 import io.tenure.torture.cluster.Cluster;
 import io.tenure.torture.cluster.Node;
 import io.tenure.torture.cluster.Role;
+import io.tenure.torture.history.Entry;
+import io.tenure.torture.load.Edge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,9 +21,18 @@ record LossFaults(Stage stage, Cluster cluster) {
   private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(3);
   private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
+  /** The nodes that forgot, not yet restarted, and when the other holder was cut off. */
+  private record Forgetting(List<Node> nodes, long holderCutMicros) {}
+
   void rollBack() throws IOException {
     List<List<Node>> regions = shuffledRegions();
-    if (!restartAndSeeThemWait(forgetWrites(regions))) {
+    Forgetting forgetting = forgetWrites(regions);
+    boolean waited = restartAndSeeThemWait(forgetting.nodes());
+    for (Edge edge : Cluster.edgesAmong(regions.get(0))) {
+      long nowMicros = stage.recorder().nowMicros();
+      stage.recorder().add(new Entry.Cutoff(forgetting.holderCutMicros(), nowMicros, edge.id()));
+    }
+    if (!waited) {
       // The logs have forked, and would never join again. The last reads show what that lost.
       cluster.lose(regions.get(0));
       throw new Stage.Stuck();
@@ -32,7 +43,7 @@ record LossFaults(Stage stage, Cluster cluster) {
 
   void vouchFalsely() throws IOException {
     List<List<Node>> regions = shuffledRegions();
-    List<Node> forgetful = forgetWrites(regions);
+    List<Node> forgetful = forgetWrites(regions).nodes();
     cluster.lose(regions.get(0));
     restartAndSeeThemWait(forgetful);
     vouchFor(forgetful);
@@ -41,9 +52,8 @@ record LossFaults(Stage stage, Cluster cluster) {
   /**
    * Two regions take writes that the third misses. Then one of the two is cut off and the other
    * forgets them, and meets the third. Together those would be a majority that knows nothing.
-   * Returns the nodes that forgot, not yet restarted.
    */
-  private List<Node> forgetWrites(List<List<Node>> regions) throws IOException {
+  private Forgetting forgetWrites(List<List<Node>> regions) throws IOException {
     List<Node> holder = regions.get(0);
     List<Node> forgetful = regions.get(1).stream().filter(Node::keepsReplicas).toList();
     List<Node> ignorant = regions.get(2);
@@ -65,6 +75,7 @@ record LossFaults(Stage stage, Cluster cluster) {
 
     stage.recorder().note("cut off " + holder + ", and roll back " + forgetful);
     cluster.isolate(holder);
+    long holderCutMicros = stage.recorder().nowMicros();
     cluster.kill(forgetful);
     for (Node node : forgetful) {
       node.disk().restore();
@@ -72,7 +83,7 @@ record LossFaults(Stage stage, Cluster cluster) {
     // Bytes that were held up must not tell the third region what it missed.
     ignorant.forEach(cluster::resetConnections);
     cluster.network().heal(ids(regions.get(1)), ids(ignorant));
-    return forgetful;
+    return new Forgetting(forgetful, holderCutMicros);
   }
 
   void loseStore() {

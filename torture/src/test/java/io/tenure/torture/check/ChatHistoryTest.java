@@ -10,9 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.torture.history.Answer;
 import io.tenure.torture.history.Entry.Call.Purpose;
+import io.tenure.torture.history.Entry.Cutoff;
 import io.tenure.torture.history.Entry.Frame.Kind;
 import io.tenure.torture.history.Name;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ChatHistoryTest {
   private final Story story = new Story(Name.CHAT);
@@ -187,6 +190,24 @@ class ChatHistoryTest {
     post(2, 3, "a").via("b").returns("{'seq':1}");
     post(19, 20, "b").returns("{'seq':2}");
     story.frame(22, Kind.BROKEN, 0, "'1013 out of reach'");
+    assertThat(story.broken()).containsOnly(SOCKETS);
+  }
+
+  @Test
+  void socketSentAwayByAnEdgeThatIsCutOffForLong_passes() {
+    subscribe();
+    story.add(new Cutoff(2 * Story.SECOND, 30 * Story.SECOND, "a"));
+    story.frame(22, Kind.BROKEN, 0, "'1013 out of reach'");
+    assertThat(story.broken()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 30, a, 1013", "0, 16, a, 1013", "2, 30, b, 1013", "2, 30, a, 1011"})
+  void socketClosedDuringAShortEarlierOrOtherCutOrWithAnotherCode_breaksSockets(
+      long from, long until, String edge, int code) {
+    subscribe();
+    story.add(new Cutoff(from * Story.SECOND, until * Story.SECOND, edge));
+    story.frame(22, Kind.BROKEN, 0, "'" + code + " out of reach'");
     assertThat(story.broken()).containsOnly(SOCKETS);
   }
 
