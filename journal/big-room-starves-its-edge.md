@@ -24,3 +24,4 @@ An event for more than 32 sockets waits for one poll of the loop. During such a 
 ## Tests
 
 `BigRoomTest`, whose cases of a burst, a crowd that resumes and a repeated pace fail without the fix. The script exits with 0: the longest wait was 4.2 s in one run, and 4.0 s in another.
+An independent review read the passes for lost, repeated and reordered events, and found none. A result or a direct message can overtake events that were dropped for lack of memory, as it can for any socket that is behind.

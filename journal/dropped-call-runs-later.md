@@ -29,3 +29,4 @@ Ten more bytes in each call. A lane's first call to a host whose clock is over 1
 
 `DeadlineTest.aCallWaitedForAPausedHostBeyondItsDeadline_itNeverRunsThoughNoOtherFollows`, which fails without the fix. The script exits with 0.
 An independent review read the fix for calls that it drops wrongly, found none, and added two cases for a first call and a delayed one. Those now set the new field, and pass. `LateCallTest` runs the first with real edges, also with wrong clocks, and fails without the fix.
+An independent review found that two of its three cases never sent their call to a host. All three now do, and demand the 504. It found no way for a wrong clock to have calls refused for good.

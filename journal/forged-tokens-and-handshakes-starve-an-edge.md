@@ -23,3 +23,4 @@ A request's token is looked up twice. When several handshakes or new tokens come
 ## Tests
 
 `CryptoFloodTest`, whose cases of requests, `auth` frames and handshakes fail without the fix. It has not been run against real processes.
+An independent review read the queue for work that is lost or runs on the wrong loop, and found none. It did not run a flood.

@@ -24,6 +24,9 @@ The lane polls the directory (`UnusedNameWatch`). Once the name is in use it sub
 A name still gets a home when a reader makes the application's own code need an owner: if the type overrides `onConnect` or `onPresence`, which may write, or if a read calls another object.
 Running `onConnect` on empty state first would run it twice whenever it does write, and it is promised to run once. A case of `ReadersSocketTest` that is expected to fail shows this.
 
+Readers on an unused name of any other type see no presence, not even each other's. Only an owner joins the viewers of several edges, and an owner needs a stored lease.
+Taking one for every viewer would let a reader fill the disks again, and a view of one lane's viewers alone would be wrong.
+
 ## Cost
 
 A reader's repeated read runs again, and may see later state.
@@ -33,3 +36,4 @@ A reply has a new field. With a host of d105f5d5, a reader's socket creates the 
 ## Tests
 
 `RetriedKeysTest.tokenMayOnlyRead_noCallWithAKeyStoresAnything`, which fails without the fix. So does `tokenMayOnlyRead_itsSocketGivesAnUnusedNameNoHome`, and `ReadersSocketTest` follows such a socket further. The script and its control exit with 0.
+An independent review read what happens as a writer arrives, found nothing lost, and added the case of the missing presence, which is expected to fail.

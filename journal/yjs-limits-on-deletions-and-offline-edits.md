@@ -29,3 +29,5 @@ A document may now hold references to staged chunks. A host of d105f5d5 refuses 
 ## Tests
 
 `YjsSocketTest.offlineEditsPassFourMebibytes_theyAreSavedAndOutlastCompaction`, whose smaller case was expected to fail before the fix, and did. `deletionsPassTheLimit_…` is still expected to fail.
+An independent review read staged chunks against compaction, expiry and reused ids, and found no damage. Single values of 32 MiB were split within a heap of 512 MiB, but took up to 1.7 s of a thread in one piece.
+A message must arrive within about nine minutes, since only its first 4 MiB earn it time.

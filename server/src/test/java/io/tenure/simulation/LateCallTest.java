@@ -20,12 +20,13 @@ class LateCallTest {
     bench.cluster.hosts.forEach(host -> host.setWallError(hostsAheadMillis));
     bench.call(TILL, "add", Map.of());
     bench.cluster.edges.forEach(SimNode::kill);
-    bench.cluster.edges.forEach(SimNode::start);
+    // The edge of the home region guesses the shard. Others would wait for the directory.
+    bench.cluster.edges.getFirst().start();
     bench.world.runFor(1000);
     bench.cluster.hosts.forEach(SimNode::freeze);
     bench.cluster.stores.forEach(SimNode::freeze);
 
-    assertThat(bench.await(TILL, "add", Map.of(), "").code()).isNotEqualTo(Code.OK);
+    assertThat(bench.await(TILL, "add", Map.of(), "").code()).isEqualTo(Code.TIMEOUT);
     bench.world.runFor(1000);
     bench.cluster.stores.forEach(SimNode::thaw);
     bench.cluster.hosts.forEach(SimNode::thaw);

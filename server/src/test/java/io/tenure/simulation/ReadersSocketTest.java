@@ -120,11 +120,38 @@ class ReadersSocketTest {
     assertThatThrownBy(() -> assertThat(stored).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: see journal/reader-fills-the-stores-disks.md. */
+  @Test
+  void itAsksForPresence_itSeesWhoIsThere_expectedToFail() {
+    SimSocket viewer = openViewer();
+
+    assertThatThrownBy(() -> assertThat(viewer.viewers).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void itAsksForPresence_itSeesEverybodyOnceTheNameIsInUse() {
+    List<SimSocket> viewers = List.of(openViewer(), openViewer());
+
+    bench.call(NAME, "append", MARK);
+    bench.world.runFor(3000);
+
+    assertThat(viewers).allMatch(viewer -> viewer.viewers == 2);
+  }
+
+  private SimSocket openViewer() {
+    var socket = new SimSocket(NAME, edge, OptionalLong.empty(), 0);
+    socket.wantsViews = true;
+    return open(socket, READER);
+  }
+
   private SimSocket open(String object, CallerInfo caller) {
-    var socket = new SimSocket(object, edge, OptionalLong.empty(), 0);
+    return open(new SimSocket(object, edge, OptionalLong.empty(), 0), caller);
+  }
+
+  private SimSocket open(SimSocket socket, CallerInfo caller) {
     socket.caller = caller;
     Lane lane = bench.cluster.laneOf(edge);
-    socket.seat = lane.join(object, "", socket.after, socket);
+    socket.seat = lane.join(socket.object, "", socket.after, socket);
     bench.world.runFor(3000);
     return socket;
   }

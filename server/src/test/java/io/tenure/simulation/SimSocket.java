@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
+import io.tenure.edge.View;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.loop.Loop;
 import io.tenure.wire.CallerInfo;
@@ -44,6 +45,11 @@ final class SimSocket implements Subscriber {
   boolean left;
   boolean wasStranded;
   boolean ready = true;
+  boolean wantsViews;
+
+  /** How many its latest view counted. */
+  int viewers;
+
   CallerInfo caller = CallerInfo.getDefaultInstance();
 
   SimSocket(String object, SimNode edge, OptionalLong after, long startStep) {
@@ -103,6 +109,16 @@ final class SimSocket implements Subscriber {
   @Override
   public void stranded() {
     wasStranded = true;
+  }
+
+  @Override
+  public boolean wantsViews() {
+    return wantsViews;
+  }
+
+  @Override
+  public void view(View view) {
+    viewers = view.count;
   }
 
   @Override
