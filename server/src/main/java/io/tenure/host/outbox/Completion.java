@@ -69,7 +69,8 @@ final class Completion implements TurnPlan {
       ChannelPosition next = Channel.after(rows.sentTo(item.getReceiver()), item);
       otherWrites = it -> it.putSentTo(item.getReceiver(), next);
     }
-    var resumed = new Completion(outbox, item, StoredAnswers.answerIn(input.getAnswer()), otherWrites);
+    var resumed =
+        new Completion(outbox, item, StoredAnswers.answerIn(input.getAnswer()), otherWrites);
     resumed.isResumed = true;
     resumed.prepareReport();
     return resumed;
@@ -162,7 +163,10 @@ final class Completion implements TurnPlan {
 
   @Override
   public HookInput hookInput() {
-    return HookInput.newBuilder().setItemNumber(item.getId().getNumber()).setAnswer(StoredAnswers.of(answer)).build();
+    return HookInput.newBuilder()
+        .setItemNumber(item.getId().getNumber())
+        .setAnswer(StoredAnswers.of(answer))
+        .build();
   }
 
   @Override
