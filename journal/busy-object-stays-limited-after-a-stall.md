@@ -20,4 +20,5 @@ A flooded object whose turns mostly wait, as for another object, keeps eight mor
 
 ## Tests
 
-Two cases of `CallQueueTest`, about a late host. They were not run against the code without the fix. The run of the check from outside that showed the bug has not been repeated.
+Two cases of `CallQueueTest`, about a late host. An independent review saw both fail without the fix.
+The check from outside still found waits of up to 17.5 s for the busiest objects, which had [a further cause](busy-object-gets-one-turn-in-each-pass.md).

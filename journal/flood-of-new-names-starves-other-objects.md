@@ -19,4 +19,4 @@ The host claims a name before its call is refused. The first call to a new name 
 
 ## Tests
 
-`HostAdmissionTest` and `CostlyMethodsTest`. They were not run against the code without the fix. The script passes with a longest wait of 2.5 s.
+`HostAdmissionTest` and `CostlyMethodsTest`. An independent review took the intake and the methods' queues out, and saw cases of both fail. The script passes with a longest wait of 2.5 s.

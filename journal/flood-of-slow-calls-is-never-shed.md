@@ -22,4 +22,4 @@ The tail of a burst of slow calls gets 429 after 4 s if more keep coming, where 
 
 ## Tests
 
-`SideLanesTest` and `HostAdmissionTest`. They were not run against the code without the fix. The script passes with a longest wait of 0.5 s, and most of its flood gets 429.
+`SideLanesTest` and `HostAdmissionTest`. An independent review gave the queue a single line, and saw the flood's case of `SideLanesTest` fail. The script passes with a longest wait of 0.5 s, and most of its flood gets 429.

@@ -26,17 +26,35 @@ The calls of a flooded costly method wait at their host, for 4 s and more, where
 
 ## Tests
 
-`HostLoopTest`, `CostlyMethodsTest`, `AdmissionControllerTest`, `ClientTest` and `HostAdmissionTest`. They were not run against the code without the fix.
-The script passes with a longest wait of 0.5 s.
+`HostLoopTest`, `CostlyMethodsTest`, `AdmissionControllerTest`, `ClientTest` and `HostAdmissionTest`. The script passes with a longest wait of 0.5 s.
+An independent review took the queues, their lines and the share of alarms out, and saw cases of each class but `ClientTest` fail. By reading it found no call reordered and no false `applied: "no"`. It found the two bugs below.
+
+## A slow host told no edge to hold back
+
+With three cold nodes on four slow cores (`checks/outside/run.js --rate 600 --faults socket-flood:700`), the first version did worse than the code before it. Writes waited 33 to 51 s, and some answers broke promise 17.
+Such a host serves a few hundred calls a second, and its pressure was kept under the target below 1,000 a second, however late it was. It no longer refused early either, so nothing held the excess back.
+A loop that is over 250 ms late now reports pressure whatever it serves, provided that new work is most of it. [Busy objects starved](busy-object-gets-one-turn-in-each-pass.md) there too, and their retries added to the load.
+The intake was not the cause. These are single runs on the same four cores of a busy machine:
+
+| Code | Answers a second in the first 50 s |
+|---|--:|
+| d105f5d5 | 386 |
+| 3e49c6eb, just before rule 7 | 338 |
+| The first version | 283 |
+| The same without the intake | 246 |
+| With the pressure alone, or the longer slices alone | 316, 362 |
+| With both, twice | 394, 505 |
+
+The last of those runs was judged. Its longest waits were 11.6 s in the warm-up, 13.9 s in the socket flood and 5.1 s in a flood over HTTP, and promise 17 was kept. An earlier run of d105f5d5 had 16.5 and 22.5 s for the first two.
+The case of `HostAdmissionTest` about a loop that serves only a few hundred calls fails without the fix.
+
+## A flood of many methods stayed on the loop
+
+Each of six or more flooded methods takes under a fifth of the loop's time, so none was queued apart, and every other call waited for a round of the whole flood.
+That fifth is now granted only while all turns of over 250 µs together take under half of the loop's time. `CostlyMethodsTest` shows it with 6 and 20 methods, and fails without the fix.
 
 ## What is open
 
-The check from outside does not keep promise 9 when three cold nodes share four slow cores (`checks/outside/run.js --rate 600 --faults socket-flood:700,flood:701`). The cluster cannot carry the ordinary load there:
-writes wait 16 to 19 s in the warm-up, before any flood, and 16.5 s at d105f5d5. The socket flood begins before that backlog is gone.
-
-In that state this code does worse than d105f5d5. Between the tenth and the twentieth second of load it answered about 70 to 200 calls a second against 280, and the longest wait in the socket flood was 33 to 51 s against 22.5 s.
-Those are six runs of versions of this fix against one, on a busy machine. A few calls of each run but the first also took over 16 s, which breaks promise 17.
-Where the cluster had caught up first, the flood over HTTP cost 4.8 and 5.8 s, and in one run a flood of 10 ms turns cost 1.5 s and one of a single object 2.1 s.
-
-We gave costly methods longer rounds, shared their time by time, let a called-off turn keep its place, and exempted methods with under a fifth of the loop's time. None of that closed the gap, and its cause is not known.
-The next thing to try is the `FairIntake`, which adds a pass of the loop to each call. On such a host a pass takes seconds.
+- Three cold nodes on four slow cores cannot carry that ordinary load, and a few writes still wait 10 to 14 s there. In its first four seconds of load such a cluster answers less than d105f5d5 does, and did so at 3e49c6eb already. That was not traced.
+- A call that is like the flood in its method, its cost and its rhythm waits and is refused with it, since the host cannot tell them apart. `CostlyMethodsTest` has a case that is expected to fail. `--max-rate-per-caller` holds a single caller's flood back.
+- A flooded call whose turn waits in its method's queue is dropped only when it reaches the front, so some get 504 where 429 would say more. Both may be retried.

@@ -18,4 +18,4 @@ Under a flood of a shard, commits may take up to the window's target, 4/15 of a 
 
 ## Tests
 
-`HostAdmissionTest`: a longer way causes no pressure, and a flooded shard still does. It was not run against the code without the fix. The script passes with a longest wait of 0.6 s.
+`HostAdmissionTest`: a longer way causes no pressure, and a flooded shard still does. An independent review saw the case of the longer way fail without the fix. The script passes with a longest wait of 0.6 s.

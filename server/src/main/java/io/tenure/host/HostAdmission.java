@@ -38,6 +38,9 @@ final class HostAdmission {
   /** A loop that is late with fewer calls than this is short of a core, and not of a limit. */
   private static final int ASSURED_CALLS_PER_SECOND = 1000;
 
+  /** But if it is this many times as late, then calls queue for it, however few it serves. */
+  private static final int SLOW_LOOP_TOLERANCE = 5;
+
   static final String TOO_MANY_CALLS = "the object's host has too many calls waiting";
 
   private record ClockId(String node, int id) {}
@@ -104,9 +107,10 @@ final class HostAdmission {
       return 0;
     }
     long commitNanos = commitDelayNanos.getOrDefault(call.getShard(), 0L);
+    long queuedNanos = Math.max(commitNanos, newWorkLagNanos / SLOW_LOOP_TOLERANCE);
     return Math.max(
         Math.min(overload.pressure(newWorkLagNanos), shares.mostPressure(ASSURED_CALLS_PER_SECOND)),
-        Math.min(overload.pressure(commitNanos), shares.mostPressure(1)));
+        Math.min(overload.pressure(queuedNanos), shares.mostPressure(1)));
   }
 
   void describeQueueTo(ClaimPolicy policy, boolean isStanding) {

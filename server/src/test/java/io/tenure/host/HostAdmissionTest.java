@@ -122,6 +122,15 @@ class HostAdmissionTest {
   }
 
   @Test
+  void newWorkFloodsALoopThatServesOnlyAFewHundredCallsASecond_edgesAreToldToHoldBack() {
+    passNanos = Duration.ofMillis(500).toNanos();
+    host.mailboxLag = Duration.ofMillis(500);
+    offer(8000, /* newWork= */ 10, /* recovery= */ 0);
+
+    assertThat(replies.getLast().getHostPressure()).isGreaterThan(2 * ON_TARGET);
+  }
+
+  @Test
   void theHostIsOverloaded_someAlarmsStillRing() {
     host.mailboxLag = Duration.ofSeconds(1);
     offer(4000, 60, 0);

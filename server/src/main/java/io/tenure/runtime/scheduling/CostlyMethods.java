@@ -30,6 +30,9 @@ final class CostlyMethods {
    */
   private static final int FREE_PARTS = 5;
 
+  /** That holds while all turns together take under half, since a flood may use many methods. */
+  private static final int FREE_PARTS_OF_ALL = 2;
+
   private static final long LONGEST_ROUND_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final class Method {
@@ -58,6 +61,10 @@ final class CostlyMethods {
   /** What the method that was served last had used. None can save up credit by being idle. */
   private long virtualNanos;
 
+  /** A method's debt, but for the turns of all methods together. */
+  private long commonDebtNanos;
+
+  private long lastRanNanos;
   private boolean isStepDue;
   private boolean isInStep;
   private long roundLeftNanos;
@@ -70,6 +77,7 @@ final class CostlyMethods {
     this.next = next;
     this.loop = loop;
     this.run = run;
+    this.lastRanNanos = loop.nanoTime();
   }
 
   /** Takes the turn, unless it may run at once. */
@@ -95,16 +103,25 @@ final class CostlyMethods {
       method = new Method(loop.nanoTime());
       methods.put(turn.kind(), method);
     }
-    long freeNanos = CHEAP_NANOS + (loop.nanoTime() - method.lastRanNanos) / FREE_PARTS;
-    method.lastRanNanos = loop.nanoTime();
-    // A turn that has met a pause counts for little.
-    long excessNanos = Math.min(nanos, 2 * Watchdog.TICK_NANOS) - freeNanos;
-    method.debtNanos = Math.clamp(method.debtNanos + excessNanos, 0, 2 * COSTLY_DEBT_NANOS);
+    long nowNanos = loop.nanoTime();
+    commonDebtNanos =
+        debtAfter(commonDebtNanos, nanos, (nowNanos - lastRanNanos) / FREE_PARTS_OF_ALL);
+    long freeNanos =
+        commonDebtNanos > COSTLY_DEBT_NANOS ? 0 : (nowNanos - method.lastRanNanos) / FREE_PARTS;
+    method.debtNanos = debtAfter(method.debtNanos, nanos, freeNanos);
+    method.lastRanNanos = nowNanos;
+    lastRanNanos = nowNanos;
     method.usedNanos += nanos;
     method.waiting.charge(turn, nanos);
     if (method.debtNanos == 0 && method.waiting.isEmpty()) {
       methods.remove(turn.kind());
     }
+  }
+
+  /** A turn that has met a pause counts for little. */
+  private static long debtAfter(long debtNanos, long turnNanos, long freeNanos) {
+    long excessNanos = Math.min(turnNanos, 2 * Watchdog.TICK_NANOS) - CHEAP_NANOS - freeNanos;
+    return Math.clamp(debtNanos + excessNanos, 0, 2 * COSTLY_DEBT_NANOS);
   }
 
   /** The loop has moved to a new thread, perhaps in the middle of a round. */

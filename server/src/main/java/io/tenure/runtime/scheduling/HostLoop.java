@@ -26,14 +26,9 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   public static final Duration DEFAULT_TURN_LIMIT = Duration.ofSeconds(5);
 
-  /**
-   * Objects take turns by time, not by the call. One that got a single quick turn for each round of
-   * the loop would starve whenever the rounds are long, however little it needs.
-   */
-  private static final long SLICE_NANOS = 250_000;
-
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1_024);
   private final Timers timers = new Timers();
+  private final Slices slices = new Slices(this);
   private final Watchdog watchdog;
   private final SideLanes lanes;
   private final CostlyMethods costly =
@@ -198,14 +193,18 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   }
 
   private void runSlice(TurnExecution first) {
-    long endNanos = nanoTime() + SLICE_NANOS;
+    runSlice(first, Slices.SHORTEST_NANOS);
+  }
+
+  private void runSlice(TurnExecution first, long lengthNanos) {
+    long endNanos = nanoTime() + lengthNanos;
     TurnExecution next = start(first);
     while (next != null && nanoTime() - endNanos < 0) {
       next = start(next);
     }
     TurnExecution later = next;
     if (later != null) {
-      execute(() -> runSlice(later));
+      slices.askForAnother(nanos -> runSlice(later, nanos));
     }
   }
 

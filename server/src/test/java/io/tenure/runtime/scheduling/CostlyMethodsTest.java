@@ -1,6 +1,7 @@
 package io.tenure.runtime.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Outcome;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CostlyMethodsTest {
   private static final long MILLI = 1_000_000;
@@ -21,7 +24,7 @@ class CostlyMethodsTest {
   private static final int OTHER_HABIT = 2;
 
   private final ManualLoop loop = new ManualLoop();
-  private final CostlyMethods costly = new CostlyMethods(loop, loop, this::run);
+  private CostlyMethods costly = new CostlyMethods(loop, loop, this::run);
   private final List<Long> bystanderWaitsMillis = new ArrayList<>();
   private final Map<TurnExecution, Integer> millisOfTurns = new HashMap<>();
   private int served;
@@ -36,6 +39,50 @@ class CostlyMethodsTest {
     loop.runFor(20_000);
 
     assertThat(bystanderWaitsMillis).hasSizeGreaterThan(100).allMatch(millis -> millis < 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 20})
+  void aFloodIsSpreadOverManyMethods_anotherHardlyWaits(int methods) {
+    for (int i = 0; i < 3000; i++) {
+      keepBusy("flooded" + i % methods, FLOOD_HABIT);
+    }
+    loop.runFor(6000);
+    bystander("cheap", FLOOD_HABIT, 0);
+    loop.runFor(10_000);
+
+    assertThat(bystanderWaitsMillis).hasSizeGreaterThan(30).allMatch(millis -> millis < 50);
+  }
+
+  /** Expected to fail: see journal/flood-starves-other-objects.md. */
+  @Test
+  void aBystanderIsLikeTheFloodInEveryWay_itIsStillServedInTime_expectedToFail() {
+    flood(3000, /* mayBeRefused= */ true);
+    loop.runFor(5000);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int second = 0; second < 10; second++) {
+      submit("flooded", ticket(FLOOD_HABIT, true), 5, outcomes::add);
+      loop.runFor(1000);
+    }
+    loop.runFor(5000);
+
+    assertThatThrownBy(() -> assertThat(outcomes).hasSize(10).containsOnly(DONE))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void eachOfTheLoopsOtherTasksIsLong_aCostlyMethodGetsAsMuchTimeBetweenThem() {
+    costly = new CostlyMethods(loop, Runnable::run, this::run);
+    flood(100, /* mayBeRefused= */ true);
+    repeatLongTask();
+    loop.runFor(10_000);
+
+    assertThat(served).isBetween(900, 1200);
+  }
+
+  private void repeatLongTask() {
+    loop.standStill(100);
+    loop.execute(this::repeatLongTask);
   }
 
   @Test
@@ -53,7 +100,7 @@ class CostlyMethodsTest {
   @Test
   void oneObjectAlwaysHasAnotherCall_itGetsOnlyItsShare() {
     flood(100, /* mayBeRefused= */ true);
-    keepBusy();
+    keepBusy("flooded", OTHER_HABIT);
     loop.runFor(10_000);
 
     assertThat(served).isBetween(900, 1100);
@@ -112,8 +159,8 @@ class CostlyMethodsTest {
     }
   }
 
-  private void keepBusy() {
-    submit("flooded", ticket(OTHER_HABIT, true), 5, _ -> keepBusy());
+  private void keepBusy(String kind, int habit) {
+    submit(kind, ticket(habit, true), 5, _ -> keepBusy(kind, habit));
   }
 
   private void bystander(String kind, int habit, int millis) {

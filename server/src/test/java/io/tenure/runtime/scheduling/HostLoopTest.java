@@ -10,11 +10,14 @@ import io.tenure.runtime.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -73,27 +76,30 @@ class HostLoopTest {
   }
 
   @Test
-  void eachOfTheLoopsOtherTasksIsLong_aCostlyMethodStillGetsManyTurnsBetweenThem()
-      throws Exception {
-    var tasks = new AtomicInteger();
-    var ended = new CountDownLatch(300);
+  void theLoopsPassesAreLong_aBusyObjectGetsSeveralTurnsInOne() throws Exception {
+    var passes = new AtomicInteger();
+    var passesOfTurns = new ConcurrentLinkedQueue<Integer>();
+    var ended = new CountDownLatch(1);
+    Supplier<Outcome> code =
+        () -> {
+          passesOfTurns.add(passes.get());
+          return spin(1);
+        };
     loop.execute(
         () -> {
-          for (int i = 0; i < 300; i++) {
-            loop.run("costly", () -> spin(1), _ -> ended.countDown(), () -> {});
-          }
-          repeatLongTask(tasks, ended);
+          repeatLongTask(passes, ended);
+          turnsInARow(60, code, ended::countDown);
         });
 
     ended.await();
 
-    assertThat(tasks.get()).isLessThan(200);
+    assertThat(Set.copyOf(passesOfTurns)).hasSizeLessThan(60);
   }
 
   private void repeatLongTask(AtomicInteger tasks, CountDownLatch until) {
     if (until.getCount() > 0) {
       tasks.incrementAndGet();
-      spin(30);
+      spin(50);
       loop.execute(() -> repeatLongTask(tasks, until));
     }
   }
@@ -106,7 +112,7 @@ class HostLoopTest {
   }
 
   @Test
-  void aThousandTurnsOfAMillisecondWait_aTurnOfAnotherMethodPassesMostOfThem() throws Exception {
+  void thousandsOfTurnsOfAMillisecondWait_aTurnOfAnotherMethodPassesMostOfThem() throws Exception {
     var started = new AtomicInteger();
     Supplier<Outcome> costly =
         () -> {
@@ -117,13 +123,13 @@ class HostLoopTest {
 
     loop.execute(
         () -> {
-          for (int i = 0; i < 1000; i++) {
+          for (int i = 0; i < 5000; i++) {
             loop.run("costly", costly, _ -> {}, () -> {});
           }
-          loop.run("cheap", () -> DONE, _ -> passed.complete(1000 - started.get()), () -> {});
+          loop.run("cheap", () -> DONE, _ -> passed.complete(5000 - started.get()), () -> {});
         });
 
-    assertThat(passed.get()).isGreaterThan(500);
+    assertThat(passed.get()).isGreaterThan(2500);
   }
 
   @Test
@@ -133,16 +139,23 @@ class HostLoopTest {
 
   @Test
   void anObjectsTurnsEachUseUpItsSlice_othersGoInBetween() throws Exception {
+    var lastEndNanos = new AtomicLong(Long.MIN_VALUE);
+    var earnedTurns = new AtomicLong();
     Supplier<Outcome> slow =
         () -> {
           long startNanos = loop.nanoTime();
+          // A pause of the machine makes a long pass, and the next slice is a quarter of that.
+          if (lastEndNanos.get() != Long.MIN_VALUE) {
+            earnedTurns.addAndGet((startNanos - lastEndNanos.get()) / 4 / 300_000);
+          }
           while (loop.nanoTime() - startNanos < 300_000) {
             Thread.onSpinWait();
           }
+          lastEndNanos.set(loop.nanoTime());
           return DONE;
         };
 
-    assertThat(roundsTakenBy(50, slow)).isGreaterThanOrEqualTo(50);
+    assertThat(roundsTakenBy(50, slow) + earnedTurns.get()).isGreaterThanOrEqualTo(50);
   }
 
   @Test
