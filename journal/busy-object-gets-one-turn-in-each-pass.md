@@ -22,4 +22,4 @@ While objects have queues, a pass of a slow loop can take twice as long, and a t
 
 `SlicesTest`, and `theLoopsPassesAreLong_aBusyObjectGetsSeveralTurnsInOne` of `HostLoopTest`, which fails without the fix.
 The case of that class which demands other tasks between slices now allows for the longer slice that a pause of the machine earns.
-[The runs on four slow cores](flood-starves-other-objects.md#a-slow-host-told-no-edge-to-hold-back) include this fix.
+[The runs on four slow cores](flood-starves-other-objects.md#a-slow-host-told-no-edge-to-hold-back) include this fix. The pinned run that showed the bug has not been repeated.

@@ -53,6 +53,8 @@ The case of `HostAdmissionTest` about a loop that serves only a few hundred call
 Each of six or more flooded methods takes under a fifth of the loop's time, so none was queued apart, and every other call waited for a round of the whole flood.
 That fifth is now granted only while all turns of over 250 µs together take under half of the loop's time. `CostlyMethodsTest` shows it with 6 and 20 methods, and fails without the fix.
 
+After these fixes the three flood scripts passed with waits of 0.4 to 0.8 s, and `failover-starves-untouched-objects` with 3.6 s.
+
 ## What is open
 
 - Three cold nodes on four slow cores cannot carry that ordinary load, and a few writes still wait 10 to 14 s there. In its first four seconds of load such a cluster answers less than d105f5d5 does, and did so at 3e49c6eb already. That was not traced.
