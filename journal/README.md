@@ -11,25 +11,34 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A move killed an alarm that passed `now()` in a call](alarm-dies-in-a-move.md)
 - [An alarm was told that a call had succeeded, although other arguments had been applied](alarm-is-told-that-other-arguments-were-applied.md) †
 - [An alarm or a hook that was tried again after the key window never succeeded](alarm-outlasts-its-calls-key.md)
+- [An HTTP/2 connection stalled, and the cause was in the client](an-http2-connection-stalled.md)
 - [Some arguments were accepted and arrived changed](argument-arrives-changed.md)
-- [Arguments of a method that was called by its name got no check](argument-sent-by-name-arrives-changed.md) †
+- [Arguments of a method that was called by its name got no check](argument-sent-by-name-arrives-changed.md)
 - [A backup failed when only one replica was left](backup-fails-with-one-replica-left.md)
 - [A client that names no generation can keep a lost history after a restore](bare-client-keeps-a-lost-history.md) †
+- [A big room made its edge useless for all other objects](big-room-starves-its-edge.md)
 - [A browser's own resend could make the TypeScript client call an applied call "refused"](browser-resend-makes-the-client-say-refused.md) †
-- [Effects that computed kept all other effects of their host from starting](busy-effects-stop-all-others.md)
+- [Effects that computed kept all other effects of their host from starting](busy-effects-stop-all-others.md) †
+- [A busy object got one turn in each pass of a slow loop](busy-object-gets-one-turn-in-each-pass.md)
+- [A merely busy object stayed limited long after its host had stalled](busy-object-stays-limited-after-a-stall.md)
 - [A call that had timed out at the output gate ended its host](call-timed-out-at-the-gate-ends-a-host.md)
 - [A further attempt took its calls to two objects for one call](calls-to-two-objects-are-taken-for-one.md)
 - [A cancelled drain started again by itself](cancelled-drain-starts-again.md)
 - [The schedules' check of catching up went by a link's present speed](catch-up-check-used-the-present-speed.md)
 - [A checkpoint could leave out new key records, so that a repeat applied twice](checkpoint-misses-new-key-records.md)
+- [An object that cleared many maps cost its host its tenancy](clearing-many-maps-costs-a-host-its-tenancy.md)
 - [Our own clients missed the reset after a restore](client-misses-the-reset-after-a-restore.md)
 - [Both clients' `read` turned null into the text "null"](client-reads-null-as-text.md)
 - [A client could read the operators' OpenAPI document](client-reads-the-operators-api-document.md)
 - [Neither client checked that an event was the next](clients-do-not-check-event-numbers.md)
-- [Over HTTPS, a client that sends close_notify loses the answers that it is owed](close-notify-loses-answers.md) †
+- [Over HTTPS, a client that sent close_notify lost the answers that it was owed](close-notify-loses-answers.md)
+- [A closed socket stayed in memory, uncounted, until its calls ended](closed-sockets-are-in-no-budget.md)
 - [Connections kept memory that nobody counted](connections-keep-uncounted-buffers.md)
+- [A folder that was copied file by file stopped its replica](copied-folder-stops-its-replica.md)
 - [A call that had failed with `cycle` was applied afterwards](cycle-call-is-applied-afterwards.md)
 - [A damaged table made a replica discard its sound log](damaged-tables-discard-sound-logs.md) †
+- [A `Date` from before year 1 could no longer be read from JSON](date-before-year-one-is-unreadable.md)
+- [A region that sends but does not hear gives up its objects sooner](deaf-region-keeps-objects-down.md)
 - [A socket could get an object's events after the object had been deleted](deleted-events-are-handed-out.md)
 - [A deposed leader answered lookups, listings and reads of state from its old table](deposed-leader-answers-an-operator.md)
 - [Anybody on the machine could read the tokens of a secure development cluster](dev-cluster-file-is-readable-by-all.md)
@@ -37,30 +46,50 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A call that its edge had given up ran when its paused host woke](dropped-call-runs-later.md) †
 - [A standby that was founded early restored with lower epochs than the lost cluster's](early-standby-restores-lower-epochs.md)
 - [One report under an edge's certificate ended every node, and none could start again](edge-key-ends-the-cluster-for-good.md)
-- [An edge's key could start a second copy of an object, or put an empty one in its place](edge-key-names-the-wrong-shard.md) †
+- [An edge's key could start a second copy of an object, or put an empty one in its place](edge-key-names-the-wrong-shard.md)
+- [An edge's key could raise the failure timers for good](edge-key-raises-the-failure-timers.md)
 - [An effect ran with other input than it was given](effect-runs-with-other-input.md)
 - [Seeds that had lost their disks founded a second cluster](emptied-coordinators-found-a-second-cluster.md) †
 - [Three failed starts set a sound log aside](failed-starts-set-a-sound-log-aside.md)
 - [Cancelled calls closed an HTTP/2 connection, with all its other calls](failover-closes-an-http2-connection.md)
+- [A failover onto a busy host starved the objects that were not lost](failover-starves-untouched-objects.md)
 - [One flipped bit in a MANIFEST hung a replica, and its shard waited for it](flipped-bit-in-a-manifest-stops-a-shard.md)
+- [A flood of new names passed for recovery, and shut all other work out](flood-of-new-names-starves-other-objects.md)
+- [A flood of slow calls was never shed, and cheap calls of the same method expired behind it](flood-of-slow-calls-is-never-shed.md)
+- [A flood of calls of a few milliseconds shut the other objects of its host out](flood-starves-other-objects.md) †
 - [A client that flooded its room could dodge its own closeSocket](flooding-client-dodges-its-close.md)
 - [Messages that decode but make no sense ended hosts and edges](forged-messages-end-hosts-and-edges.md)
+- [A forged outbox head could end a host](forged-outbox-head-ends-a-host.md)
+- [Forged tokens and TLS handshakes could keep a loop from its other clients](forged-tokens-and-handshakes-starve-an-edge.md)
 - [A new group that restarted before its first entry was copied waited for an operator](founders-wait-for-an-operator.md)
+- [An heir that was short of cores took every lost object](full-heir-takes-every-object.md) †
 - [A straight pipeline filled its outbox for good](full-outbox-stops-a-pipeline-for-good.md)
+- [A link that passes only small packets gets a detour](half-dead-link-gets-no-detour.md)
 - [A hook or an alarm whose call had failed once never succeeded](hook-never-gets-over-a-failed-call.md)
 - [One batch under a host's certificate ended a shard for good](host-key-ends-a-shard-for-good.md)
+- [A host's key could start a second copy in a wrong shard, and mislead an edge for good](host-key-writes-in-the-wrong-shard.md)
 - [A host could write under a tenancy that another host was about to get](host-key-writes-under-anothers-lease.md)
-- [An array of arrays escaped the check on sizes, and halted a node](huge-two-dimensional-array-kills-a-host.md) †
+- [An array of arrays escaped the check on sizes, and halted a node](huge-two-dimensional-array-kills-a-host.md)
+- [A connection that its loop had stopped watching was closed when it was needed again](idle-socket-drops-out-of-epoll.md)
+- [The groups' inboxes share one budget](inboxes-are-in-no-budget.md)
 - [The Java client sent half an emoji as "?", and could not read one in a member's name](java-client-mangles-half-an-emoji.md)
 - [A plain JDK socket got an event with the data of another](jdk-socket-gets-a-wrong-event.md)
 - [Json.as dropped the members that its type lacked](json-as-drops-members.md)
 - [The Kubernetes manifest had no place for revoked certificates](kubernetes-manifest-has-no-place-for-revocations.md)
+- [A late host kept leases that it could not use](late-host-keeps-leases-it-cannot-use.md)
+- [A route that passes only heartbeats counts as cut](leader-that-cannot-replicate-stays.md)
+- [No leader was seen to step down under load alone](leaders-step-down-under-load.md)
 - [One frame, or a stranger's handshakes, could fill a node's heap through its link port](link-port-holds-unbounded-memory.md)
 - [A listing could omit an object that was moving](listing-omits-a-moving-object.md)
 - [A listing omitted the objects of a shard that its edge had not heard of](listing-omits-a-new-shard.md)
-- [A move over a slow link never ended](move-over-a-slow-link-never-ends.md) †
-- [A moved object still needed its old shard, in three ways](moved-object-needs-its-old-shard.md) †
+- [An idle host took a longer way to its quorum for overload](longer-commits-pass-for-overload.md)
+- [A route that loses a third of its packets counts as cut](lossy-region-keeps-its-objects.md) †
+- [A move over a slow link never ended](move-over-a-slow-link-never-ends.md)
+- [A moved object still needed its old shard, in three ways](moved-object-needs-its-old-shard.md)
 - [Moving a busy object stopped it for 17 s](moving-a-busy-object-stops-it.md)
+- [A group of two voters is down if one dies before the third votes again](moving-partition-stops-a-shard.md) †
+- [Nothing measured free disk space](nothing-measures-free-disk-space.md) †
+- [An effect that d105f5d5 had saved with a subclass waited for good](old-effect-with-a-subclass-waits-for-good.md) †
 - [One old node took over a cluster that awaited a restore](old-node-takes-over-the-new-cluster.md) †
 - [An older backup overwrote a newer one, and both succeeded](older-backup-overwrites-a-newer.md)
 - [One random Yjs document ended with an author and a visitor differing](one-random-yjs-document-diverged.md)
@@ -68,9 +97,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A key that an operator had used was refused to every caller](operators-key-blocks-a-callers.md)
 - [A host took the length of an outage for the length of its queue](outage-passes-for-overload.md)
 - [A peer with a valid certificate could exhaust a node's memory](peer-fills-a-node-through-its-links.md) †
+- [A planted bug counted as caught on any complaint](planted-bug-passed-on-any-complaint.md)
 - [A map's put could replace a JSON value that its jar could not read](put-replaces-unread-json.md)
 - [A read of a name that was never written ran beside that name's other turns](read-of-a-new-name-runs-a-second-copy.md)
-- [A read gave a `Json` parameter the number 7 for the string "7"](read-turns-a-string-into-a-number.md) †
+- [A read gave a `Json` parameter the number 7 for the string "7"](read-turns-a-string-into-a-number.md)
 - [A token that may only read could fill the stores' disks](reader-fills-the-stores-disks.md) †
 - [A token that may only read could freeze an edge with Yjs frames](reader-freezes-an-edge-with-yjs-frames.md)
 - [A reader ended an edge with empty frames](reader-kills-an-edge-with-empty-frames.md)
@@ -78,38 +108,59 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A page could read from a node by DNS rebinding](rebound-page-can-read.md)
 - [A client was told `applied: "no"` although its call had changed another object](refused-call-has-charged-another-object.md)
 - [A refused message with awkward arguments never came back, and blocked all later ones](refused-message-never-comes-back.md)
+- [A refused upload was reset if its rest took over 5 s](refused-upload-is-reset.md)
 - [A rejection with deeply nested data halted every host that took over its sender](rejection-of-a-message-ends-every-host.md)
 - [A host with another jar refused the repeat of a call that had been applied](repeat-is-denied-by-another-jar.md)
 - [Replacing the replicator of a newcomer stopped a change of voters for good](replaced-replicator.md)
-- [A replaced store woke beside a restarted peer, and forked its shard](replaced-store-wakes-and-forks-a-shard.md) †
-- [After a false `vouch`, replicas differed and nothing noticed](replicas-differ-after-a-false-vouch.md) †
+- [A replaced store woke beside a restarted peer, and forked its shard](replaced-store-wakes-and-forks-a-shard.md)
+- [A leader that is still applying its log makes way for a replica that has finished](replaying-replica-is-elected.md)
+- [After a false `vouch`, replicas differed and nothing noticed](replicas-differ-after-a-false-vouch.md)
+- [A test of a newcomer depended on how fast checkpoints were made](replication-tests-that-could-fail-by-chance.md)
+- [A survivor that was restarted soon after a region's loss waited for that region](restart-soon-after-a-loss-waits-for-good.md) †
+- [A restarted host was given objects while its node was still applying its logs](restarted-host-is-chosen-too-early.md)
 - [A restarted leader with a long log never committed](restarted-leader-never-commits.md)
 - [After a restore, an alarm's calls were applied a second time](restore-doubles-an-alarms-call.md)
+- [After a move and a restore, a retry could say `applied: "no"` although its first attempt had called another object](restore-forgets-an-unfinished-call.md)
 - [A restore dropped results that were well within their window](restore-forgets-fresh-results.md)
 - [The results of one object's effects ended one host after another](results-of-effects-fill-every-host.md)
 - [Sockets that resumed and hung up ended their edge](resuming-sockets-that-hang-up-kill-an-edge.md)
 - [Three retried keys stopped all loads of a tenancy](retried-keys-stop-all-loads.md)
+- [Links send no packet that is larger than a hello](route-that-drops-only-jumbo-frames.md) †
+- [A schedule replays on any number of processors, but not every time](schedule-does-not-always-replay.md)
+- [The schedules had short logs, and no operator who vouches for a restart](schedules-had-short-logs-and-no-vouch.md)
 - [A second restore did nothing, and said "Restored"](second-restore-claims-success.md)
+- [A group went on without writes that a replica still had in the log that it had set aside](set-aside-log-is-ignored-beside-an-old-disk.md)
 - [A sublist, a part of a sorted set and a shared JSON node came back as copies](shared-parts-come-back-unconnected.md)
 - [Shedding slow sockets overflowed the stack, and left some deaf](shedding-slow-sockets-leaves-some-deaf.md)
 - [Without a UTF-8 locale, `./tenure call` wrote to another object and exited with 0](shell-call-without-a-locale-reaches-another-object.md)
+- [With certificates, a silent partition held up the new names of the others](silent-partition-holds-up-other-names.md)
+- [An alarm that was too slow to finish made its object refuse writes for good](slow-alarm-stops-all-writes.md)
 - [An owner whose clock was behind stopped the alarms of all other hosts](slow-clock-stops-a-shards-alarms.md)
 - [No leader was elected while one survivor had a slow disk](slow-disk-blocks-elections.md)
 - [Slow turns with large results ran a host out of memory](slow-large-results-end-a-host.md)
+- [Slow readers of one large Yjs document held up the loads of all others](slow-yjs-readers-hold-up-other-documents.md)
+- [After a power loss, a shard serves as soon as any replica has applied its log](slowest-replica-is-elected-after-a-power-loss.md)
+- [A probe's answer is no larger than the probe](small-probe-gets-a-large-answer.md)
+- [Sockets stayed open and silent while their edge was cut off](sockets-stay-silent-on-a-cut-off-edge.md)
+- [A host calls itself deaf only while its present questions go unanswered](sound-host-says-that-it-is-deaf.md)
 - [A stack overflow in one type broke a shared class for all](stack-overflow-breaks-other-types-for-good.md)
 - [A stopped turn left a class unusable until the host restarted](stopped-turn-breaks-its-type-for-good.md)
 - [A stopped turn never gave back what it had borrowed](stopped-turn-gets-others-quarantined.md)
 - [A stopping edge cut off its HTTP/2 calls](stopping-edge-drops-http2-calls.md)
 - [A store that died as it joined took every edge out of service](store-that-dies-as-it-joins-fails-every-edge.md) †
-- [A living store with a failed disk was never replaced, not even by a drain](store-with-a-failed-disk-is-never-replaced.md) †
+- [A living store with a failed disk was never replaced, not even by a drain](store-with-a-failed-disk-is-never-replaced.md)
 - [A stranger ended or froze a node by sending requests ahead](stranger-kills-a-node-by-sending-ahead.md)
 - [A stranger ended a node over HTTP/2](stranger-kills-a-node-over-http2.md)
 - [A stranger ended a node with a dozen connections](stranger-kills-a-node-with-a-few-connections.md)
-- [Reads that would not stop could end one node after another](stuck-reads-end-node-after-node.md) †
+- [Reads that would not stop could end one node after another](stuck-reads-end-node-after-node.md)
 - [Turns that would not stop shut all objects out of their method](stuck-turns-fill-a-lane.md)
 - [An owner whose machine was suspended answered stale reads](suspended-owner-answers-a-stale-read.md)
+- [System tests of faults waited 90 s for most calls](system-tests-waited-90-seconds.md)
+- [Torture did not demand the 10 s after restarts or in one-way cuts](torture-excused-restarts-and-one-way-cuts.md)
+- [Torture fell back to plain names without a word](torture-fell-back-to-plain-names.md)
 - [A turn that left out its call when it ran again succeeded](turn-that-drops-its-call-succeeds.md)
 - [A retry was applied twice while tokens were turned on or off](turning-tokens-on-doubles-a-retry.md) †
+- [On an S3 store without conditional puts, two backups could replace each other](two-backups-end-in-the-same-moment.md)
 - [Two stores that started without their volumes elected a third that was behind](two-missing-volumes-roll-a-shard-back.md)
 - [Two old disks from a time of two voters overwrote the third replica](two-old-disks-erase-the-third.md)
 - [Two retired replicas and a stale third elected a second leader](two-retired-replicas-fork-a-shard.md)
@@ -117,7 +168,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A pattern, a shared wrapped list and a JSON tree came back with another meaning](value-changes-its-meaning.md)
 - [A sorted collection behind a wrapper came back unsorted](value-loses-its-comparator.md)
 - [After damage to two logs, the `vouch` that `status` advised stopped both replicas](vouch-stops-replicas-with-damaged-logs.md)
-- [Coordinators that were vouched for numbered the map from 1, and were ignored](vouched-coordinators-are-ignored.md) †
+- [Coordinators that were vouched for numbered the map from 1, and were ignored](vouched-coordinators-are-ignored.md)
 - [Messages that waited for a slow receiver stopped their host for good](waiting-messages-stop-a-host-for-good.md)
 - [The new checks of effects and messages refused values that arrive whole](whole-values-are-refused.md)
 - [Withdrawing the last signing key withdrew nothing](withdrawn-last-key-stays-valid.md)
@@ -125,6 +176,6 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A Yjs follower that had made no edit was thrown out for good](yjs-follower-is-thrown-out-for-tidying.md)
 - [A large Yjs document with two authors opened nearly empty, and said that it was in sync](yjs-large-document-opens-nearly-empty.md)
 - [A large Yjs update lost its own formatting if somebody was watching](yjs-large-edit-loses-its-formatting.md)
-- [A Yjs document takes no edit past 750 KiB of deletions, nor an offline edit of over 4 MiB](yjs-limits-on-deletions-and-offline-edits.md) †
+- [A Yjs document took no offline edit of over 4 MiB, and takes no edit past 750 KiB of deletions](yjs-limits-on-deletions-and-offline-edits.md) †
 - [Merely opening a large Yjs document erased its formatting for everybody](yjs-opening-a-large-document-erases-formatting.md)
 - [After a Yjs room was deleted, clients got parts of documents and of updates](yjs-room-is-deleted-under-its-clients.md)
