@@ -25,3 +25,7 @@ A false word is left to torture's `false-vouch`.
 
 With the fix in `EntriesInMemory` turned off, `long-log` failed with `no-progress` on both seeds that were tried, 101 and 103. With the fix both pass. A first draft did not wait for a checkpoint, and missed the bug: a replica's first checkpoint comes early, and cut the log short.
 `vouching` passed on seeds 102 and 105 to 109.
+
+## An independent review
+
+The older rounds draw the same numbers and get the same flags as before. The two new tests demand a rare path on one seed each, and any change to the server's timing gives a seed another run, so the paths must not depend on luck. At 3d852a50, `long-log` passed and took its path on all eight seeds from 101 to 108, and `vouching` on all ten from 101 to 110.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 The change is to tests. On four cores the seven classes passed at 3e49c6eb, and the longest wait of any writer was 2.4 s.
+
+## An independent review
+
+Every change adds a limit, and none takes a demand away. Each timed call goes to a running edge while a majority runs, and where nodes were restarted it waits until all are ready, so P5 covers it. On six cores, with two classes at a time, the seven classes passed at b4e0aa99, and no writer waited for over 2.4 s. They were not run on two cores.

@@ -23,3 +23,11 @@ None.
 On four cores, `./tenure torture --seed 1 --layout combined --faults power-loss,restart-all,rollback,one-way,one-way,one-way,two-at-once,vouch` passed at 3e49c6eb. The longest waits were 9.6, 7.8, 7.0, 2.0, 6.5, 6.3, 8.3 and 3.6 s.
 
 The first of those is too near the limit for a test that shares its cores. So `FixedSeedsTest` demands that the waits after restarts are timed, and prints them, but does not fail on them. All that it demanded before, it still does. It plays no `one-way`.
+
+## An independent review
+
+`FixedSeedsTest` excuses only a violation whose evidence is one of the new watches. Only `RecoveryCheck` reads watches, and it judges each by itself, so the older watches, from when every node is ready, still fail the test. No test in CI plays `one-way`.
+
+One demand had become weaker. The wait for the gate had 90 s of its own, before the 90 s in which every node must turn ready. The two now share those 90 s.
+
+On two cores the test passed with that change, and the waits after restarts were 7.6 and 5.5 s.

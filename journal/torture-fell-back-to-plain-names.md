@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `GeneratedNamesTest` has an edge that answers with no name, and one that says to retry.
+
+## An independent review
+
+It is stricter. The calls that may end a run are all made after every node has turned ready and before the first fault, and they wait for 90 s. An edge refuses a name only while its map has no shard with hosts. During faults, neither silence nor a retryable refusal counts as a breach. `GeneratedNamesTest` passed on two cores.

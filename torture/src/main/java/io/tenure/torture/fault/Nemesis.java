@@ -60,16 +60,17 @@ public final class Nemesis {
     List<Fault> injected = new ArrayList<>();
     try (var crew = new Crew()) {
       crew.start(() -> watchPlacement(crew));
-      recover("start", false);
+      recover("start", false, stage.recorder().nowMicros());
       for (Fault fault : faults) {
         injected.add(fault);
         stage.recorder().note("== " + fault);
         play(fault);
+        long playedMicros = stage.recorder().nowMicros();
         try (var restart = new RestartWatch(stage)) {
           if (fault.mayRestartAMajority()) {
             restart.begin(fault + Entry.Watch.ONCE_LET_IN);
           }
-          recover("once ready again", true);
+          recover("once ready again", true, playedMicros);
         }
       }
     } catch (Stage.Stuck stuck) {
@@ -78,8 +79,8 @@ public final class Nemesis {
     return injected;
   }
 
-  private void recover(String label, boolean promised) {
-    stage.awaitReady();
+  private void recover(String label, boolean promised, long sinceMicros) {
+    stage.awaitReady(sinceMicros);
     stage.recorder().note("  every node is ready");
     try (var watch = stage.watch(label, promised, List.of())) {
       watch.awaitService();

@@ -112,7 +112,13 @@ public record Stage(Cluster cluster, Recorder recorder, Probes probes, RandomGen
 
   /** Waits until every node is ready, and throws {@link Stuck} if one never is. */
   void awaitReady() {
-    await(Patience.LIMIT, () -> !cluster.nodes().stream().allMatch(Node::isAlive) || isReady());
+    awaitReady(recorder.nowMicros());
+  }
+
+  /** The same, where the wait for the nodes began earlier and gets no more time for that. */
+  void awaitReady(long sinceMicros) {
+    Duration left = Patience.LIMIT.minusNanos((recorder.nowMicros() - sinceMicros) * 1000);
+    await(left, () -> !cluster.nodes().stream().allMatch(Node::isAlive) || isReady());
     boolean ready = await(Duration.ofSeconds(5), this::isReady);
     String claim = "every node runs and becomes ready";
     if (!recorder.observe(Promise.NO_AMNESIA, ready, ready ? claim : claim + " " + complaints())) {
