@@ -22,3 +22,4 @@ None.
 
 `TrueAnswersTest.keyedTurnsCallTimesOutAtTheOutputGate_...`, which fails with that exception without the fix. So does seed 108 of `TradingStorm`. No test shows the race between the threads.
 The test later failed because the edge sent the call again just before it heard the answer, which it may. It now loses that copy, and demands all that it did before.
+An independent review saw that resend in a trace, and added the case in which nothing is lost. Both cases fail with the old exception when the fix is undone.

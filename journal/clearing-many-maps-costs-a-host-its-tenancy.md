@@ -20,3 +20,4 @@ d105f5d5 had no such limit on a turn, so code that passes it must now clear its 
 ## Tests
 
 Both cases of `ManyMapsTest` fail without the fix.
+An independent review read it for a turn that is split, and for an answer that waits for the wrong batch, and found neither.

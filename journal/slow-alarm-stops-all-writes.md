@@ -24,3 +24,4 @@ The 10 minutes are still counted in memory, since a wrong wall clock must not cu
 ## Tests
 
 `WriteBarrierTest.alarmNeverHasTimeForAnAnswer…`, `calleeNeverHasTimeToFinish…` and `secondCalleeFailsForGood…`, which all fail without the fix. There is no script.
+An independent review read the fix for a recorded failure that is replayed for ever, and for writes that stay refused, and found neither.

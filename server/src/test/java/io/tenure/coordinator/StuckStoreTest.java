@@ -149,12 +149,13 @@ class StuckStoreTest {
 
   @Test
   void replicaWorksNowAndThen_itIsReplaced() {
-    for (int round = 0; round < 10; round++) {
+    for (int round = 1; round <= 10; round++) {
       run(30, "c1");
       run(2);
+      if (round >= 3) {
+        assertThat(group().getMembersList()).as("after round %d", round).contains("c2");
+      }
     }
-
-    assertThat(group().getMembersList()).contains("c2");
   }
 
   @Test

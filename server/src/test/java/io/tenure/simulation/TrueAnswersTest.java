@@ -97,6 +97,20 @@ class TrueAnswersTest {
   }
 
   @Test
+  void keyedTurnsCallTimesOutAtTheOutputGate_andNoResendIsLost_itAppliesOnce() {
+    long epoch = billing.bench.await(PAYER, "notes", Map.of(), "").epoch();
+    billing.bench.cluster.stores.forEach(SimNode::freeze);
+    billing.bench.send(PAYER, "bill", Map.of("style", "plain"), "key", _ -> {});
+    billing.world.runFor(6000);
+    billing.bench.cluster.stores.forEach(SimNode::thaw);
+    billing.world.runFor(10_000);
+
+    assertThat(billing.bench.await(PAYER, "notes", Map.of(), "").epoch()).isEqualTo(epoch);
+    assertThat(billing.bill("plain", "key").code()).isEqualTo(Code.OK);
+    assertThat(billing.notesOf("account")).containsExactly("plain");
+  }
+
+  @Test
   void turnLeavesOutItsCallWhenItRunsAgain_itFails() {
     var bench = new Workbench(1, Fickle.class, Dialer.class);
     Fickle.CALLS.set(true);
