@@ -19,8 +19,9 @@ If the first guess at where the logs part was wrong, only the first MiB after th
 
 ## Cost
 
-Availability. If the former log can no longer be read, or does not reach back far enough, such a group waits for `vouch` where it used to go on. The models do not have the new rule, which only keeps a gate shut for longer.
+Availability. If the former log can no longer be read, or does not reach back far enough, such a group waits for `vouch` where it used to go on.
 
 ## Tests
 
 `DerivedDataTest.sharedFilesOfOneHolder…` lost three writes without the fix. `…andTheProcessEndsAsItSetsTheFolderAside…`, `…andTheLogsPartFarBeyond…` and `…andItsPeersRestartOnceItIsLetIn…` each failed without their part of it.
+An independent review added the rule to `models/moves.pml`, which loses an entry with `IGNORE_LONE_FORMER_LOG`. The model then showed that [a new voter's former log was still ignored](new-voters-former-log-is-ignored.md).

@@ -6,8 +6,9 @@
  * off. One disk, at any moment, becomes empty or goes back to any earlier state, and that may
  * bring back a replica that had been deleted. With DISK_FAULTS, so many disks do, provided that each
  * leaves some voter with the whole log. With MISSING_VOLUMES they only become empty, but they may
- * take every copy with them: the group must then stop. With FORMER_LOGS too, a replica may instead
- * lose only its checkpoint. It starts empty, but can still pass on the log that it has set aside.
+ * take every copy with them: the group must then stop. With FORMER_LOGS, a replica may instead
+ * lose only its checkpoint. It starts empty, but can still pass on the log that it has set aside,
+ * and that may be the only whole log.
  *
  * Elections, commits and rounds of probes are single steps here, and logs hold only committed
  * entries, so a log is just its length. joint.pml and restart.pml look inside those steps. Each
@@ -79,7 +80,7 @@ byte diskFaultsLeft = DISK_FAULTS;
 #define those(test) (test(0) | test(1) << 1 | test(2) << 2 | test(3) << 3 | test(4) << 4 | \
                      test(5) << 5 | test(6) << 6)
 #define isEmpty(r) (length[r] == 0)
-#define isWhole(r) (length[r] == last)
+#define isWhole(r) (length[r] == last || former[r] == last)
 #define isAtFloor(r) (floor[r] == 0)
 #define witnesses (admitted & those(isAtFloor))
 #ifdef MISSING_VOLUMES
@@ -205,8 +206,19 @@ proctype Group() {
 /* ProbeRound.emptiedQuorum */
 #ifdef COUNT_EMPTY_DISKS
 #define isEmptied(set) false
-#else
+#elif defined(IGNORE_LONE_FORMER_LOG)
 #define isEmptied(set) (count((set & emptied)) >= 2)
+#else
+#define isEmptied(set) (count((set & emptied)) >= 2 || canLend(set) || canLend(otherLenders))
+#endif
+#define hasFormerLog(r) (former[r] > 0)
+#define canLend(set) ((set & emptied & those(hasFormerLog)) != 0)
+
+/* A replica may have become a voter by an entry that only its own former log still has. */
+#ifdef ONLY_VOTERS_LEND
+#define otherLenders 0
+#else
+#define otherLenders listed
 #endif
 
 #ifdef FORMER_LOG_IS_ENOUGH
@@ -300,7 +312,7 @@ proctype Replica(byte r) {
        do :: length[r] < highest -> length[r]++ :: break od;
 #endif
 #ifdef FORMER_LOGS
-       if :: former[r] = highest :: skip fi;
+       if :: isEmpty(r) -> former[r] = highest :: skip fi;
 #endif
        printf("%d restarts from a disk with %d entries\n", r, length[r]);
        clearScratch

@@ -88,12 +88,17 @@ final class ProbeRound {
   /**
    * The voters that are known to have lost logs that no other may match, if they are a quorum. One
    * that has set a higher log aside counts by itself, since the rest of its quorum may be old.
+   *
+   * @param possibleVoters by the map. Such a log may have the only entry that makes one a voter.
    */
-  List<ReplicaId> emptiedQuorum() {
+  List<ReplicaId> emptiedQuorum(Stream<ReplicaId> possibleVoters) {
     Position highest = highestAmongVoters();
     List<ReplicaId> quorum = quorumOf(voter -> says(voter, it -> it.mayHaveLostMoreThan(highest)));
     return quorum.isEmpty()
-        ? voters().filter(voter -> says(voter, it -> it.canLendTo(highest))).distinct().toList()
+        ? Stream.concat(voters(), possibleVoters)
+            .filter(replica -> says(replica, it -> it.canLendTo(highest)))
+            .distinct()
+            .toList()
         : quorum;
   }
 

@@ -263,7 +263,7 @@ public final class RestartGate {
               ? "The group has held data, but every replica's disk is empty. Restore them, or run"
                   + " ./tenure vouch to start again with nothing."
               : "Waiting for the disks of %s, which started empty and may have had the only copies of"
-                      .formatted(nodesOf(round.emptiedQuorum()))
+                      .formatted(nodesOf(round.emptiedQuorum(members())))
                   + " some writes. Restart one of them with its data. If that is gone for good, run"
                   + " ./tenure vouch to go on with what is left.";
       case COMMITTED_ENTRIES_MISSING ->
@@ -354,7 +354,7 @@ public final class RestartGate {
       return Obstacle.SILENT_MEMBERS;
     } else if (vouched) {
       return Obstacle.NONE;
-    } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum().isEmpty())) {
+    } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum(members()).isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
     } else if (round.highestAmongVoters().index < committedIndex) {
       return Obstacle.COMMITTED_ENTRIES_MISSING;

@@ -9,6 +9,7 @@ import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony.Memory;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Replica b starts. A standing reads: term, last log term and index, voters, old voters. */
@@ -282,6 +283,39 @@ class RestartGateTest {
 
     assertThat(gate.askForMap()).isFalse();
     assertThat(gate.waitingFor().orElseThrow()).contains("disks of a and b", "./tenure vouch");
+  }
+
+  /** This disk is from before c got its vote back, and a has lost its own. */
+  @Test
+  void aMemberThatThisLogLeavesOutHasSetAHigherLogAside_itWaitsForThoseEntries() {
+    gate = start("b", FOUNDED, standing(2, 2, 10, "ab", ""));
+    Optional<Position> formerLog = Optional.of(new Position(2, 20));
+    hear("a", EMPTY);
+    hear("c", new Testimony(EMPTY, Memory.EMPTIED, 0, Map.of(), formerLog));
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitsForLostLogs()).isTrue();
+
+    gate.update(FOUNDED, restarted(standing(2, 2, 20, "abc", "")));
+    confirmMap();
+    assertThat(gate.mayStand()).isTrue();
+  }
+
+  /** The move from a to d was called off after d had become a voter. */
+  @Test
+  void aReplicaOnItsWayOutHasSetAHigherLogAside_itWaitsForThoseEntries() {
+    Placement calledOff =
+        new Placement(
+            1, FOUNDED.members(), true, 3, List.of(), Map.of("d", 1), 1, FOUNDED.timeouts());
+    gate = start("b", calledOff, standing(2, 2, 10, "abc", ""));
+    Optional<Position> formerLog = Optional.of(new Position(2, 20));
+    hear("a", EMPTY);
+    hear("c", standing(2, 2, 10, "abc", ""));
+    var leaving = new Testimony(EMPTY, Memory.EMPTIED, 0, Map.of(), formerLog);
+    gate.heard(new ReplicaId("d", 1), gate.nonce(), leaving);
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitsForLostLogs()).isTrue();
   }
 
   @Test
