@@ -23,3 +23,8 @@ While objects have queues, a pass of a slow loop can take twice as long, and a t
 `SlicesTest`, and `theLoopsPassesAreLong_aBusyObjectGetsSeveralTurnsInOne` of `HostLoopTest`, which fails without the fix.
 The case of that class which demands other tasks between slices now allows for the longer slice that a pause of the machine earns.
 [The runs on four slow cores](flood-starves-other-objects.md#a-slow-host-told-no-edge-to-hold-back) include this fix. The pinned run that showed the bug has not been repeated.
+An independent review found by reading that a renewal never waits for a pass: each of its steps is a timer or an urgent message, and waits for at most one slice of each loop on its thread.
+It found the allowance for pauses sound. Two other cases of `HostLoopTest` had lost strictness, which is restored:
+
+- The limit of 500 turns before another method's had become 2,500, since one pause of the machine could break it. `CostlyMethodsTest` now demands the 500 on a simulated clock.
+- The case about long tasks had moved to `CostlyMethodsTest`, so nothing tested that the real loop lets a costly method's turns follow each other. A new case does, and fails if they queue behind the other tasks.

@@ -25,3 +25,4 @@ None.
 ## Tests
 
 Both cases of `IdleRegistrationTest` fail without the fix. Run 33 was not repeated.
+An independent review read the fix against resets, moves between loops and Java's own sockets, and found nothing.

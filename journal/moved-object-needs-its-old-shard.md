@@ -31,3 +31,4 @@ By reading, placement follows its rules, and the script's distances leave the ou
 Region c is first, at 50 ms, and a, b, d and e all tie at 80 ms, so a millisecond of measurement decides. A partition that is led from a or b has its second replica in the other, which is nearest.
 Distances are kept once the cluster is laid out, so that never changes, however long the script waits. With d 10 ms nearer to a and b, there would be no tie.
 A later review found that one miss, from a replica of the directory that was behind, held for all calls that went on sharing that lookup. The directory is now asked every second while the lookup lasts, and a further case of `HardMovesTest` fails without that.
+An independent review read that for a lookup that is answered twice or never ends, and found neither.

@@ -24,3 +24,4 @@ Java's own sockets lack the option, so it needs Netty's epoll. It does not reach
 
 `PaddingTest.theNetworkAllowsLargerPackets_neitherEndSendsOneThatAHelloWouldNotFill` fails without the fix.
 With an MTU of 9,000 bytes and a region whose links dropped packets of over 3,100, the load of `checks/defects/leader-that-cannot-replicate-stays.js` saw a longest wait of 0.1 s. That was not run without the fix.
+An independent review read the fix against smaller MTUs, TLS and older nodes, and found nothing.

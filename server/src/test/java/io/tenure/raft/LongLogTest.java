@@ -47,7 +47,9 @@ class LongLogTest {
   private static void proposeUntilApplied(Notebook home, List<String> lines) {
     while (home.lines.size() < lines.size()) {
       long term = home.ledTerm;
-      lines.stream().skip(home.lines.size()).forEach(line -> home.propose(line + PADDING));
+      lines.stream()
+          .skip(home.lines.size())
+          .forEach(line -> home.proposeInTerm(term, line + PADDING));
       await().until(() -> home.lines.size() >= lines.size() || home.ledTerm != term);
     }
   }

@@ -44,6 +44,18 @@ final class Notebook implements Machine {
     parts.loop().execute(() -> parts.log().propose(ByteString.copyFromUtf8(line)));
   }
 
+  /** Drops the line if it has begun to lead a later term by then. */
+  void proposeInTerm(long term, String line) {
+    parts
+        .loop()
+        .execute(
+            () -> {
+              if (ledTerm == term) {
+                parts.log().propose(ByteString.copyFromUtf8(line));
+              }
+            });
+  }
+
   @Override
   public void apply(long index, ByteString entry) {
     beforeApplying.accept(entry.toStringUtf8());

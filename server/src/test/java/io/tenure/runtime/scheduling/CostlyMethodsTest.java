@@ -41,6 +41,19 @@ class CostlyMethodsTest {
     assertThat(bystanderWaitsMillis).hasSizeGreaterThan(100).allMatch(millis -> millis < 50);
   }
 
+  @Test
+  void aThousandTurnsOfAMillisecondWait_aTurnOfAnotherMethodPassesMostOfThem() {
+    List<Outcome> before = new ArrayList<>();
+    List<Integer> passed = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      submit("flooded", Ticket.PLAIN, 1, before::add);
+    }
+    submit("cheap", Ticket.PLAIN, 0, _ -> passed.add(1000 - before.size()));
+    loop.runFor(2000);
+
+    assertThat(passed).hasSize(1).allMatch(turns -> turns > 500);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {6, 20})
   void aFloodIsSpreadOverManyMethods_anotherHardlyWaits(int methods) {

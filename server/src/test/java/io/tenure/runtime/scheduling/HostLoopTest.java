@@ -96,6 +96,32 @@ class HostLoopTest {
     assertThat(Set.copyOf(passesOfTurns)).hasSizeLessThan(60);
   }
 
+  /** {@code CostlyMethodsTest} counts the turns. This shows that the real loop lets them follow. */
+  @Test
+  void eachOfTheLoopsOtherTasksIsLong_aCostlyMethodStillGetsSeveralTurnsBetweenThem()
+      throws Exception {
+    var passes = new AtomicInteger();
+    var passOfLastTurn = new AtomicInteger();
+    var sharedAPass = new CountDownLatch(1);
+    Supplier<Outcome> costly =
+        () -> {
+          int pass = passes.get();
+          if (passOfLastTurn.getAndSet(pass) == pass && pass > 0) {
+            sharedAPass.countDown();
+          }
+          return spin(1);
+        };
+    loop.execute(
+        () -> {
+          for (int i = 0; i < 5000; i++) {
+            loop.run("costly", costly, _ -> {}, () -> {});
+          }
+          loop.execute(() -> repeatLongTask(passes, sharedAPass));
+        });
+
+    assertThat(sharedAPass.await(50, SECONDS)).isTrue();
+  }
+
   private void repeatLongTask(AtomicInteger tasks, CountDownLatch until) {
     if (until.getCount() > 0) {
       tasks.incrementAndGet();
