@@ -26,4 +26,8 @@ The script's longest wait was 6.8 s on the fixed code.
 An independent review found that a standby which was late before home was lost never declined. It held each call for seconds and was then chosen again, so that a third of the writes failed.
 `firstStandbyIsLateBeforeHomeIsLost_theNextTakesEveryName` and `everyHostWasLate_oneServesAsSoonAsItIsTimely` fail without the fix for that.
 It also found that a late host was the last resort when every host declined, although it then turns the call away. Such a host now names a lag of 10 s, and edges pass a host over for as long as its lag (`homeIsLateAndTheStandbysCatchUp_homeIsNotTheLastResort` fails without that).
-A call still has to ask each late host once. With three in line, each 2 s away, some of the first calls ran out of time in three of eight simulated runs.
+
+## What is open
+
+A call still has to ask each late host once. With three in line, each 2 s away, some of the first calls ran out of time in three of eight simulated runs. `LateHostTest` has a case that is expected to fail.
+A further review saw the same when all four hosts had been 2 or 2.4 s away and only the last recovered: calls failed in 12 of 32 simulated runs, and in 13 of 32 without the lag of 10 s.

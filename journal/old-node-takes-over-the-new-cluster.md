@@ -32,4 +32,9 @@ An emptied node hears its peers only once it has a map. An emptied node that sti
 
 An independent review made the flag count on every node, and found that a second hello could have 64 MiB, where the first has 4 KiB. A node without a map kept up to 256 of them, so an edge's key could fill its heap. Such a hello now closes the connection.
 `JoiningTest.storeAwaitsARestore_…` and `ClusterFilterTest.secondHelloIsHuge_…` failed without these fixes. `JoiningTest.onlyTheCoordinatorsAwaitARestore_…` was an expected failure until nodes asked a second seed. `models/joining.pml` checks that rule.
-A second independent review read `SeedAnswers` against a founding, a restore and seeds that are down, and found no wrong join. A seed that is stopped after it has answered still counts, so a node in doubt then waits for the third seed, or for its own restart.
+A second independent review read `SeedAnswers` against a founding, a restore and seeds that are down, and found no wrong join.
+
+## What is open
+
+A seed that is stopped after it has answered still counts, so a node in doubt then waits for the third seed, or for its own restart. `JoiningTest` has a case that is expected to fail.
+No fix has been tried. Forgetting a silent seed would also make the node join the old cluster whenever the new seed is the one that is down.

@@ -39,3 +39,7 @@ The script's longest wait was 5.7 s on the fixed code, and 1.5 s once the change
 In one run of the check from outside, on four cores at 800 requests a second, the longest waits were 4.9 s in `moved-to-restarted:500`, 8.5 s in `old-disk:502` and 4.6 s in `empty-disk:504`.
 That run still broke promises 8 and 31 in its first minute, before any node was stopped, when three cold nodes could not carry the load.
 An independent review read the ways in for a refusal after a call has had an effect, and for calls or wake-ups that go round for ever, and found none. It added a case for a forged lag, and keeps declined calls out of the counts by method.
+
+## What is open
+
+A host in a process of its own that starts with an empty folder cannot tell a restart from the founding of its cluster. So it does not wait for its region's store. `DecliningHostsTest` has a case that is expected to fail. No fix has been tried.

@@ -152,10 +152,10 @@ public final class Host implements Receiver {
   /**
    * For a host whose node has no store. Its whole region may have restarted with it, and the only
    * sign that the stores there have caught up is that they lead again. It declines claims until
-   * then. Call it on the host's loop, at the start.
+   * then, unless it has started with an empty folder. Call it on the host's loop, at the start.
    */
-  public void awaitHomeLeaders() {
-    shared.claimPolicy().awaitHomeLeaders(true);
+  public void awaitHomeLeaders(boolean hasRestarted) {
+    shared.claimPolicy().awaitHomeLeaders(hasRestarted);
     context
         .loop()
         .after(LONGEST_WAIT.toNanos(), () -> shared.claimPolicy().awaitHomeLeaders(false));

@@ -106,8 +106,8 @@ final class HostRole {
       loop.execute(() -> host.watchMailbox(mailbox::length));
       if (options.has(Role.STORE)) {
         loop.execute(() -> host.watchNode(isCatchingUp));
-      } else if (hasRestarted) {
-        loop.execute(host::awaitHomeLeaders);
+      } else {
+        loop.execute(() -> host.awaitHomeLeaders(hasRestarted));
       }
       running.add(new Running(host, loop, mailbox));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));

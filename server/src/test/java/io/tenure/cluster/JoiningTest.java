@@ -286,6 +286,22 @@ class JoiningTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: see journal/old-node-takes-over-the-new-cluster.md. */
+  @Test
+  void twoSeedsDisagree_andTheOldOneIsStopped_aStoreJoinsTheOther_expectedToFail() {
+    new Node(SEEDS.get(0), OLD);
+    new Node(SEEDS.get(1), mapOf("new", "a", "b", "c"));
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+    loop.runFor(20_000);
+
+    members.remove("a");
+    loop.runFor(60_000);
+
+    assertThat(store.outcome()).isNotEqualTo("old");
+    assertThatThrownBy(() -> assertThat(store.outcome()).isEqualTo("new"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private Node storeBesideAnOldSeed(boolean awaitsRestore) {
     List.of(empty(0), empty(1)).forEach(seed -> seed.awaitsRestore = true);
     new Node(SEEDS.getLast(), OLD);

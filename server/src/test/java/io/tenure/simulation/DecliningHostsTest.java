@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -175,11 +176,23 @@ class DecliningHostsTest {
   @Test
   void hostsStartBeforeTheirRegionsStoreLeads_theyLeaveObjectsToTheStandbyForAMinute() {
     bench.cluster.stores.getFirst().kill();
-    restart(inA, Host::awaitHomeLeaders);
+    restart(inA, host -> host.awaitHomeLeaders(/* hasRestarted= */ true));
 
     assertThat(addToAll("x")).containsExactly("b-host");
     world.runFor(60_000);
     assertThat(addToAll("y")).containsExactly("a-host-1", "a-host-2");
+  }
+
+  /** Expected to fail: see journal/restarted-host-is-chosen-too-early.md. */
+  @Test
+  void hostsHaveLostTheirFolders_theyStillWaitForTheirRegionsStore_expectedToFail() {
+    bench.cluster.stores.getFirst().kill();
+    restart(inA, host -> host.awaitHomeLeaders(/* hasRestarted= */ false));
+
+    Set<String> owners = addToAll("x");
+
+    assertThatThrownBy(() -> assertThat(owners).containsExactly("b-host"))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Their tenancies have ended, but the edges' hints still name them. */

@@ -2,6 +2,7 @@ package io.tenure.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -18,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host whose round trips take about as long as its tenancy, which is 1.5 s. */
 class LateHostTest {
-  private final Workbench bench = new Workbench(1, Till.class, Reminders.class);
-  private final World world = bench.world;
+  private Workbench bench = new Workbench(1, Till.class, Reminders.class);
+  private World world = bench.world;
 
   @ParameterizedTest
   @ValueSource(ints = {900, 1100, 1200, 1250, 1300, 1350, 1400, 1500, 1600, 1800, 2000, 2400})
@@ -115,6 +116,23 @@ class LateHostTest {
 
     assertThat(bench.call("reminders/x", "fates", Map.of()).get("n").get("rungMillis").asLong())
         .isBetween(dueMillis, dueMillis + 10_000);
+  }
+
+  /** Expected to fail: see journal/late-host-keeps-leases-it-cannot-use.md. */
+  @Test
+  void threeHostsInLineTurnLate_theFourthServesEveryCall_expectedToFail() {
+    List<Result> results = new ArrayList<>();
+    for (int seed = 1; seed <= 8; seed++) {
+      bench = new Workbench(seed, Till.class, Reminders.class);
+      world = bench.world;
+      add();
+      bench.cluster.hosts.subList(0, 3).forEach(host -> delay(host.id(), 2000));
+      results.addAll(writeFor(5000, i -> "till/n" + i));
+    }
+
+    assertThat(results).map(Result::owner).contains("c-host");
+    assertThatThrownBy(() -> assertThat(results).map(Result::code).containsOnly(Code.OK))
+        .isInstanceOf(AssertionError.class);
   }
 
   private Result add() {
