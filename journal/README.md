@@ -76,7 +76,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A plain JDK socket got an event with the data of another](jdk-socket-gets-a-wrong-event.md)
 - [Json.as dropped the members that its type lacked](json-as-drops-members.md)
 - [The Kubernetes manifest had no place for revoked certificates](kubernetes-manifest-has-no-place-for-revocations.md)
-- [A late host kept leases that it could not use](late-host-keeps-leases-it-cannot-use.md)
+- [A late host kept leases that it could not use](late-host-keeps-leases-it-cannot-use.md) †
 - [A route that passes only heartbeats counts as cut](leader-that-cannot-replicate-stays.md)
 - [No leader was seen to step down under load alone](leaders-step-down-under-load.md)
 - [One frame, or a stranger's handshakes, could fill a node's heap through its link port](link-port-holds-unbounded-memory.md)
@@ -88,6 +88,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A moved object still needed its old shard, in three ways](moved-object-needs-its-old-shard.md)
 - [Moving a busy object stopped it for 17 s](moving-a-busy-object-stops-it.md)
 - [A group of two voters is down if one dies before the third votes again](moving-partition-stops-a-shard.md) †
+- [A group went on without writes that its newest voter had in the log that it had set aside](new-voters-former-log-is-ignored.md)
 - [Nothing measured free disk space](nothing-measures-free-disk-space.md) †
 - [An effect that d105f5d5 had saved with a subclass waited for good](old-effect-with-a-subclass-waits-for-good.md) †
 - [One old node took over a cluster that awaited a restore](old-node-takes-over-the-new-cluster.md) †
@@ -117,7 +118,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [After a false `vouch`, replicas differed and nothing noticed](replicas-differ-after-a-false-vouch.md)
 - [A test of a newcomer depended on how fast checkpoints were made](replication-tests-that-could-fail-by-chance.md)
 - [A survivor that was restarted soon after a region's loss waited for that region](restart-soon-after-a-loss-waits-for-good.md) †
-- [A restarted host was given objects while its node was still applying its logs](restarted-host-is-chosen-too-early.md)
+- [A restarted host was given objects while its node was still applying its logs](restarted-host-is-chosen-too-early.md) †
 - [A restarted leader with a long log never committed](restarted-leader-never-commits.md)
 - [After a restore, an alarm's calls were applied a second time](restore-doubles-an-alarms-call.md)
 - [After a move and a restore, a retry could say `applied: "no"` although its first attempt had called another object](restore-forgets-an-unfinished-call.md)
