@@ -21,17 +21,15 @@ record LossFaults(Stage stage, Cluster cluster) {
   private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(3);
   private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
-  /** The nodes that forgot, not yet restarted, and when the other holder was cut off. */
-  private record Forgetting(List<Node> nodes, long holderCutMicros) {}
+  /** The nodes that forgot, not yet restarted, and when the other two regions were cut off. */
+  private record Forgetting(
+      List<Node> nodes, long holderCutMicros, List<Node> ignorant, long ignorantCutMicros) {}
 
   void rollBack() throws IOException {
     List<List<Node>> regions = shuffledRegions();
     Forgetting forgetting = forgetWrites(regions);
-    boolean waited = restartAndSeeThemWait(forgetting.nodes());
-    for (Edge edge : Cluster.edgesAmong(regions.get(0))) {
-      long nowMicros = stage.recorder().nowMicros();
-      stage.recorder().add(new Entry.Cutoff(forgetting.holderCutMicros(), nowMicros, edge.id()));
-    }
+    boolean waited = restartForgetful(forgetting);
+    recordCutoff(regions.get(0), forgetting.holderCutMicros());
     if (!waited) {
       // The logs have forked, and would never join again. The last reads show what that lost.
       cluster.lose(regions.get(0));
@@ -43,10 +41,23 @@ record LossFaults(Stage stage, Cluster cluster) {
 
   void vouchFalsely() throws IOException {
     List<List<Node>> regions = shuffledRegions();
-    List<Node> forgetful = forgetWrites(regions).nodes();
+    Forgetting forgetting = forgetWrites(regions);
     cluster.lose(regions.get(0));
-    restartAndSeeThemWait(forgetful);
-    vouchFor(forgetful);
+    restartForgetful(forgetting);
+    vouchFor(forgetting.nodes());
+  }
+
+  private boolean restartForgetful(Forgetting forgetting) {
+    return restartAndSeeThemWait(
+        forgetting.nodes(),
+        () -> recordCutoff(forgetting.ignorant(), forgetting.ignorantCutMicros()));
+  }
+
+  /** Until now, the edges among these nodes have reached no other region. */
+  private void recordCutoff(List<Node> nodes, long sinceMicros) {
+    for (Edge edge : Cluster.edgesAmong(nodes)) {
+      stage.recorder().add(new Entry.Cutoff(sinceMicros, stage.recorder().nowMicros(), edge.id()));
+    }
   }
 
   /**
@@ -68,6 +79,7 @@ record LossFaults(Stage stage, Cluster cluster) {
 
     stage.recorder().note("cut off " + ignorant);
     cluster.isolate(ignorant);
+    long ignorantCutMicros = stage.recorder().nowMicros();
     try (var watch = stage.watch(Fault.ROLLBACK.toString(), true, ignorant)) {
       watch.awaitService();
       stage.pause(2000, 4000);
@@ -83,7 +95,7 @@ record LossFaults(Stage stage, Cluster cluster) {
     // Bytes that were held up must not tell the third region what it missed.
     ignorant.forEach(cluster::resetConnections);
     cluster.network().heal(ids(regions.get(1)), ids(ignorant));
-    return new Forgetting(forgetful, holderCutMicros);
+    return new Forgetting(forgetful, holderCutMicros, ignorant, ignorantCutMicros);
   }
 
   void loseStore() {
@@ -121,7 +133,7 @@ record LossFaults(Stage stage, Cluster cluster) {
     List<Node> restarted = regions.get(1).stream().filter(Node::keepsReplicas).toList();
     stage.recorder().note("kill -9 " + restarted);
     cluster.kill(restarted);
-    restartAndSeeThemWait(restarted);
+    restartAndSeeThemWait(restarted, () -> {});
     vouchFor(restarted);
   }
 
@@ -140,10 +152,11 @@ record LossFaults(Stage stage, Cluster cluster) {
    * One peer of each of their replicas is out of reach, so none may count toward a commit. Returns
    * whether none did.
    */
-  private boolean restartAndSeeThemWait(List<Node> nodes) {
+  private boolean restartAndSeeThemWait(List<Node> nodes, Runnable onceTheyRun) {
     long fromMicros = stage.recorder().nowMicros();
     nodes.forEach(Node::start);
     stage.await(START_PATIENCE, () -> nodes.stream().allMatch(n -> n.ask("/healthz").isPresent()));
+    onceTheyRun.run();
     stage.pause(8000, 10_000);
     boolean served = stage.probes().anyServedSince(fromMicros);
     stage.recorder().observe(NO_AMNESIA, !served, "no write commits through " + nodes);
