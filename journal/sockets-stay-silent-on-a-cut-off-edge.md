@@ -24,4 +24,5 @@ An independent review found that torture's `SocketCheck` still demanded the sile
 The check now also accepts 1013 from an edge that the run has cut off for 15 s, and `rollback` records that cut, so that calls which succeed in it count as violations too. Cuts in one direction are not recorded, and excuse nothing.
 The check from outside already accepted 1013 after 14 s without service.
 A second independent review read that change to `SocketCheck`. The old check demanded this bug. The new one excuses only 1013, only on the edge that was cut off, and only after the 15 s for which an owner may be out of reach.
-It also found that `rollback` and `vouch` did not record the cut of the third region, which reaches nobody until the rolled-back nodes run again. After a slow restart its right 1013 would have counted as a violation. That cut is now recorded too.
+It also found that `rollback`, `false-vouch` and `vouch` did not record the time in which the third region reaches nobody. After a slow restart its right 1013 would have counted as a violation. That time is now recorded too.
+A third review found that the first version of this excused too much where hosts and edges outlive their region's store, and missed `vouch`. Both were changed as it proposed.

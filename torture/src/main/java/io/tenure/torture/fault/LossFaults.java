@@ -21,14 +21,17 @@ record LossFaults(Stage stage, Cluster cluster) {
   private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(3);
   private static final Duration START_PATIENCE = Duration.ofSeconds(60);
 
-  /** The nodes that forgot, not yet restarted, and when the other two regions were cut off. */
-  private record Forgetting(
-      List<Node> nodes, long holderCutMicros, List<Node> ignorant, long ignorantCutMicros) {}
+  /**
+   * @param nodes those that forgot, not yet restarted
+   * @param holderCutMicros when the other holder was cut off
+   * @param onceTheyRun records the third region's cut, if that lasts until then
+   */
+  private record Forgetting(List<Node> nodes, long holderCutMicros, Runnable onceTheyRun) {}
 
   void rollBack() throws IOException {
     List<List<Node>> regions = shuffledRegions();
     Forgetting forgetting = forgetWrites(regions);
-    boolean waited = restartForgetful(forgetting);
+    boolean waited = restartAndSeeThemWait(forgetting.nodes(), forgetting.onceTheyRun());
     recordCutoff(regions.get(0), forgetting.holderCutMicros());
     if (!waited) {
       // The logs have forked, and would never join again. The last reads show what that lost.
@@ -43,14 +46,8 @@ record LossFaults(Stage stage, Cluster cluster) {
     List<List<Node>> regions = shuffledRegions();
     Forgetting forgetting = forgetWrites(regions);
     cluster.lose(regions.get(0));
-    restartForgetful(forgetting);
+    restartAndSeeThemWait(forgetting.nodes(), forgetting.onceTheyRun());
     vouchFor(forgetting.nodes());
-  }
-
-  private boolean restartForgetful(Forgetting forgetting) {
-    return restartAndSeeThemWait(
-        forgetting.nodes(),
-        () -> recordCutoff(forgetting.ignorant(), forgetting.ignorantCutMicros()));
   }
 
   /** Until now, the edges among these nodes have reached no other region. */
@@ -95,7 +92,13 @@ record LossFaults(Stage stage, Cluster cluster) {
     // Bytes that were held up must not tell the third region what it missed.
     ignorant.forEach(cluster::resetConnections);
     cluster.network().heal(ids(regions.get(1)), ids(ignorant));
-    return new Forgetting(forgetful, holderCutMicros, ignorant, ignorantCutMicros);
+    Runnable endCut = () -> recordCutoff(ignorant, ignorantCutMicros);
+    if (forgetful.containsAll(regions.get(1))) {
+      return new Forgetting(forgetful, holderCutMicros, endCut);
+    }
+    // The hosts and edges beside the forgetful nodes are within reach from now on.
+    endCut.run();
+    return new Forgetting(forgetful, holderCutMicros, () -> {});
   }
 
   void loseStore() {
@@ -133,7 +136,9 @@ record LossFaults(Stage stage, Cluster cluster) {
     List<Node> restarted = regions.get(1).stream().filter(Node::keepsReplicas).toList();
     stage.recorder().note("kill -9 " + restarted);
     cluster.kill(restarted);
-    restartAndSeeThemWait(restarted, () -> {});
+    long killedMicros = stage.recorder().nowMicros();
+    List<Node> leftAlone = restarted.containsAll(regions.get(1)) ? regions.get(2) : List.of();
+    restartAndSeeThemWait(restarted, () -> recordCutoff(leftAlone, killedMicros));
     vouchFor(restarted);
   }
 
