@@ -179,7 +179,9 @@
   </build>
 
   <profiles>
-    <!-- On unless -Dquick, which ./tenure passes when it only needs something to run. -->
+    <!-- On unless -Dquick, which ./tenure passes when it only needs something to run.
+         -Dquick saves the time of the format check and of Error Prone. It is off so that CI runs
+         both. Give it while you try a change. Not measured, and no journal entry treats it. -->
     <profile>
       <id>checks</id>
       <activation>
@@ -210,6 +212,8 @@
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <!-- Netty returns a future from every write and close; most need no listener. -->
+                <!-- So FutureReturnValueIgnored is off. Turn it on to look for a future whose failure nobody
+                     sees. Not measured, and no journal entry treats it. -->
                 <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>

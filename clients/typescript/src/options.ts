@@ -14,11 +14,16 @@ export interface ClientOptions {
    * The socket that replaces it gets twice as long, in case a large event was on its way.
    */
   heartbeatMs?: number;
+  // Gets calls past an edge that demands tokens. Off because only the application has one. Set it
+  // for any such cluster. Not measured. No journal entry treats this option;
+  // journal/security-at-the-edge.md has the edge's side.
   /**
    * The bearer token, if the edges demand one. A function is asked before every attempt and every
    * connection, so it should keep a token until shortly before that expires.
    */
   token?: string | (() => string | Promise<string>);
+  // Can keep large integers exact. Off so that the client needs no library. Set it if your values
+  // can pass 2^53. Not measured, and no journal entry treats it.
   /** Replaces the built-in JSON, for instance with one that keeps integers above 2^53 exact. */
   json?: { parse(text: string): any; stringify(value: unknown): string | undefined };
 }
@@ -38,6 +43,9 @@ export interface CallOptions extends RequestOptions {
 }
 
 export interface ReadOptions extends RequestOptions {
+  // Makes a read right whatever the clocks do. Off because it took 37 to 87 ms, against 2 ms from
+  // the lease. Use it if a hypervisor may stop all of a host's clocks. See journal/leases.md and
+  // journal/suspended-owner-answers-a-stale-read.md.
   /** Confirms the read with storage, instead of trusting the owner's lease. */
   quorum?: boolean;
 }

@@ -17,9 +17,15 @@ export interface Presence {
 }
 
 export interface SubscribeOptions<Event> {
+  // Also delivers earlier events, so that none is missed between two runs. Off because a new
+  // subscriber has no position. Use it when you have kept state up to some event. Not measured, and
+  // no journal entry treats it.
   /** The number of the last event that the caller already has. By default, only new ones come. */
   after?: number;
   onEvent?(data: Event, seq: number): void;
+  // Lets a subscription go on after a gap. Off so that no gap goes unnoticed. Supply it if you can
+  // reload the state. Not measured. Only a bug of it has an entry:
+  // journal/client-misses-the-reset-after-a-restore.md.
   /**
    * Events were missed that the object no longer keeps, or the cluster was restored from a backup.
    * The next will be `seq + 1`. Reload the state here. Without this handler, a reset ends the
@@ -30,6 +36,8 @@ export interface SubscribeOptions<Event> {
   onMessage?(data: any): void;
   /** For the object's `onConnect`. They travel in the URL. */
   parameters?: Record<string, string>;
+  // Shows who else is there. Off because every viewer is sent views, and is seen by the others.
+  // Give it for cursors or a list of members. The gain was not measured. See journal/big-rooms.md.
   /** Giving this handler makes the subscription a viewer, which the other viewers see. */
   onPresence?(presence: Presence): void;
   /** Gets the edge's URL whenever a connection is made, and null whenever it is lost. */

@@ -27,18 +27,27 @@ final class ClusterOptions {
   @Option(names = "--edge", paramLabel = "REGION=URL", description = "An edge. Repeat it for more.")
   List<String> edges = new ArrayList<>();
 
+  // Gives each run a new cluster, so that runs can be compared. Off because the cluster may be one
+  // that is already running. Give it on a single machine. Its gain was not measured, and no journal
+  // entry treats it; journal/baseline.md shows it in use.
   @Option(
       names = "--dev",
       paramLabel = "OPTIONS",
       description = "Starts ./tenure dev with these options for this run, in a new folder.")
   String devOptions;
 
+  // Keeps the servers off the generator's cores. Off because the right cores depend on the machine.
+  // Give it for any figure that you publish. Its gain was not measured, and no journal entry treats
+  // it; journal/baseline.md shows it in use.
   @Option(
       names = "--dev-cores",
       paramLabel = "LIST",
       description = "Pins that cluster to cores, like 0-23.")
   String devCores;
 
+  // Takes the distance out of each wait, leaving the cluster's own share. Off because a
+  // cluster.json already has it. Give it with --edge, if the regions are apart. Not measured, and
+  // no journal entry treats it.
   @Option(
       names = "--rtt",
       paramLabel = "MILLIS",
@@ -47,6 +56,9 @@ final class ClusterOptions {
               + " Default: as in cluster.json, or none.")
   String roundTrips;
 
+  // Lets each generator sit beside its own edges. Off because on one machine a generator can play
+  // all regions. Give it on real machines. Its gain was not measured. No journal entry treats the
+  // option; journal/many-generators.md describes such runs.
   @Option(
       names = "--region",
       paramLabel = "REGION",

@@ -35,6 +35,9 @@ final class WorkloadOptions {
   @Option(names = "--rate", paramLabel = "N", description = "Requests a second, of all parts.")
   String rate;
 
+  // Saves a set-up for each rate. Off because a workload has one rate, and a run with faults cannot
+  // be repeated so. Give it to draw waits against load. The gain was not measured. See
+  // journal/measuring.md.
   @Option(
       names = "--rates",
       paramLabel = "N",

@@ -126,6 +126,8 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
     }
   }
 
+  // Keeps a test from reaching the outside world. Off so that the real effect is tested. Use it for
+  // one that needs a service, or to make one fail. Not measured, and no journal entry treats it.
   /**
    * Runs this function, once, in place of each effect of that class. What it returns or throws is
    * the effect's outcome.
@@ -142,6 +144,8 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
     return this;
   }
 
+  // Lets a test reach code that looks at its caller. Off as in a cluster without tokens. Use it for
+  // objects that check who calls. Not measured, and no journal entry treats it.
   /**
    * Later calls are made as this subject, with these further claims. At first there is no caller.
    */

@@ -47,9 +47,15 @@ public final class SchedulesCommand implements Callable<Integer> {
       description = "Where the traces of failures go. Default: target/schedules.")
   private Path out = Path.of(System.getProperty("tenure.root", "."), "target", "schedules");
 
+  // Lets you read or compare runs that passed. Off because traces take space, and mostly only
+  // failures are read. Give it to see whether a seed replays. Not measured, and no journal entry
+  // treats it.
   @Option(names = "--keep", description = "Keep the traces of schedules that pass, too.")
   private boolean keepsAllTraces;
 
+  // Finds a suspected bug sooner: sieges with only drains and crashes showed a stale read in 4 of
+  // 142 schedules, against 2 of 1,044. Off because it leaves the other faults out. Give it when you
+  // know what to look for. See journal/schedules.md.
   @Option(
       names = "--faults",
       split = ",",
@@ -58,6 +64,9 @@ public final class SchedulesCommand implements Callable<Integer> {
           "Play only these, of ${COMPLETION-CANDIDATES}. Default: each round draws its own.")
   private List<Fault> faults = List.of();
 
+  // Spends all the time on one kind of round: 40 schedules of recoveries found 6 voters that never
+  // caught up. Off because it leaves the other kinds out. Give it after a change to what one kind
+  // tests. See journal/schedules.md.
   @Option(
       names = "--rounds",
       paramLabel = "KIND",

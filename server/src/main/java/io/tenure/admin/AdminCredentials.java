@@ -11,6 +11,9 @@ import picocli.CommandLine.Option;
 
 /** What an operator's command needs to reach a node that has security on. */
 public final class AdminCredentials {
+  // Trusts a private certificate authority. Off because the usual list covers public ones. Set it
+  // if the nodes' HTTPS certificates come from your own, such as ./tenure cert. Not measured, and
+  // no journal entry treats it.
   @Option(
       names = "--ca",
       paramLabel = "FILE",
@@ -19,6 +22,9 @@ public final class AdminCredentials {
           "Who signed the node's HTTPS certificate. Default: TENURE_CA, or the system's list.")
   private Path authorityFile;
 
+  // Opens the admin paths of a protected node. Off because only the operator has the token. Set it,
+  // or the variable, if the nodes have --admin-token-file. Not measured, and no journal entry
+  // treats it.
   /** There is no option for the token itself, since other users can see a command's arguments. */
   @Option(
       names = "--admin-token-file",

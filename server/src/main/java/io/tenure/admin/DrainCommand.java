@@ -25,9 +25,14 @@ public final class DrainCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NODE", description = "Its id.")
   String id;
 
+  // Undoes a drain. Off because the command is there to begin one. Give it when a drain was a
+  // mistake, or cannot finish. Not measured. Only a bug of it has an entry:
+  // journal/cancelled-drain-starts-again.md.
   @Option(names = "--cancel", description = "Puts the node back into service.")
   boolean cancel;
 
+  // Saves waiting for the drain. Off so that an exit code of 0 means that the node is empty. Give
+  // it in a script that watches the status itself. Not measured, and no journal entry treats it.
   @Option(names = "--no-wait", description = "Returns once the drain has begun.")
   boolean noWait;
 

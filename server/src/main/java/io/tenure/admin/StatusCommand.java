@@ -17,9 +17,13 @@ public final class StatusCommand implements Callable<Integer> {
   /** A new coordinator knows within a few seconds which nodes are alive. */
   private static final int MOST_REPEATS = 5;
 
+  // Shows the sound nodes and groups of a large cluster too. Off because they would bury what is
+  // wrong. Give it to look up one of them. Not measured, and no journal entry treats it.
   @Option(names = "--all", description = "Lists every node and group, however many there are.")
   boolean all;
 
+  // Gives the whole status in a form that programs can parse. Off because people read the usual
+  // output. Give it in scripts. Not measured, and no journal entry treats it.
   @Option(names = "--json", description = "Prints /v1/admin/status as it is.")
   boolean json;
 

@@ -24,9 +24,14 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private StorageOptions storageOptions;
   @Mixin private ClusterOptions clusterOptions;
 
+  // Finds a damaged backup before it is needed: 9 s for 200,000 objects, where a whole restore took
+  // 48 s. Off because it restores nothing. Give it after taking or copying a backup. See
+  // journal/backups.md.
   @Option(names = "--verify-only", description = "Only checks the backup. It needs no cluster.")
   private boolean onlyVerifies;
 
+  // Lets a backup fill a cluster with other regions. Off so that objects keep their homes. Give it
+  // for each region that the new cluster lacks. Not measured, and no journal entry treats it.
   @Option(
       names = "--region",
       paramLabel = "OLD=NEW",

@@ -45,6 +45,10 @@ public final class DevCommand implements Callable<Integer> {
               + " (default: 7400).")
   int port = 7400;
 
+  // Any of these three gives the roles their own processes, so that object code cannot harm Raft. A
+  // lone host then fails over about 0.7 s sooner. Off because it cost a fifth more CPU, and 4 ms at
+  // p99. Set them to try one role's failure, or code that may misbehave. See
+  // journal/hosts-and-stores.md.
   @Option(names = "--edges", paramLabel = "N", description = "Edge processes per region.")
   Integer edges;
 
@@ -54,9 +58,14 @@ public final class DevCommand implements Callable<Integer> {
   @Option(names = "--stores", paramLabel = "N", description = "Store processes per region.")
   Integer stores;
 
+  // Lets a coordinator fail without a store. Off because it takes three more JVMs. Set it to try a
+  // cluster that has lost its coordinators. Not measured, and no journal entry treats it.
   @Option(names = "--coordinators-apart", description = "Coordinators get processes of their own.")
   boolean coordinatorsApart;
 
+  // Shows the waits of distant regions. Off so that a local cluster answers at once. Set it to
+  // measure, or to see what users would see. Its own cost is estimated, not measured, at 1 to 2 µs
+  // of CPU a request. See journal/cpu-per-request.md.
   @Option(
       names = "--rtt",
       paramLabel = "MS,MS,MS",
@@ -65,11 +74,17 @@ public final class DevCommand implements Callable<Integer> {
 
   @Mixin DevApp app = new DevApp();
 
+  // Runs with TLS and tokens, as a real cluster would. Off because every client then needs
+  // credentials, and Quillroom's page is not served. Set it to try your clients with them. It cost
+  // about 12% of the servers' CPU. See journal/cpu-per-request.md.
   @Option(
       names = "--secure",
       description = "Make credentials in DIR/security, and have the nodes require them.")
   boolean isSecure;
 
+  // Keeps the cluster empty for a restore. Off because it serves nothing until then. Set it to
+  // rehearse a restore, or to look into a backup. The gain was not measured. See
+  // journal/backups.md.
   @Option(
       names = "--await-restore",
       description = "A new cluster serves nothing until ./tenure restore has filled it.")

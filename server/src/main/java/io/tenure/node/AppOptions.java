@@ -27,6 +27,9 @@ final class AppOptions {
               + " here, because anybody on the machine can read a command line.")
   List<Path> configFiles = List.of();
 
+  // Takes up a new jar without a restart, so sockets stay open. Off because each change of a file
+  // releases all of the host's objects. Set it in development, as dev --app does. The gain was not
+  // measured. See journal/first-five-minutes.md.
   @Option(
       names = "--reload",
       description =

@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
 
 /** Which web pages an operator lets use a node's HTTP port. */
 final class BrowserOptions {
+  // Lets pages from elsewhere call objects. Off because any page that a developer opens could
+  // otherwise write to a local cluster. Name your application's origins if browsers call the edge
+  // directly. The gain was not measured. See journal/foreign-pages.md.
   @Option(
       names = "--allow-origin",
       split = ",",
@@ -21,6 +24,10 @@ final class BrowserOptions {
               + " Default: only pages that the node serves itself.")
   private List<String> origins = List.of();
 
+  // Lets browsers use these names, and refuses unknown ones for all clients, which stops DNS
+  // rebinding. Off because a node cannot know its public names. Set it if browsers use a DNS name,
+  // or if a proxy is in front of a loopback port. The gain was not measured. See
+  // journal/foreign-pages.md and journal/rebound-page-can-read.md.
   @Option(
       names = "--allow-host",
       split = ",",

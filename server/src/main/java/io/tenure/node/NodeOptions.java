@@ -69,11 +69,18 @@ final class NodeOptions {
       description = "Nodes to join by. A new cluster's are its three coordinators, one per region.")
   List<String> seeds;
 
+  // Keeps a firewall between two nodes from being bypassed through a third. Set it only for that.
+  // It gains no speed: failovers took 2.2 to 4.0 s with it, and 2.0 to 3.4 s without. Off because
+  // objects stay available in a partial partition, or beside a lossy region, only with detours. See
+  // journal/detours.md and journal/lossy-region-keeps-its-objects.md.
   @Option(
       names = "--no-detours",
       description = "Never reach a node through a third one, nor relay for others.")
   boolean noDetours;
 
+  // Shows distant regions' waits on one machine. Off because it delays every message between
+  // regions. Set it only for trials. Its own cost is estimated, not measured, at 1 to 2 µs of CPU a
+  // request. See journal/cpu-per-request.md.
   @Option(
       names = "--rtt",
       split = ",",

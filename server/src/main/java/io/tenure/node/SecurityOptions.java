@@ -15,6 +15,10 @@ import picocli.CommandLine.Option;
 
 /** How a node protects its two ports. docs/security.md explains each option. */
 final class SecurityOptions {
+  // Keeps strangers off the link port, and holds each node to its id, region and roles. Off because
+  // it needs certificates. Set it whenever other machines can reach --listen. With HTTPS and tokens
+  // it cost about 12% of the servers' CPU. See journal/security-between-nodes.md and
+  // journal/cpu-per-request.md.
   @Option(
       names = "--tls-dir",
       paramLabel = "DIR",
@@ -22,18 +26,28 @@ final class SecurityOptions {
           "Require mutual TLS between nodes, with the certificates that 'tenure cert issue' wrote here.")
   Path tlsFolder;
 
+  // Hides calls and tokens from the network. Off because it needs a certificate. Set it whenever
+  // other machines can reach --http, unless a load balancer ends TLS. A new connection then cost
+  // 1.6 ms of CPU instead of 0.3. See journal/security-at-the-edge.md.
   @Option(
       names = "--https-dir",
       paramLabel = "DIR",
       description = "Serve --http over TLS, with the tls.crt and tls.key in this folder.")
   Path httpsFolder;
 
+  // Without it, anybody who reaches --http can drain a node. Off because it needs a secret. Set it
+  // whenever other machines can reach that port. Its own cost was not measured.
+  // journal/security-at-the-edge.md gives the problem, but says little of this option.
   @Option(
       names = "--admin-token-file",
       paramLabel = "FILE",
       description = "The admin paths and /metrics need one of the tokens in this file.")
   Path adminTokenFile;
 
+  // Lets only a token's holder call, within its scopes, and gives each caller its own idempotency
+  // keys. Off because it needs an identity provider's keys. Set it, or --jwt-secret-file, on any
+  // edge that other machines can reach. A token's first check cost 65 µs (RS256) or 446 (ES256),
+  // and later ones 0.3 at most. See journal/security-at-the-edge.md.
   @Option(
       names = "--jwt-keys",
       paramLabel = "FILE|URL",
@@ -41,24 +55,36 @@ final class SecurityOptions {
           "Edge: clients need a JWT signed by a key in this JWKS, or by this PEM public key.")
   String jwtKeys;
 
+  // Gains what --jwt-keys does, with no identity provider. Off because it needs a secret. Set it if
+  // your own backend signs the tokens. A token's first check cost 18 µs, and later ones 0.2. See
+  // journal/security-at-the-edge.md.
   @Option(
       names = "--jwt-secret-file",
       paramLabel = "FILE",
       description = "Edge: clients need a JWT signed with the shared secret in this file.")
   Path jwtSecretFile;
 
+  // Refuses the tokens of other issuers. Off because only the operator knows the name. Set it if
+  // several issuers sign with the same keys. Not measured, and no journal entry treats it.
   @Option(
       names = "--jwt-issuer",
       paramLabel = "ISS",
       description = "Edge: the issuer that a JWT must name.")
   String jwtIssuer;
 
+  // Refuses tokens that were meant for another service. Off because only the operator knows the
+  // name. Set it if the keys sign for other services too; keys from a URL require it. Not measured,
+  // and no journal entry treats it.
   @Option(
       names = "--jwt-audience",
       paramLabel = "AUD",
       description = "Edge: the audience that a JWT must name.")
   String jwtAudience;
 
+  // Lets a node start without some of the options above. Off so that no port is exposed by mistake.
+  // Set it on a network that you trust, or behind a load balancer that ends TLS. Going without all
+  // security saved about a tenth of the servers' CPU (journal/cpu-per-request.md). No journal entry
+  // treats the flag itself.
   @Option(
       names = "--insecure",
       description = "Start even if a port that other machines can reach is unprotected.")

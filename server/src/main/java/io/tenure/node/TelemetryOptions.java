@@ -15,6 +15,9 @@ final class TelemetryOptions {
     JSON
   }
 
+  // With json, a log shipper can parse every line, including what objects print. Off because text
+  // is easier to read. Choose it when a program collects the logs. The gain was not measured. See
+  // journal/telemetry.md.
   @Option(
       names = "--log-format",
       paramLabel = "text|json",
@@ -22,6 +25,9 @@ final class TelemetryOptions {
       description = "With json, each line of the log is a JSON object. Default: text.")
   LogFormat logFormat;
 
+  // Turns tracing on, which shows where one call spent its time. Off because it needs a collector.
+  // Set it if you have one. A traced write cost about 1,900 ns before its export, and an untraced
+  // call 7 to 10 ns. See journal/telemetry.md.
   @Option(
       names = "--otlp-endpoint",
       paramLabel = "URL",

@@ -137,6 +137,8 @@ final class HostCosts {
                       "gcClassHistogram",
                       new Object[] {new String[0]},
                       new String[] {String[].class.getName()});
+      // -Dhistogram=true shows which classes fill the heap. Off because it buries the figures. Set
+      // it when an object has grown. No journal entry treats it.
       if (Boolean.getBoolean("histogram")) {
         histogram.lines().limit(30).forEach(System.out::println);
       }

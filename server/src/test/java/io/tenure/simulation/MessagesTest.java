@@ -33,6 +33,8 @@ class MessagesTest {
 
   @Test
   void underAnyFaults_messagesCallsAndEffectsKeepTheirPromises() {
+    // -Dseed=N replays one seed. Off because it then checks little. Set it to study a failure. Not
+    // measured, and no journal entry treats it.
     long only = Long.getLong("seed", 0);
     LongStream.rangeClosed(Math.max(1, only), only > 0 ? only : Long.getLong("seeds", 150))
         .parallel()

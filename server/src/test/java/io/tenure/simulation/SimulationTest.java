@@ -38,6 +38,8 @@ class SimulationTest {
 
   @Test
   void underAnyFaults_everyPromiseHolds() {
+    // -Dseed=N replays one seed in place of 3,000. Off because it then checks little. Set it to
+    // study a failure. Not measured, and no journal entry treats it.
     if (Long.getLong("seed") != null) {
       Simulation.run(Long.getLong("seed"));
       return;

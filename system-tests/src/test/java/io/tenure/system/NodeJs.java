@@ -48,6 +48,9 @@ public final class NodeJs {
   public static void requireTool(String tool, String check) {
     try (Program shell = Program.start(newLog(), List.of("sh", "-c", check))) {
       if (shell.awaitExit() != 0) {
+        // CI=true turns the skip into a failure, so that no test is left out unnoticed. Off so that
+        // a developer need not have every tool. Set it in CI. Not measured, and no journal entry
+        // treats it.
         assertThat(System.getenv("CI")).as("%s is missing", tool).isNotEqualTo("true");
         System.err.println("SKIPPED: a test needs " + tool);
         abort("needs " + tool);

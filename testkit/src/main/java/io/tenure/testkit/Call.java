@@ -27,6 +27,8 @@ public record Call(String verb, String path, Map<String, String> headers, String
     return withHeader("Tenure-Home", region);
   }
 
+  // Makes a read depend on no clock. Off as it is for real clients: it took 37 to 87 ms, against 2
+  // ms from the lease. Use it to test that path. See journal/leases.md.
   public Call byQuorum() {
     return withHeader("Tenure-Read", "quorum");
   }

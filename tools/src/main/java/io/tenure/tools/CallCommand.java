@@ -45,6 +45,8 @@ final class CallCommand implements Callable<Integer> {
   @Option(names = "--home", paramLabel = "REGION", description = "Where to create a new object.")
   String home;
 
+  // Makes sure that the call changes nothing, and needs no idempotency key. Off because most
+  // methods write. Give it for a @ReadOnly method. Not measured, and no journal entry treats it.
   @Option(names = "--read", description = "Use GET, which only a read-only method answers.")
   boolean isRead;
 

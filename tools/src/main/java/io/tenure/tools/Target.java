@@ -35,12 +35,18 @@ final class Target {
       description = "Edges, nearest first. Default: TENURE_EDGES, or else http://127.0.0.1:7400.")
   List<URI> edges;
 
+  // Gets calls past an edge that demands tokens. Off because only the caller has one. Set it if the
+  // edges have --jwt-keys or --jwt-secret-file. Not measured. No journal entry treats this option;
+  // journal/security-at-the-edge.md has the edge's side.
   @Option(
       names = "--token",
       defaultValue = "${env:TENURE_TOKEN}",
       description = "The bearer token. Default: TENURE_TOKEN, which other users cannot see.")
   String token;
 
+  // Trusts a private certificate authority. Off because the usual list covers public ones. Set it
+  // if the nodes' HTTPS certificates come from your own, such as ./tenure cert. Not measured, and
+  // no journal entry treats it.
   @Option(
       names = "--ca",
       paramLabel = "FILE",

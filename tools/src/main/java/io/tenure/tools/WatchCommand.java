@@ -22,12 +22,17 @@ import picocli.CommandLine.Option;
 final class WatchCommand implements Callable<Integer>, Subscriber<Json> {
   @Mixin Target target;
 
+  // Also prints the earlier events that the object still keeps. Off because a watcher mostly wants
+  // what happens now. Give it to resume without a gap. Not measured, and no journal entry treats
+  // it.
   @Option(
       names = "--after",
       paramLabel = "SEQ",
       description = "Start after this event; 0 is the beginning. Default: only new events.")
   Long after;
 
+  // Lets the command end by itself. Off because people watch until they interrupt it. Give it in
+  // scripts. Not measured, and no journal entry treats it.
   @Option(names = "--count", paramLabel = "N", description = "Stop after this many events.")
   long remaining = Long.MAX_VALUE;
 

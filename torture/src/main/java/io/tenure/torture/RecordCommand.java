@@ -47,6 +47,8 @@ final class RecordCommand implements Callable<Integer> {
   @Option(names = "--key-window-seconds", paramLabel = "N", description = "The cluster's setting.")
   int keyWindowSeconds = 3600;
 
+  // Has the 10 s checked. Off because the recorder cannot know what your faults spare. Name every
+  // edge that they do. Not measured, and no journal entry treats it.
   @Option(
       names = "--promised",
       split = ",",
@@ -54,6 +56,8 @@ final class RecordCommand implements Callable<Integer> {
       description = "Edges that your faults leave alone, and with a majority: P5 applies to these.")
   List<String> promised = List.of();
 
+  // Avoids false reports of missing events. Off because it excuses those edges' sockets. Give it
+  // only for edges that will not return. Not measured, and no journal entry treats it.
   @Option(
       names = "--lost",
       split = ",",

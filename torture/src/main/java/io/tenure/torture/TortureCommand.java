@@ -43,6 +43,9 @@ final class TortureCommand implements Callable<Integer> {
       description = "One run for each seed.")
   String seeds = "1";
 
+  // Repeats chosen faults, and reaches those that no seed draws, such as floods and false-vouch.
+  // Off so that seeds try combinations that nobody chose. Give it to study one fault. Not measured,
+  // and no journal entry treats it; docs/torture.md lists the faults.
   @Option(
       names = "--faults",
       split = ",",
@@ -65,9 +68,15 @@ final class TortureCommand implements Callable<Integer> {
   @Option(names = "--objects", paramLabel = "N", description = "Busy objects of each type.")
   int objectsPerType = 3;
 
+  // Puts TLS and tokens through the faults too. Off as it is on a node, where security cost about
+  // 12% of the CPU (journal/cpu-per-request.md). Give it after a change to links or tokens. No
+  // journal entry treats the flag; journal/deployment.md records two runs.
   @Option(names = "--secure", description = "Run with security on; see docs/security.md.")
   boolean isSecure;
 
+  // Shows that a check can fail. Off because the server is then wrong on purpose. Give it after
+  // changing a check. The gain was not measured. See journal/checks-that-could-not-fail.md and
+  // journal/planted-bug-passed-on-any-complaint.md.
   @Option(
       names = "--plant",
       paramLabel = "BUG",

@@ -26,6 +26,9 @@ import javax.net.ssl.TrustManagerFactory;
  * is one set: from the cluster.json if that has any, and otherwise from the environment.
  */
 public final class Credentials {
+  // These three variables let the generator drive a cluster that has security on. They are unset
+  // because only the operator has the values. Set them when there is no cluster.json. Not measured,
+  // and no journal entry treats it.
   private static final String AUTHORITY = "TENURE_CA";
   private static final String TOKEN = "TENURE_TOKEN";
   private static final String ADMIN_TOKEN = "TENURE_ADMIN_TOKEN";

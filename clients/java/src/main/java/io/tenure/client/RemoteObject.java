@@ -64,6 +64,9 @@ public final class RemoteObject {
     return subscribe(OptionalLong.empty(), eventType, subscriber);
   }
 
+  // Also delivers earlier events, so that none is missed between two runs. Off because a new
+  // subscriber has no position. Use it when you have kept state up to some event. Not measured, and
+  // no journal entry treats it.
   /** Delivers the events that follow number {@code seq}. Events count from 1. */
   public <E> Subscription subscribeAfter(long seq, Class<E> eventType, Subscriber<E> subscriber) {
     return subscribe(OptionalLong.of(seq), eventType, subscriber);
@@ -92,6 +95,9 @@ public final class RemoteObject {
     return with(new CallOptions(timeout, options.key(), options.home(), options.quorum()));
   }
 
+  // Makes a read right whatever the clocks do. Off because it took 37 to 87 ms, against 2 ms from
+  // the lease. Use it if a hypervisor may stop all of a host's clocks. See journal/leases.md and
+  // journal/suspended-owner-answers-a-stale-read.md.
   /** Returns a reference whose reads are confirmed by storage, and not by the owner's lease. */
   public RemoteObject withQuorumReads() {
     return with(new CallOptions(options.timeout(), options.key(), options.home(), true));

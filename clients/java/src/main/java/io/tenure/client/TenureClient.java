@@ -119,6 +119,9 @@ public final class TenureClient implements AutoCloseable {
       return this;
     }
 
+    // Gets calls past an edge that demands tokens. Off because only the application has one. Set it
+    // for any such cluster. Not measured. No journal entry treats this option;
+    // journal/security-at-the-edge.md has the edge's side.
     /**
      * The bearer token, if the edges demand one. It is asked for before every attempt and every
      * connection, on any thread, so the supplier should keep one until shortly before it expires.
@@ -128,6 +131,9 @@ public final class TenureClient implements AutoCloseable {
       return this;
     }
 
+    // Trusts a private certificate authority. Off because the usual list covers public ones. Set it
+    // if the nodes' HTTPS certificates come from your own, such as ./tenure cert. Not measured, and
+    // no journal entry treats it.
     /** Decides which edges' certificates to trust. The default is the JVM's own. */
     public Builder tls(SSLContext tls) {
       this.tls = tls;

@@ -112,6 +112,9 @@ final class Inputs {
     return names;
   }
 
+  // A quorum read is right whatever the clocks do. Off because it took 37 to 87 ms, against 2 ms
+  // from the lease. A client asks for it if a hypervisor may stop all of a host's clocks. See
+  // journal/leases.md.
   static boolean isQuorumRead(String header) throws Refusal {
     if (header != null && !header.equalsIgnoreCase("quorum") && !header.equalsIgnoreCase("lease")) {
       throw Refusal.badRequest("Tenure-Read must be 'quorum' or 'lease'");

@@ -30,6 +30,8 @@ public final class Tuning extends NodeOptions {
     raft.setSync(true);
     raft.setSyncMeta(true);
     // JRaft's is computed a byte at a time. Records and calls carry a CRC-32C instead.
+    // So it would gain nothing, and there is no reason to turn it on. Dropping it, together with
+    // RocksDB as the log, took an entry of 16 KB from 1,663 to 1,206 µs of CPU. See journal/log.md.
     raft.setEnableLogEntryChecksum(false);
     raft.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
     raft.setMaxElectionDelayMs(200);

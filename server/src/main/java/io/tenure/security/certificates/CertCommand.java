@@ -96,6 +96,9 @@ public final class CertCommand {
         description = "What it may be: any of edge, host, store and coordinator.")
     Set<Role> roles;
 
+    // Lets the same certificate serve HTTPS. Off because links between nodes need no host names.
+    // Give it if this folder is also the node's --https-dir. Not measured, and no journal entry
+    // treats it.
     @Option(
         names = "--host",
         split = ",",

@@ -47,6 +47,9 @@ public final class TokenCommand implements Callable<Integer> {
       description = "Default: ${DEFAULT-VALUE}.")
   Duration lifetime;
 
+  // This and --audience add the claims that an edge may demand. Off because edges demand neither by
+  // default. Give them to match --jwt-issuer and --jwt-audience. Not measured, and no journal entry
+  // treats it.
   @Option(names = "--issuer", description = "For edges that have --jwt-issuer.")
   String issuer;
 

@@ -151,6 +151,8 @@ public final class Rocks implements AutoCloseable {
         .setAtomicFlush(true)
         .setMaxBackgroundJobs(2)
         // Each database has one writer, which can then start from where its last row went.
+        // Turn this on only if several threads come to write to one database. Not measured alone;
+        // journal/applying.md explains the sorted writes, but does not name the option.
         .setAllowConcurrentMemtableWrite(false)
         // The defaults cost megabytes of memory and disk for each idle database.
         .setManifestPreallocationSize(64 * KIB)
