@@ -1,5 +1,7 @@
 # An alarm that passed `now()` in a call never rang again after a failover
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 The callee applied the call, and the alarm's owner crashed. The next owner passed another time under the same key, and got `key_reused` at every attempt (`checks/defects/alarm-dies-in-a-failover.js`).

@@ -1,5 +1,7 @@
 # A move killed an alarm that passed `now()` in a call
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 An object was moved while its alarm waited for a call. The alarm then failed with `key_reused` for ever (`checks/defects/alarm-dies-in-a-move.js`, a race).

@@ -1,5 +1,7 @@
 # An alarm or a hook that was tried again after the key window never succeeded
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Found by reading. A call was applied, and its turn was not: it threw for an hour, its hosts were down, or a backup caught it in mid-call and was restored later. Every further attempt got `key_expired`. `TradingStorm` excused exactly that.

@@ -1,5 +1,7 @@
 # Some arguments were accepted and arrived changed
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/argument-arrives-changed.js`, numbers before a `@JsonTypeInfo` member were rounded or wrapped round, the keys `"7"` and

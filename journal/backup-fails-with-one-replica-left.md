@@ -1,5 +1,7 @@
 # A backup failed when only one replica was left
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/backup-fails-with-one-replica-left.js` loses two regions during a copy that has more than a minute to go. The survivor dropped its snapshot, and the backup failed.

@@ -1,5 +1,7 @@
 # A client that names no generation can keep a lost history after a restore
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 No fix is possible within the interface, as shown below.
 
 ## How it showed

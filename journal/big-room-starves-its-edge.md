@@ -1,5 +1,7 @@
 # A big room made its edge useless for all other objects
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/big-room-starves-its-edge.js` has 16,000 sockets of one room post 5,000 times a second through one edge. That edge's writes to other objects waited for 38 s.

@@ -1,5 +1,7 @@
 # A browser's own resend could make the TypeScript client call an applied call "refused"
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading; `docs/clients.md` admitted it. A browser sends a request again when a kept-alive connection breaks, and the page sees only the second answer. If the first copy was applied and the second

@@ -1,5 +1,7 @@
 # Effects that computed kept all other effects of their host from starting
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 While one object had as many effects computing as its host had cores, no other effect there started (`checks/defects/busy-effects-stop-all-others.js`).

@@ -1,5 +1,7 @@
 # A call that had timed out at the output gate ended its host
 
+The check from outside found it, as [its runs of 21586e2f](../checks/outside/RUNS.md#runs-of-21586e2f) record.
+
 ## How it showed
 
 Under load with faults, nodes halted with a `NullPointerException` in `CallJournal.earlierCallsLikeWanted`. A keyed turn had called another object while its shard was down.

@@ -1,5 +1,7 @@
 # A cancelled drain started again by itself
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A drain was begun and cancelled while the leading coordinator was frozen. When that one next led, the node was draining again.

@@ -1,5 +1,7 @@
 # The schedules' check of catching up went by a link's present speed
 
+A schedule failed for the authors, and the review of d105f5d5 that made the list of known bugs found that the check was at fault.
+
 ## How it showed
 
 Seed 135 failed with `no-catch-up` at d105f5d5. A slow link ended at 365.1 s, the check fired at 365.25 s, and the replica had caught up at 365.75 s.

@@ -1,5 +1,7 @@
 # A checkpoint could leave out new key records, so that a repeat applied twice
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A call was acknowledged while a checkpoint waited for compaction. After all stores had crashed, a repeat under the same key was applied again.

@@ -1,5 +1,7 @@
 # Our own clients missed the reset after a restore
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A client loaded a quiet room and subscribed with `after`. It was away while the cluster was restored, and for longer than `--reload-sockets-for`. It then showed a lost post

@@ -1,5 +1,7 @@
 # Both clients' `read` turned null into the text "null"
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 With a null prefix, `call` gave all notes, and `read` gave none, in TypeScript and in Java (`checks/defects/client-reads-null-as-text.js`).

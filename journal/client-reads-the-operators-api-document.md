@@ -1,5 +1,7 @@
 # A client could read the operators' OpenAPI document
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A token with the scope `read:*/x` got the document at `/v1/objects/.application/x/openapi`.

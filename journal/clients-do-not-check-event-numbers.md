@@ -1,5 +1,7 @@
 # Neither client checked that an event was the next
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. Had an edge, a proxy or a WebSocket library skipped or repeated an event, both clients would have delivered what came, and resumed after it.

@@ -1,5 +1,7 @@
 # Over HTTPS, a client that sent close_notify lost the answers that it was owed
 
+A review of the HTTP port found it.
+
 ## How it showed
 
 A client sends a request over TLS, ends its own side with `close_notify`, and goes on reading. It got no answer, though the call may have been applied. The same client over plain TCP gets its answer.

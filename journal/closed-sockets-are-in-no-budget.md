@@ -1,5 +1,7 @@
 # A closed socket stayed in memory, uncounted, until its calls ended
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading, and in `PortGuardTest`. A client opens a socket, makes a call or only waits for its seat, and hangs up. While the owner is silent the lane keeps that socket for 10 s. The client could repeat this without limit.

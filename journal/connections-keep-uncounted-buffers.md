@@ -1,5 +1,7 @@
 # Connections kept memory that nobody counted
 
+The first two cases were found by the review of d105f5d5 that made the list of known bugs, and who found the others was not recorded.
+
 ## How it showed
 
 These were found by measuring and by reading. None needs a token, except those on sockets.

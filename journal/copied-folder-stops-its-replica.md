@@ -1,5 +1,7 @@
 # A folder that was copied file by file stopped its replica
 
+An independent reviewer of [another fix](replicas-differ-after-a-false-vouch.md) found it.
+
 ## How it showed
 
 By reading, and then in a test. A replica's folder is copied while it runs, and an election falls between the copy of `meta/vote` and that of the table. Started on that copy, the replica said that its group had lost writes, and stopped for good. Nothing was lost.

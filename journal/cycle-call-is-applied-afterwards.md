@@ -1,5 +1,7 @@
 # A call that had failed with `cycle` was applied afterwards
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A copy of a call stalled on a link, and its caller's host died. The next owner repeated the call, was told `cycle`, and saved that. Then the stalled copy arrived and was applied (`checks/defects/cycle-call-is-applied-afterwards.js`).

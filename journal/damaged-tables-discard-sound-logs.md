@@ -1,5 +1,7 @@
 # A damaged table made a replica discard its sound log
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 One bit flipped in the tables of two replicas, while the third was behind. Both set their folders aside and elected the third. A hundred acknowledged writes were gone.

@@ -1,5 +1,7 @@
 # A `Date` from before year 1 could no longer be read from JSON
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading, and then by giving both versions the same text. Version d105f5d5 read `"-0043-03-17T12:00:00.000Z"`, which it had written. This one refused it, in stored JSON, effects and arguments alike.

@@ -1,5 +1,7 @@
 # A region that sends but does not hear gives up its objects sooner
 
+The check from outside found it, in a kind of cut that the authors had excepted from the 10 s.
+
 ## How it showed
 
 In `checks/outside/run.js --faults half-isolate:122`, home could send to the other regions but heard nothing from them. Its objects took no write for 9 to 11 s.

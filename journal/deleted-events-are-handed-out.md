@@ -1,5 +1,7 @@
 # A socket could get an object's events after the object had been deleted
 
+The authors had admitted a part of it, and the review of d105f5d5 that made the list of known bugs found the rest.
+
 ## How it showed
 
 It was found by reading, and then shown in the simulation. A socket that joined with `after`, once the deletion had been acknowledged, got the deleted events in place of a `reset`.

@@ -1,5 +1,7 @@
 # A deposed leader answered lookups, listings and reads of state from its old table
 
+The check from outside found it.
+
 ## How it showed
 
 `checks/defects/deposed-leader-answers-an-operator.js` pauses a shard's leader, and deletes, creates and moves objects through the others. The

@@ -1,5 +1,7 @@
 # Anybody on the machine could read the tokens of a secure development cluster
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. `dev --secure` wrote `cluster.json`, which has both tokens, with the usual mode.

@@ -1,5 +1,7 @@
 # A download whose sync had failed was resumed and trusted
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 It was found by reading. A replica could install a checkpoint of which a part was only in memory, and lose it with the next loss of power.

@@ -1,5 +1,7 @@
 # A call that its edge had given up ran when its paused host woke
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/dropped-call-runs-later.js` pauses the hosts and stores, and sends a write through a separate edge, which answers 504 after 10 s. The write had its turn 5 s later, when the nodes woke.

@@ -1,5 +1,7 @@
 # A standby that was founded early restored with lower epochs than the lost cluster's
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 It was found by reading. A standby waits with `--await-restore`. Another cluster is founded later, restored from a backup, and lost. If the standby then takes that same backup, its epochs are below those that the lost cluster granted, though they are promised to be higher. It also refused any backup of the lost cluster.

@@ -1,5 +1,7 @@
 # One report under an edge's certificate ended every node, and none could start again
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/edge-key-ends-the-cluster-for-good.js` sends a report with the address `nowhere`. Every node halted on the next map, and again at each start.

@@ -1,5 +1,7 @@
 # An edge's key could start a second copy of an object, or put an empty one in its place
 
+An independent reviewer of [another fix](forged-messages-end-hosts-and-edges.md) found it.
+
 ## How it showed
 
 By reading, and then in the simulation. A call that is not marked as a guess named a shard that is not the object's home, and a host ran it there on empty state. A request for a move, sent to such a shard, moved an empty object over the real one.

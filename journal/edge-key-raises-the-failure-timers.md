@@ -1,5 +1,7 @@
 # An edge's key could raise the failure timers for good
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading, and then in a test. An edge reported a round trip of a minute to a region that had just been added, or answered a store's echoes late. The distance went into the map and stayed there, so every failover took twice as long, and replicas were placed by a lie.

@@ -1,5 +1,7 @@
 # An effect ran with other input than it was given
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/effect-runs-with-other-input.js`, a member that held a subclass ran as its parent class, and under a jar that had renamed

@@ -1,5 +1,7 @@
 # Seeds that had lost their disks founded a second cluster
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 The three seeds restarted with empty disks, while other nodes ran with all the data. The seeds founded a new cluster at once, turned the others away, and served an empty copy of each object.

@@ -1,5 +1,7 @@
 # Three failed starts set a sound log aside
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 It was found by reading. A replica that could not delete an unfinished checkpoint threw its log away.

@@ -1,5 +1,7 @@
 # Cancelled calls closed an HTTP/2 connection, with all its other calls
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 During a failover, callers that shared a connection gave up on 200 calls. The edge closed it with `ENHANCE_YOUR_CALM`, and the patient callers got no answer.

@@ -1,5 +1,7 @@
 # A failover onto a busy host starved the objects that were not lost
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A region froze, and the heir of its 30,000 objects had a sixth of a core. Writes to the heir's own objects waited 14 to 24 s (`checks/defects/failover-starves-untouched-objects.js`).

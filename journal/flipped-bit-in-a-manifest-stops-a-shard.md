@@ -1,5 +1,7 @@
 # One flipped bit in a MANIFEST hung a replica, and its shard waited for it
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 All stores restarted, and on one the type of a MANIFEST record had changed. That replica stayed at "Opening its files", and its two sound peers waited for its answer for good.

@@ -1,5 +1,7 @@
 # A flood of new names passed for recovery, and shut all other work out
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 3,000 clients called new names with turns of 2 ms. Writes to an existing object of that host got 429 for all 30 s (`checks/defects/flood-of-new-names-starves-other-objects.js`).

@@ -1,5 +1,7 @@
 # A flood of slow calls was never shed, and cheap calls of the same method expired behind it
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 2,000 clients flooded 2,000 objects with calls of 30 ms. None got 429, and cheap calls of that method on other objects got 503 for all 30 s (`checks/defects/flood-of-slow-calls-is-never-shed.js`).

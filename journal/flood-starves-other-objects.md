@@ -1,5 +1,7 @@
 # A flood of calls of a few milliseconds shut the other objects of its host out
 
+The check from outside found it.
+
 ## How it showed
 
 1,500 clients flooded 500 objects with calls of 5 ms. A polite client of another object on that host got 429 for all 30 s (`checks/defects/flood-starves-other-objects.js`).

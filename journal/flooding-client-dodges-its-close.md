@@ -1,5 +1,7 @@
 # A client that flooded its room could dodge its own closeSocket
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. A socket that its object had closed could go on hearing events. One that ignored the close frame also stayed in views for a minute.

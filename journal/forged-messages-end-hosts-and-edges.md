@@ -1,5 +1,7 @@
 # Messages that decode but make no sense ended hosts and edges
 
+A new fuzz test found these, after the review of d105f5d5 that made the list of known bugs had suspected more of their kind; who read the code for the others was not recorded.
+
 ## How it showed
 
 `ForgedMessagesTest` is new. In the simulation, an edge and two hosts change fields of what they send, in any way that their certificates allow. It found three exceptions on an honest host's loop or turn thread: a stored table of alarms that does not decode, a stored message whose receiver has no type, and a socket's call of an unknown method for a name with no home.

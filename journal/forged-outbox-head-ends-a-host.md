@@ -1,5 +1,7 @@
 # A forged outbox head could end a host
 
+A fuzz test in the simulation found it.
+
 ## How it showed
 
 `ForgedMessagesTest` threw an `ArithmeticException` on a host, with a seed whose course another change had altered.

@@ -1,5 +1,7 @@
 # Forged tokens and TLS handshakes could keep a loop from its other clients
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. A loop checked a request's token, or answered a handshake, as soon as it read it, and it reads all ready connections before it does anything else.

@@ -1,5 +1,7 @@
 # An heir that was short of cores took every lost object
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/full-heir-takes-every-object.js` a region freezes with 30,000 objects. All went to a standby with a sixth of a core, while the next standby was idle. The last was back after 11 to 19 s.

@@ -1,5 +1,7 @@
 # A straight pipeline filled its outbox for good
 
+The authors had admitted a part of it, and the review of d105f5d5 that made the list of known bugs found the rest.
+
 ## How it showed
 
 400 jobs of 100 KB went through two effects and a message. None ever finished, and the object could never send again (`checks/defects/full-outbox-stops-a-pipeline-for-good.js`).

@@ -1,5 +1,7 @@
 # A link that passes only small packets gets a detour
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 The link between two regions dropped every packet of over 1,400 bytes. Calls across it failed for good, although the third region reached both (`checks/defects/half-dead-link-gets-no-detour.js`).

@@ -1,5 +1,7 @@
 # A hook or an alarm whose call had failed once never succeeded
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `onUndelivered` called an object that threw for five seconds. The refund never came, and no later message reached that receiver (`checks/defects/hook-never-gets-over-a-failed-call.js`).

@@ -1,5 +1,7 @@
 # One batch under a host's certificate ended a shard for good
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/host-key-ends-a-shard-for-good.js` sends a batch with an operation of no kind. Every replica threw on that log entry, and again after each restart.

@@ -1,5 +1,7 @@
 # A host's key could start a second copy in a wrong shard, and mislead an edge for good
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading, and then in the simulation. A forged batch won a lease on a name in a shard that was not its home. One commit under it would have made honest hosts run a second copy there, even after the key was revoked.

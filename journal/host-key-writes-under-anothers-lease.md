@@ -1,5 +1,7 @@
 # A host could write under a tenancy that another host was about to get
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/host-key-writes-under-anothers-lease.js` keeps sending batches for the next tenancy's number. They were applied as those of the host that opened it.

@@ -1,5 +1,7 @@
 # An array of arrays escaped the check on sizes, and halted a node
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/huge-two-dimensional-array-kills-a-host.js`, a method made `new long[n][n]` with a caller's n. The heap filled, and whichever

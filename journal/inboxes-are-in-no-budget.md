@@ -1,5 +1,7 @@
 # The groups' inboxes share one budget
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 It was found by reading. Each replica has two inboxes, for Raft and for its machine, and each could hold 64 MiB. A store with ten groups and a stalled disk could therefore hold 1,280 MiB of messages, whatever its heap.

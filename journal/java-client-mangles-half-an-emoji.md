@@ -1,5 +1,7 @@
 # The Java client sent half an emoji as "?", and could not read one in a member's name
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Puts of the ids `a\ud83d` and `a\ud83e` were acknowledged, and the board had one shape, `a?`. After a put of such an id over HTTP, the Java client could not read

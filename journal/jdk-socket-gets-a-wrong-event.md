@@ -1,5 +1,7 @@
 # A plain JDK socket got an event with the data of another
 
+Torture found it, with seed 4.
+
 ## How it showed
 
 About 2 in 1,000 sockets of `java.net.http.WebSocket` that resumed with a backlog got a wrong event, and missed those between.

@@ -1,5 +1,7 @@
 # The Kubernetes manifest had no place for revoked certificates
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. A `ca.crl` in the secret would not have reached any node.

@@ -1,5 +1,7 @@
 # A late host kept leases that it could not use
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/late-host-keeps-leases-it-cannot-use.js` one host's round trips grew to 1.5 s. Its objects took no write for as long as that lasted, although every store and two standbys were sound.

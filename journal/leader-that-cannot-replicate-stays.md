@@ -1,5 +1,7 @@
 # A route that passes only heartbeats counts as cut
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A region's links dropped every packet of over 1,400 bytes. Its leader committed nothing, and stayed the leader for good (`checks/defects/leader-that-cannot-replicate-stays.js`).

@@ -1,5 +1,7 @@
 # No leader was seen to step down under load alone
 
+The authors saw it in their measurements on real machines.
+
 ## How it showed
 
 On real machines, leaders deposed themselves four times while objects were stored flat out ([a rush](a-rush.md)). The cause was never shown.

@@ -1,5 +1,7 @@
 # One frame, or a stranger's handshakes, could fill a node's heap through its link port
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading. A frame may have 64 MiB, and is decoded before anything asks who may send it. If it consists of empty messages of two bytes each, those become 32 million objects. And nothing bounded the number of connections that were still in their TLS handshakes, each of which holds an engine and its buffers.

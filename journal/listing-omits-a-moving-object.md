@@ -1,5 +1,7 @@
 # A listing could omit an object that was moving
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 It was found by reading, and admitted in the page on moves. In the simulation, listings that run while four objects move to and fro lack some of them.

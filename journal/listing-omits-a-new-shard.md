@@ -1,5 +1,7 @@
 # A listing omitted the objects of a shard that its edge had not heard of
 
+Who found it was not recorded.
+
 ## How it showed
 
 It was found by reading, and then shown in the simulation. An edge whose map was older than a new shard listed only the other shards, and the page looked complete.

@@ -1,5 +1,7 @@
 # An idle host took a longer way to its quorum for overload
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 The near region crashed, so commits took 250 ms longer. The host refused nearly all writes for up to two minutes (`checks/defects/longer-commits-pass-for-overload.js`).

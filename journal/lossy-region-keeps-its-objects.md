@@ -1,5 +1,7 @@
 # A route that loses a third of its packets counts as cut
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Half of the packets to a region were dropped. It kept the lead and its objects, and writes waited up to 16 s, again and again (`checks/defects/lossy-region-keeps-its-objects.js`).

@@ -1,5 +1,7 @@
 # A move over a slow link never ended
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/move-over-a-slow-link-never-ends.js`, a board of 8 MB was not moved in a minute over links of 1 MB/s, and another object of the target shard waited for seconds.

@@ -1,5 +1,7 @@
 # A moved object still needed its old shard, in three ways
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/moved-object-needs-its-old-shard.js` moves three counters, and takes their old shard's quorum away. An edge with an old hint never reached the first. The second, which once had a key dated tomorrow,

@@ -1,5 +1,7 @@
 # Moving a busy object stopped it for 17 s
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/moving-a-busy-object-stops-it.js` moves a register of 50 KB that is set 100 times a second. With no fault, it acknowledged nothing for 17 s.

@@ -1,5 +1,7 @@
 # A group of two voters is down if one dies before the third votes again
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 c was cut off for a minute, so that a and b went on as [the only voters](two-voters.md). Then a crashed, and the cut ended. b and c were up and connected, and served nothing until a was back: `checks/defects/moving-partition-stops-a-shard.js`.

@@ -1,5 +1,7 @@
 # A group went on without writes that its newest voter had in the log that it had set aside
 
+A model found it.
+
 ## How it showed
 
 In `models/moves.pml`, once that had [the rule for a former log beside an old disk](set-aside-log-is-ignored-beside-an-old-disk.md), and then with real replicas.

@@ -1,5 +1,7 @@
 # Nothing measured free disk space
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. An operator first heard of a full disk when its replicas stopped, and nobody had tried what happens when all disks fill up.

@@ -1,5 +1,7 @@
 # An effect that d105f5d5 had saved with a subclass waited for good
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading. Version d105f5d5 saved an effect whose member held a subclass as plain JSON, and [ran it with the parent class](effect-runs-with-other-input.md). After the upgrade such an effect was unreadable, and never ran.

@@ -1,5 +1,7 @@
 # One old node took over a cluster that awaited a restore
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A node of a lost cluster came back while new nodes were starting under the same ids. They took its map, served data that was older than the backup, and dismissed its new namesake.

@@ -1,5 +1,7 @@
 # An older backup overwrote a newer one, and both succeeded
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/older-backup-overwrites-a-newer.js`, a slow backup begins, a write is acknowledged, and a second backup to the same place succeeds. The first then ended and replaced the manifest, so the place lacked that write.

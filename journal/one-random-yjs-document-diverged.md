@@ -1,5 +1,7 @@
 # One random Yjs document ended with an author and a visitor differing
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Once, in a run of random formatted edits against d105f5d5. The run was not kept.

@@ -1,5 +1,7 @@
 # The limit on connections allowed more than the heap could hold
 
+Who found it was not recorded.
+
 ## How it showed
 
 By measuring. An idle connection of HTTP/2 takes 10 KB of heap before its table of headers, and so does a socket with a room of its own on a node with all roles. With a high limit on open files, those alone would nearly fill the heap.

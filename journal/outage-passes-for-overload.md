@@ -1,5 +1,7 @@
 # A host took the length of an outage for the length of its queue
 
+The simulation found it.
+
 ## How it showed
 
 Seed 2557 of the simulation, once another change had shifted its timing. A host that had been frozen for 11 s refused calls with 429 as it woke, though it held only 74.

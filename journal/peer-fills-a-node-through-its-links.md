@@ -1,5 +1,7 @@
 # A peer with a valid certificate could exhaust a node's memory
 
+An independent reviewer of [another fix](forged-messages-end-hosts-and-edges.md) found it.
+
 ## How it showed
 
 `checks/defects/peer-fills-a-node-through-its-links.js`, with an edge's key and a heap of 1 GiB. Unfinished frames on 32 connections used up the direct memory, and an honest client's writes timed out. Signs of life whose answers were never read used it up too.

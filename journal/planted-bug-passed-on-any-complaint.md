@@ -1,5 +1,7 @@
 # A planted bug counted as caught on any complaint
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. `PlantedBugsTest` wanted only some breach of the promise about messages for `MESSAGE_APPLIED_AGAIN`. "An account cannot be read" is one, so a torture that was blind to doubled messages could have passed. The same held for P6 and `VOTES_AT_ONCE`, where a node that never turned ready would have done.

@@ -1,5 +1,7 @@
 # A map's put could replace a JSON value that its jar could not read
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 It was admitted in `docs/values.md`. Version 0476bc1 stored an entry with a member that the present jar lacks. A `put` replaced it and

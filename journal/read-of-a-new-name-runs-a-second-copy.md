@@ -1,5 +1,7 @@
 # A read of a name that was never written ran beside that name's other turns
 
+The check from outside found it.
+
 ## How it showed
 
 `checks/defects/read-of-a-new-name-runs-a-second-copy.js`: during a slow read of a new name, three writes to it were acknowledged by a second instance.

@@ -1,5 +1,7 @@
 # A token that may only read could fill the stores' disks
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/reader-fills-the-stores-disks.js` reads a board of 1 MB 600 times, each time under a new idempotency key. A store's disk grew by 1.3 GB.

@@ -1,5 +1,7 @@
 # A token that may only read could freeze an edge with Yjs frames
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Eight sockets of one reader each sent three frames of 4 MiB. Another caller's write waited 38 s (`checks/defects/reader-freezes-an-edge-with-yjs-frames.js`).

@@ -1,5 +1,7 @@
 # A reader ended an edge with empty frames
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 500 sockets of a read-only token sent empty binary frames. The edge ran out of heap.

@@ -1,5 +1,7 @@
 # A reader ended an edge with long URLs
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A read-only token opened 7,000 sockets with a parameter of 63 KB. The edge ran out of heap.

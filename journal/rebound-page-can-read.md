@@ -1,5 +1,7 @@
 # A page could read from a node by DNS rebinding
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. A node without tokens that listened beyond loopback, and had no `--allow-host`, answered a `GET` for any `Host` if the page hid its `Referer`.

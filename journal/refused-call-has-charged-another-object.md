@@ -1,5 +1,7 @@
 # A client was told `applied: "no"` although its call had changed another object
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A turn called `charge` of another object, and then threw. Its client got 409 or 500 with `applied: "no"`, and the clients reported a refusal. One that tried again under a new key was charged twice (`checks/defects/refused-call-has-charged-another-object.js`).

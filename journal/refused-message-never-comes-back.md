@@ -1,5 +1,7 @@
 # A refused message with awkward arguments never came back, and blocked all later ones
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A client passed a document nested 499 deep, which its object sent on. The receiver refused it. `onUndelivered` was never run, and no later message reached that receiver (`checks/defects/refused-message-never-comes-back.js`).

@@ -1,5 +1,7 @@
 # A refused upload was reset if its rest took over 5 s
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading, when we asked whether `SmallHeapTest.manyLargeBodiesAtOnce` can fail by chance. It sends 350 bodies of 900 KB at once, and demands an answer to each.

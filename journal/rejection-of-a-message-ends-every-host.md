@@ -1,5 +1,7 @@
 # A rejection with deeply nested data halted every host that took over its sender
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A receiver refused a message with data that was nested 1,000 deep. The sender's host halted, then each host that took over, and all of them again after a restart.

@@ -1,5 +1,7 @@
 # A host with another jar refused the repeat of a call that had been applied
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/repeat-is-denied-by-another-jar.js` a write is applied, and its object comes to a host whose jar lacks the method. The repeat got `unknown_method` with `applied: "no"`.

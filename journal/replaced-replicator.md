@@ -1,5 +1,7 @@
 # Replacing the replicator of a newcomer stopped a change of voters for good
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 It was found by reading. A newcomer that was over 1,000 entries behind when the watchdog replaced its replicator caught up, but never became a voter.

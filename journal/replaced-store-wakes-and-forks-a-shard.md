@@ -1,5 +1,7 @@
 # A replaced store woke beside a restarted peer, and forked its shard
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 The store c froze, and was started elsewhere under its id. b restarted later. In a partition the first c woke beside b, the two elected a leader, and both sides acknowledged writes: `checks/defects/replaced-store-wakes-and-forks-a-shard.js`.

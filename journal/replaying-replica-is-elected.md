@@ -1,5 +1,7 @@
 # A leader that is still applying its log makes way for a replica that has finished
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A node restarted with 900,000 commits to apply, and was let in. Then the leader crashed. The restarted replica was elected, and writes waited 11 to 24 s, although the third replica was up to date (`checks/defects/replaying-replica-is-elected.js`).

@@ -1,5 +1,7 @@
 # After a false `vouch`, replicas differed and nothing noticed
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading, and the guarantees admitted it. a and b hold a write. b is emptied, and an operator vouches for it while a is away. When a returns, it takes the new leader's entries in place of its own, but its table has applied the old ones.

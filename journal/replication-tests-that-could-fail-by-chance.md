@@ -1,5 +1,7 @@
 # A test of a newcomer depended on how fast checkpoints were made
 
+Who found it was not recorded.
+
 ## How it showed
 
 It was found by reading `ReplacedReplicatorTest`. With each checkpoint delayed by 5 s, both of its cases then failed.

@@ -1,5 +1,7 @@
 # A survivor that was restarted soon after a region's loss waited for that region
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A region was lost, and 10 s later a survivor was stopped with SIGTERM and started on its own disk. Two of three regions ran, and served nothing until an operator vouched.

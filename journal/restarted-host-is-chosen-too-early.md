@@ -1,5 +1,7 @@
 # A restarted host was given objects while its node was still applying its logs
 
+The check from outside found it.
+
 ## How it showed
 
 In `checks/defects/restarted-host-is-chosen-too-early.js` a standby served 5,000 writes a second, until their home node came back. Writes then waited for 13 to 27 s, while the standby was idle.

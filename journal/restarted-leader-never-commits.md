@@ -1,5 +1,7 @@
 # A restarted leader with a long log never committed
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 All three stores restarted, one behind and one empty. The leader had over 96 MiB of log since its checkpoint. The shard stayed down with all three up.

@@ -1,5 +1,7 @@
 # After a restore, an alarm's calls were applied a second time
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 An alarm rang after its own shard's snapshot, and its call got into the callee's. After the restore it rang again, under a new key, and the callee applied the call again (`checks/defects/restore-doubles-an-alarms-call.js`).

@@ -1,5 +1,7 @@
 # After a move and a restore, a retry could say `applied: "no"` although its first attempt had called another object
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading. A keyed turn calls another object and is cut short, which leaves [a record that says so](refused-call-has-charged-another-object.md). The object moves, and a backup is restored. The retry then leaves the call out, and is rejected.

@@ -1,5 +1,7 @@
 # A restore dropped results that were well within their window
 
+The authors had admitted a part of it, and the review of d105f5d5 that made the list of known bugs found the rest.
+
 ## How it showed
 
 `checks/defects/restore-forgets-fresh-results.js` stops a cluster for longer than the key window, restarts it, writes, and restores a backup of it. Seconds later, repeats of those writes got `key_expired`.

@@ -1,5 +1,7 @@
 # The results of one object's effects ended one host after another
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 1,500 effects returned 1 MB each, faster than `onEffect` took them. The host ran out of memory, and so did the next owner, which ran them all again (`checks/defects/results-of-effects-fill-every-host.js`).

@@ -1,5 +1,7 @@
 # Sockets that resumed and hung up ended their edge
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 About 150 sockets resumed on rooms with large backlogs, and hung up after `hello`. The node halted with a `ConcurrentModificationException`. Any storm of reconnections could do that.

@@ -1,5 +1,7 @@
 # Three retried keys stopped all loads of a tenancy
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/retried-keys-stop-all-loads.js`, three objects that once gave large results each get a malformed call under a key, and later a sound one under the same key.

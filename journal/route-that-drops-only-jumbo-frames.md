@@ -1,5 +1,7 @@
 # Links send no packet that is larger than a hello
 
+Who found it was not recorded.
+
 ## How it showed
 
 It was found by reading. Two nodes allow jumbo frames of 9,000 bytes, and the route between them silently drops packets above some size of over 3 kB. Hellos and heartbeats pass, and large messages never do, so [the leader stays and commits nothing](leader-that-cannot-replicate-stays.md).

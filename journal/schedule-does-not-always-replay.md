@@ -1,5 +1,7 @@
 # A schedule replays on any number of processors, but not every time
 
+The authors had [seen one seed diverge](schedules.md), and the review of d105f5d5 that made the list of known bugs found another.
+
 ## How it showed
 
 Two runs of seed 76 at d105f5d5, on four and on eight processors, were reported to differ from 0.55 s on.

@@ -1,5 +1,7 @@
 # The schedules had short logs, and no operator who vouches for a restart
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Thousands of schedules passed while [a restarted leader with a long log never committed](restarted-leader-never-commits.md). And no schedule restarted a survivor and then vouched for it, although the runbook tells operators to.

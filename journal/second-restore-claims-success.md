@@ -1,5 +1,7 @@
 # A second restore did nothing, and said "Restored"
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 It was found by reading. Run on a cluster that had long been filled from the same backup, `restore` changed nothing and printed "Restored. The cluster serves". An operator could take that for a return to the backup's state.

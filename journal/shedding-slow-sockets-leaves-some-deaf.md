@@ -1,5 +1,7 @@
 # Shedding slow sockets overflowed the stack, and left some deaf
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Thousands of sockets stalled until the edge's budget was full. Its log had a `StackOverflowError`, and some sockets stayed open but never got another event.

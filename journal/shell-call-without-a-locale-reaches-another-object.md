@@ -1,5 +1,7 @@
 # Without a UTF-8 locale, `./tenure call` wrote to another object and exited with 0
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 With no locale set, adding 5 to `counter/zoë` and 1 to `counter/zoé` gave 6 (`checks/defects/shell-call-without-a-locale-reaches-another-object.js`).

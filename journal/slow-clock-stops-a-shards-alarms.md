@@ -1,5 +1,7 @@
 # An owner whose clock was behind stopped the alarms of all other hosts
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Found by reading, and then shown in the simulation. One host's wall clock was an hour behind, and more than 256 of its objects had alarms due. No alarm of that shard rang any more, on any host.

@@ -1,5 +1,7 @@
 # No leader was elected while one survivor had a slow disk
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A leader crashed, and the syncs of one survivor took 400 ms. Terms rose every two seconds, and no leader was elected in a minute.

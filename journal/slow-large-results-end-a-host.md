@@ -1,5 +1,7 @@
 # Slow turns with large results ran a host out of memory
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/slow-large-results-end-a-host.js`, 64 objects each got a call that waited up to 2 s and returned 15 MB. Both are within

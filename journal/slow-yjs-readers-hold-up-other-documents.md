@@ -1,5 +1,7 @@
 # Slow readers of one large Yjs document held up the loads of all others
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading, and in `YjsLoadQueueTest`. While readers held half of a loop's memory for connections, each large load on that loop waited for 5 s, one after the other.

@@ -1,5 +1,7 @@
 # Sockets stayed open and silent while their edge was cut off
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading, and in `StrandedTest`: an edge whose whole region was cut off kept its sockets for the full minute. To their clients the rooms looked quiet, while other edges delivered events.

@@ -1,5 +1,7 @@
 # A host calls itself deaf only while its present questions go unanswered
 
+An independent reviewer of [another fix](deaf-region-keeps-objects-down.md) found it.
+
 ## How it showed
 
 It was found by reading the [rule that a deaf host gets no grace](deaf-region-keeps-objects-down.md). A sound host could say in its first question of a failover that it was deaf. If the election ended before its next question, it got no grace, and could lose its objects needlessly. No answer would have been wrong.

@@ -1,5 +1,7 @@
 # A stack overflow in one type broke a shared class for all
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/stack-overflow-breaks-other-types-for-good.js`, a method caught a `StackOverflowError` and was the first on its host to use

@@ -1,5 +1,7 @@
 # A stopped turn left a class unusable until the host restarted
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/stopped-turn-breaks-its-type-for-good.js`, a stopped turn's `catch` block was the first to use an enum. From then on every

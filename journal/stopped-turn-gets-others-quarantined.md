@@ -1,5 +1,7 @@
 # A stopped turn never gave back what it had borrowed
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/stopped-turn-gets-others-quarantined.js`, a turn was stopped inside a `try` with a permit from a static pool. Its

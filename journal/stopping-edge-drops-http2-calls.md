@@ -1,5 +1,7 @@
 # A stopping edge cut off its HTTP/2 calls
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Calls that were under way on an HTTP/2 connection at SIGTERM applied, but got no answer.

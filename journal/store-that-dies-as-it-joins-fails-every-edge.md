@@ -1,5 +1,7 @@
 # A store that died as it joined took every edge out of service
 
+The authors had admitted a part of it, and the review of d105f5d5 that made the list of known bugs found the rest.
+
 ## How it showed
 
 The first store of a new region died before its shard had a leader. Every edge failed `/readyz/edge` for good, and the store could not be removed.

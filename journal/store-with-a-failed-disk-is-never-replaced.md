@@ -1,5 +1,7 @@
 # A living store with a failed disk was never replaced, not even by a drain
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A store could open none of its replicas. Its groups went on with two voters for good, and draining it moved nothing, although a spare store stood by.

@@ -1,5 +1,7 @@
 # A stranger ended or froze a node by sending requests ahead
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 1,500 connections with no token each sent thousands of tiny requests, and read no answer. The node ran out of heap, or answered nobody.

@@ -1,5 +1,7 @@
 # A stranger ended a node over HTTP/2
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Each of 3,000 connections with no token allowed no room for answers, and opened 256 streams with 4 KB. The node ran out of heap.

@@ -1,5 +1,7 @@
 # A stranger ended a node with a dozen connections
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A client with no token sent 2 MB of tiny requests ahead, read no answer, and closed its sending side. Twelve such connections filled a heap of 1 GiB.

@@ -1,5 +1,7 @@
 # Turns that would not stop shut all objects out of their method
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/stuck-reads-disable-a-method-for-all.js`, 64 turns of one method blocked for ever. From then on that method gave a final 500

@@ -1,5 +1,7 @@
 # An owner whose machine was suspended answered stale reads
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/suspended-owner-answers-a-stale-read.js` stops an owner for 20 s and takes that time out of its monotonic clock, as Linux does

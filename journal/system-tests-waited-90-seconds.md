@@ -1,5 +1,7 @@
 # System tests of faults waited 90 s for most calls
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. `Client.insist` retries for 90 s. The tests of faults timed one write after a fault, through one edge. Any other could have taken 89 s: through the other edges, to new names, or while the victim came back.

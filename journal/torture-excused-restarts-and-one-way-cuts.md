@@ -1,5 +1,7 @@
 # Torture did not demand the 10 s after restarts or in one-way cuts
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Torture passed while the check from outside saw waits of over 10 s after restarts, and in a cut in one direction.

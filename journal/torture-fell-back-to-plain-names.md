@@ -1,5 +1,7 @@
 # Torture fell back to plain names without a word
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 By reading. If an edge did not generate a name, torture used an ordinary one. A build whose `/v1/names` failed would have passed `./tenure torture`, with no generated name ever put through a fault.

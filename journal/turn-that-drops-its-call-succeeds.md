@@ -1,5 +1,7 @@
 # A turn that left out its call when it ran again succeeded
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A turn paid a prize depending on a random number. Its next run drew again, left the call out, and returned "lost", although the prize was paid (`checks/defects/turn-that-drops-its-call-succeeds.js`).

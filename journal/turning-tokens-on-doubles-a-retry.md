@@ -1,5 +1,7 @@
 # A retry was applied twice while tokens were turned on or off
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 `checks/defects/turning-tokens-on-doubles-a-retry.js` restarts one edge of three with `--jwt-secret-file`, and sends the same request to an edge of each kind, in both orders. Both edges applied it.

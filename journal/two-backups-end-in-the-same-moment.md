@@ -1,5 +1,7 @@
 # On an S3 store without conditional puts, two backups could replace each other
 
+Who found it was not recorded.
+
 ## How it showed
 
 By reading, and then against a stand-in store that ignores `If-None-Match`. While one backup's put of the manifest was on its way, another found the place empty, put its own and read it back. Both succeeded, and only one was left.

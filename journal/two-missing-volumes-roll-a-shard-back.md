@@ -1,5 +1,7 @@
 # Two stores that started without their volumes elected a third that was behind
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 c was down for 100 writes. All three stores restarted, a and b with empty folders. c was elected and served old state, and when the volumes returned, their logs had a lower term and were overwritten.

@@ -1,5 +1,7 @@
 # Two old disks from a time of two voters overwrote the third replica
 
+The authors found it with a model, and admitted it in the guarantees.
+
 ## How it showed
 
 c was away for 45 s, so a and b were the only voters, and their disks were copied. c returned, and 100 writes were acknowledged. All three stopped, and a and b were restored from the copies.

@@ -1,5 +1,7 @@
 # Two retired replicas and a stale third elected a second leader
 
+The authors found it with a schedule that they wrote by hand, and admitted it in the guarantees.
+
 ## How it showed
 
 Region c crashed, and its replica was replaced. The stores of a and b were drained. Later c started with its own disk, and a and b with copies from before the drain, out of reach of the rest.

@@ -1,5 +1,7 @@
 # A TypeScript subscriber on a slow link never got past a large event
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 An event of 900 kB needed 14 s on the link. It had not arrived after 100 s and 12 connections (`checks/defects/typescript-subscriber-never-gets-past-a-large-event.js`).

@@ -1,5 +1,7 @@
 # A pattern, a shared wrapped list and a JSON tree came back with another meaning
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/value-changes-its-meaning.js`, `ADMIN-(?i)[a-z]+` came back matching `admin-eve`, a `synchronizedList` that two members

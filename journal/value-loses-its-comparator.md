@@ -1,5 +1,7 @@
 # A sorted collection behind a wrapper came back unsorted
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A `TreeMap` behind `Collections.unmodifiableMap`, or a `TreeSet` behind `synchronizedSet`, was stored with 200. It came back as a

@@ -1,5 +1,7 @@
 # Coordinators that were vouched for numbered the map from 1, and were ignored
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 All three coordinators lost their disks, took the map from a store, and were vouched for. From then on no node could join, while `status` said that all was well.

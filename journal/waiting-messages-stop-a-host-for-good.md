@@ -1,5 +1,7 @@
 # Messages that waited for a slow receiver stopped their host for good
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Several objects sent faster than their receiver took. Their host then answered 429 for every object, and delivered nothing more, until it was restarted (`checks/defects/waiting-messages-stop-a-host-for-good.js`).

@@ -1,5 +1,7 @@
 # Withdrawing the last signing key withdrew nothing
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 In `checks/defects/withdrawn-last-key-stays-valid.js`, a token could still write 15 s after its JWKS had become `{"keys": []}`. By reading, the same held for a JWKS at a URL, a file of secrets and a file of admin tokens. Sockets also outlived any withdrawn key until their tokens expired, and a thief signs tokens that never do.

@@ -1,5 +1,7 @@
 # A Yjs array of millions of tiny values got its room quarantined
 
+Somebody who attacked another fix found it, but whether that was its author or a reviewer was not recorded.
+
 ## How it showed
 
 While the fix for [large frames](reader-freezes-an-edge-with-yjs-frames.md) was attacked. Eight writers each sent arrays of four million one-byte values, and a host with 1 GiB stopped the room's turn for its memory.

@@ -1,5 +1,7 @@
 # A Yjs follower that had made no edit was thrown out for good
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Two editors made the same words bold at once. A client whose token only reads was closed with 4403, after which y-websocket does not reconnect

@@ -1,5 +1,7 @@
 # A large Yjs document with two authors opened nearly empty, and said that it was in sync
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Two authors took turns to write 0.6 MB. A new client then had 16,400 of 656,013 characters, and stayed so

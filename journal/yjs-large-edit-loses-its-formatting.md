@@ -1,5 +1,7 @@
 # A large Yjs update lost its own formatting if somebody was watching
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 Offline, an author made a red title blue and wrote 200 kB. After the author had reconnected, the title had no colour

@@ -1,5 +1,7 @@
 # A Yjs document took no offline edit of over 4 MiB, and takes no edit past 750 KiB of deletions
 
+The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
+
 The first limit is now 32 MiB. The second is still open. A refused edit stays in its client.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Merely opening a large Yjs document erased its formatting for everybody
 
+It was found by the review of d105f5d5 that made the list of known bugs.
+
 ## How it showed
 
 A bold title was retyped in a document of 1.5 MB. After a visitor had opened it, the title was plain, for good
