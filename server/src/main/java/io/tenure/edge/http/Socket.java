@@ -418,12 +418,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       return;
     }
     if (frame.isAuth()) {
-      awaitsTokenCheck = session.postponesCheckOf(frame.newToken, () -> refreshToken(frame));
-      if (awaitsTokenCheck) {
-        readIfAllowed();
-      } else {
-        refreshToken(frame);
-      }
+      checkTokenInTurn(frame.id, frame.newToken);
     } else if (frame.isPing()) {
       write(Frames.pong());
     } else if (frame.presence == null) {
@@ -437,11 +432,29 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     }
   }
 
-  private void refreshToken(CallFrame frame) {
+  /** A check that waits keeps nothing of its frame but these two, and they are counted. */
+  private void checkTokenInTurn(String id, String token) {
+    long bytes = token == null ? 0 : (long) Character.BYTES * (id.length() + token.length());
+    Runnable check =
+        () -> {
+          holding.keep(-bytes);
+          refreshToken(id, token);
+        };
+    awaitsTokenCheck = session.postponesCheckOf(token, check);
+    if (awaitsTokenCheck) {
+      readIfAllowed();
+      holding.keep(bytes);
+      holding.report();
+    } else {
+      refreshToken(id, token);
+    }
+  }
+
+  private void refreshToken(String id, String token) {
     try {
-      answer(frame.id, session.refresh(frame.newToken));
+      answer(id, session.refresh(token));
     } catch (Refusal refusal) {
-      answer(frame.id, refusal.result());
+      answer(id, refusal.result());
     }
     awaitsTokenCheck = false;
     readIfAllowed();

@@ -100,11 +100,9 @@ class CryptoFloodTest {
 
   @Test
   void socketsSendForgedTokens_theyWaitAndEachSocketsNextFrameWaitsBehindItsOwn() throws Exception {
-    String upgrade =
-        "GET /v1/objects/counter/c?access_token=%s HTTP/1.1\r\n%s\r\n"
-            .formatted(tokenOf("ann"), RawClient.UPGRADE_HEADERS);
+    byte[] upgrade = upgrade(tokenOf("ann"));
     List<Wire> sockets = Stream.generate(this::connect).limit(STRANGERS).toList();
-    sockets.forEach(socket -> socket.send(upgrade.getBytes(ISO_8859_1)));
+    sockets.forEach(socket -> socket.send(upgrade));
     runSlices(STRANGERS);
     String frames =
         RawClient.frame(0x81, "{\"t\":\"auth\",\"id\":1,\"token\":\"" + forged + "\"}")
@@ -115,6 +113,22 @@ class CryptoFloodTest {
     assertThat(sockets).filteredOn(this::isUnread).hasSizeGreaterThan(STRANGERS - 5);
     runSlices(4 * STRANGERS);
     assertThat(sockets).allMatch(it -> heardBy(it).matches("(?s).*unauthenticated.*pong.*"));
+  }
+
+  @Test
+  void aLargeTokenWaitsForItsCheck_itIsCountedUntilItIsRefused() throws Exception {
+    Wire socket = connect();
+    socket.send(upgrade(tokenOf("ann")));
+    runSlices(2);
+    assertThat(routes.crypto.tryNow()).isTrue();
+    String auth = "{\"t\":\"auth\",\"id\":1,\"token\":\"" + "x".repeat(500_000) + "\"}";
+
+    socket.send(RawClient.frame(0x81, auth).getBytes(ISO_8859_1));
+
+    assertThat(routes.holdings.bytes()).isGreaterThan(500_000);
+    runSlices(2);
+    assertThat(heardBy(socket)).contains("unauthenticated");
+    assertThat(routes.holdings.bytes()).isZero();
   }
 
   @Test
@@ -178,6 +192,12 @@ class CryptoFloodTest {
 
   private String tokenOf(String subject) throws Exception {
     return issuer.issue(subject, List.of("write:*/*"), DAY);
+  }
+
+  private static byte[] upgrade(String token) {
+    return "GET /v1/objects/counter/c?access_token=%s HTTP/1.1\r\n%s\r\n"
+        .formatted(token, RawClient.UPGRADE_HEADERS)
+        .getBytes(ISO_8859_1);
   }
 
   private static byte[] request(String token) {
