@@ -59,6 +59,9 @@ public final class Request {
   /** It was given up because its method is overloaded. */
   public boolean isRefused;
 
+  /** Whether the object's code has run for it. The thread that runs that code sets this. */
+  public boolean hasRunCode;
+
   /** Null unless this is a turn for an alarm. */
   public AlarmAttempt alarm;
 

@@ -107,6 +107,30 @@ class WriteBarrierTest {
     }
   }
 
+  /** Its other alarms call nobody, and note what they were told. */
+  public static final class Diary extends Herald {
+    private final Cell<String> rung = cell("rung", "");
+
+    public void remindSoon() {
+      setAlarm("first", now().plusSeconds(3));
+      setAlarm("second", now().plusSeconds(3));
+    }
+
+    @Override
+    protected void onAlarm(Alarm alarm) {
+      if (alarm.name().equals("tell")) {
+        super.onAlarm(alarm);
+      } else {
+        rung.update(it -> it + alarm.name() + ":" + alarm.attempt() + " ");
+      }
+    }
+
+    @ReadOnly
+    public String rung() {
+      return rung.get();
+    }
+  }
+
   public static final class Hall extends Herald {
     private final Cell<Long> joins = cell("joins", 0L);
 
@@ -127,7 +151,7 @@ class WriteBarrierTest {
   private static final String FAR = "herald/far";
   private static final String PRICE = "herald/price";
 
-  private final Workbench bench = new Workbench(1, Herald.class, Hall.class);
+  private final Workbench bench = new Workbench(1, Herald.class, Hall.class, Diary.class);
   private final SimNetwork network = bench.cluster.network;
 
   /** A round trip between these two regions takes 150 ms. */
@@ -167,6 +191,21 @@ class WriteBarrierTest {
       bench.world.runFor(Duration.ofMinutes(16).toMillis());
       assertThat(bench.await(X, "add", Map.of("amount", 0), "").code()).isEqualTo(Code.OK);
     }
+  }
+
+  @Test
+  void otherAlarmsAreHeldBack_theyRingSoonAfterwardsAndInOrderAsFirstAttempts() {
+    String diary = "diary/x";
+    bench.home = "b";
+    loseAnswersOf(Set.of(FAR));
+    bench.call(diary, "remindSoon", Map.of());
+    bench.call(diary, "begin", Map.of("way", "one call"));
+    bench.world.runFor(150_000);
+
+    network.loses = _ -> false;
+    bench.world.runFor(15_000);
+
+    assertThat(bench.call(diary, "rung", Map.of()).asString()).isEqualTo("first:1 second:1 ");
   }
 
   @Test

@@ -93,6 +93,20 @@ public final class AlarmAttempt {
     table.without(alarm.name()).writeTo(turn);
   }
 
+  /**
+   * Takes the place of a turn that the host would not run. The other alarms that are due would fare
+   * alike, except one that has begun its calls, since the refusal may be for its sake.
+   */
+  public void holdBackIn(TurnState turn) {
+    if (onlyCallKey == null) {
+      long now = nowMillis.getAsLong();
+      table
+          .withHeldBack(
+              it -> it.equals(alarm) || (it.nextMillis() <= now && it.callKey().isEmpty()), now)
+          .writeTo(turn);
+    }
+  }
+
   /** Takes the place of the writes of a turn that failed. */
   public void postponeIn(TurnState turn, double jitter) {
     if (onlyCallKey == null) {

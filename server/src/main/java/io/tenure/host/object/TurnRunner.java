@@ -508,6 +508,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
               if (!tenancy.mayStart(expectedBytes) || request.isExpired(nowNanos)) {
                 return turn.callOff();
               }
+              request.hasRunCode = true;
               Outcome outcome = code.get();
               codeNanos = tenancy.nanoTime() - nowNanos;
               return outcome;
@@ -667,7 +668,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (!(outcome instanceof Outcome.Returned)) {
       live.discardInstance();
       saved = live.newTurn();
-      if (request.alarm != null) {
+      if (request.alarm != null && !isFinal && !request.hasRunCode) {
+        request.alarm.holdBackIn(saved);
+      } else if (request.alarm != null) {
         request.alarm.postponeIn(saved, tenancy.shared.context().random().nextDouble());
       }
     }

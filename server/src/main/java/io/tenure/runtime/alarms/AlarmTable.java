@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * All of one object's alarms, kept under one key of its state. So they commit and roll back with a
@@ -50,6 +51,10 @@ public final class AlarmTable {
       long nextMillis, long setForMillis, int failures, String name, String callKey) {
     public Entry withCallKey(String key) {
       return new Entry(nextMillis, setForMillis, failures, name, key);
+    }
+
+    private Entry dueAt(long millis) {
+      return new Entry(millis, setForMillis, failures, name, callKey);
     }
 
     /**
@@ -171,6 +176,18 @@ public final class AlarmTable {
     var changed = new ArrayList<>(entries);
     changed.set(0, entry);
     return new AlarmTable(changed);
+  }
+
+  /**
+   * Has these alarms wait for a moment, in their order. They have not run, so no failure counts.
+   */
+  public AlarmTable withHeldBack(Predicate<Entry> which, long nowMillis) {
+    long nextMillis = nowMillis + FIRST_BACKOFF.toMillis();
+    return new AlarmTable(
+        entries.stream()
+            .map(it -> which.test(it) ? it.dueAt(nextMillis) : it)
+            .sorted(comparingLong(Entry::nextMillis))
+            .toList());
   }
 
   public AlarmTable without(String name) {

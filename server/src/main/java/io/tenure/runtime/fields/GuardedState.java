@@ -22,6 +22,7 @@ public final class GuardedState implements TurnState {
   private final Thread thread = Thread.currentThread();
   private final TurnState state;
   private boolean writable;
+  private boolean hasWritten;
   private long writtenBytes;
   private int postedItems;
   private long postedBytes;
@@ -44,8 +45,9 @@ public final class GuardedState implements TurnState {
     return writable;
   }
 
+  /** Whether the object's code has written, emitted or sent anything. */
   public boolean hasWritten() {
-    return writtenBytes > 0;
+    return hasWritten;
   }
 
   /** Null if nothing went wrong. */
@@ -80,6 +82,13 @@ public final class GuardedState implements TurnState {
     } catch (Error e) {
       throw remember(e);
     }
+  }
+
+  /** Stores what merely follows from the state, so the turn has written no more than before. */
+  void putDerived(ByteString key, ByteString value) {
+    boolean hadWritten = hasWritten;
+    put(key, value);
+    hasWritten = hadWritten;
   }
 
   @Override
@@ -183,6 +192,7 @@ public final class GuardedState implements TurnState {
     if (!writable) {
       throw remember(new Violation("a constructor or a @ReadOnly method may not write or emit"));
     }
+    hasWritten = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
     if (writtenBytes > Limits.WRITTEN_BYTES) {
       throw remember(

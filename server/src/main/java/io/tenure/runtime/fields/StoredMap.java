@@ -102,7 +102,7 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     }
     long count = state.range(prefix, end(), Integer.MAX_VALUE, /* downwards= */ false).size();
     if (state.isWritable()) {
-      setCount(count);
+      state.putDerived(headKey, bytesOf(count));
     }
     return count;
   }

@@ -1,0 +1,24 @@
+# A turn that had only asked for a map's size could not call a method that writes
+
+A tester of objects found it.
+
+## How it showed
+
+`till.call(Till::charge, items.size())` failed with "a turn that has written may not call it", in every attempt. An alarm that did this never took effect.
+
+## Cause
+
+A map starts to keep count when a turn first asks for its size. Storing that count passed for a write of the object's code. The failed turn was rolled back, so the next one had to store it again.
+
+## Fix
+
+The count no longer marks the turn as having written. The rule exists so that no callee stores news of a write that may be rolled back, and the count only follows from what is already there.
+It still counts toward the turn's limit on bytes. No other read stores anything.
+
+## Cost
+
+None.
+
+## Tests
+
+`CallAfterReadingTest` fails without the fix. `checks/defects/size-of-a-map-forbids-calls.js` showed the bug, and now passes.
