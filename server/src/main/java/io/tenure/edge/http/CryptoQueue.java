@@ -25,6 +25,9 @@ final class CryptoQueue {
   private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** About a second of work. HTTP/2 lets a few connections ask for far more than fits in memory. */
+  static final int SHARED_JOBS = 1024;
+
   private static final AttributeKey<Boolean> SHOWED_BAD_TOKEN = AttributeKey.valueOf("bad token");
 
   private final EventExecutor loop;
@@ -50,12 +53,21 @@ final class CryptoQueue {
     return isFree;
   }
 
+  /** Whether the channel's source has used up its share of the queue. Each may have one job. */
+  boolean isFullFor(Channel channel) {
+    SequencedSet<Job> jobs = waiting.get(sourceOf(channel));
+    return jobs != null && jobs.size() >= SHARED_JOBS / waiting.size();
+  }
+
+  private static Object sourceOf(Channel channel) {
+    return connectionOf(channel).hasAttr(SHOWED_BAD_TOKEN)
+        ? SHOWED_BAD_TOKEN
+        : AccessControl.addressOf(channel);
+  }
+
   /** Runs the work in its turn, unless the channel has closed by then. */
   void add(Channel channel, Runnable work) {
-    Object source =
-        connectionOf(channel).hasAttr(SHOWED_BAD_TOKEN)
-            ? SHOWED_BAD_TOKEN
-            : AccessControl.addressOf(channel);
+    Object source = sourceOf(channel);
     var job = new Job(channel, source, work);
     waiting.computeIfAbsent(source, _ -> new LinkedHashSet<>()).add(job);
     channel.closeFuture().addListener(job);

@@ -231,7 +231,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   @Override
   public boolean awaitsAnswer() {
     HttpConnection connection = channel.pipeline().get(HttpConnection.class);
-    return connection != null && connection.awaitsAnswer();
+    return connection != null && connection.awaitsAnswer() && !connection.awaitsTokenCheck();
   }
 
   @Override

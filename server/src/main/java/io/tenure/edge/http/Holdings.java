@@ -32,7 +32,7 @@ final class Holdings {
       return 0;
     }
 
-    /** Whether it is waiting for the node, rather than the node for it. */
+    /** Whether it waits for the node to answer a request that the node has admitted. */
     default boolean awaitsAnswer() {
       return false;
     }

@@ -9,6 +9,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -58,6 +59,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean wantsBody;
   private String moreHeaders = "";
   private int bells;
+  private boolean awaitsTokenCheck;
   private Runnable whenAllAnswered;
   private AtomicReference<Consumer<Result>> expected;
 
@@ -99,11 +101,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     serving = true;
     while (!busy && !waiting.isEmpty() && context.channel().isWritable()) {
-      if (routes.hasUncheckedToken(waiting.element()) && !routes.crypto.tryNow()) {
-        busy = true;
-        routes.crypto.add(context.channel(), this::serveInTurn);
-      } else {
+      FullHttpRequest request = waiting.element();
+      if (request.decoderResult().isFailure()
+          || !routes.hasUncheckedToken(request)
+          || routes.crypto.tryNow()) {
         serve(waiting.remove());
+      } else if (routes.crypto.isFullFor(context.channel())) {
+        var refusal = new Refusal(Code.OVERLOADED, "too many new tokens wait for their check");
+        request.setDecoderResult(DecoderResult.failure(refusal));
+        serve(waiting.remove());
+      } else {
+        busy = true;
+        awaitsTokenCheck = true;
+        routes.crypto.add(context.channel(), this::serveInTurn);
       }
     }
     serving = false;
@@ -114,6 +124,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private void serveInTurn() {
+    awaitsTokenCheck = false;
     if (!waiting.isEmpty()) {
       serving = true;
       serve(waiting.remove());
@@ -277,6 +288,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   /** Whether a request has been taken, and its response is not yet known. */
   boolean awaitsAnswer() {
     return busy && !closing;
+  }
+
+  /** Until that check, the request may be anybody's. */
+  boolean awaitsTokenCheck() {
+    return awaitsTokenCheck;
   }
 
   /**

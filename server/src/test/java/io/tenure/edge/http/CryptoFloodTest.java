@@ -132,6 +132,39 @@ class CryptoFloodTest {
   }
 
   @Test
+  void forgersFillTheirShareOfTheQueue_theirNextIsRefusedAndANewTokenIsServed() throws Exception {
+    assertThat(routes.crypto.tryNow()).isTrue();
+    List<Wire> strangers =
+        Stream.generate(this::connect).limit(CryptoQueue.SHARED_JOBS + 1).toList();
+    strangers.forEach(stranger -> CryptoQueue.noteBadToken(stranger.channel));
+
+    strangers.forEach(stranger -> stranger.send(request(forged)));
+    Wire honest = connect();
+    honest.send(request(tokenOf("bob")));
+
+    assertThat(answered(strangers)).isOne();
+    assertThat(heardBy(strangers.getLast())).startsWith("HTTP/1.1 429");
+    runSlices(2);
+    assertThat(heardBy(honest)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void aRequestWaitsForTheCheckOfItsToken_itIsNotSparedAsOneThatIsBeingServed() {
+    Wire stranger = connect();
+    assertThat(routes.crypto.tryNow()).isTrue();
+
+    stranger.send(request(forged));
+
+    Holding holding = stranger.channel.pipeline().get(Holding.class);
+    assertThat(routes.holdings.bytesOf(holding)).isPositive();
+    assertThat(holding.awaitsAnswer()).isFalse();
+    holding.shed();
+    assertThat(stranger.channel.isOpen()).isFalse();
+    runSlices(2);
+    assertThat(routes.holdings.bytes()).isZero();
+  }
+
+  @Test
   void handshakesComeAllAtOnce_theyAreAnsweredInSlices() throws Exception {
     Path own = folder.resolve("own");
     CertificateAuthority.create(folder.resolve("ca"), DAY)
