@@ -192,7 +192,9 @@ final class Node implements NodeControls {
   private List<String> troubles() {
     List<String> troubles = new ArrayList<>(edgeTroubles());
     if (!isStopping) {
-      replicas.map(ReplicaRoles::obstacles).ifPresent(troubles::addAll);
+      replicas.ifPresentOrElse(
+          own -> troubles.addAll(own.obstacles()),
+          () -> Readiness.emptySeats(wiring.layout(), options.id).ifPresent(troubles::add));
       // A node that says that it is ready must not go on declining objects.
       watchCatchUp();
       host.flatMap(HostRole::obstacle).ifPresent(troubles::add);

@@ -15,6 +15,19 @@ final class Readiness {
 
   private Readiness() {}
 
+  /** For a node that runs no replicas. A rolling restart must not take it for one that does. */
+  static Optional<String> emptySeats(Layout layout, String node) {
+    long seats =
+        layout.map().getGroupsList().stream()
+            .filter(group -> group.getMembersList().contains(node))
+            .count();
+    return seats == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%d groups still count on this node for a replica, but it runs as neither store nor coordinator; give it those roles again, or add a node to take its place"
+                .formatted(seats));
+  }
+
   static Optional<String> obstacle(Layout layout, NodeInfo self, List<String> silentSeeds) {
     if (layout.map().getVersion() == 0) {
       return Optional.of("there is no cluster map yet; seeds not heard from: " + silentSeeds);

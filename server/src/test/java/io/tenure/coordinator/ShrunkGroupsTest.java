@@ -40,6 +40,19 @@ class ShrunkGroupsTest {
   }
 
   @Test
+  void theThirdRunsWithoutTheStoreRole_anotherStoreTakesItsSeat() {
+    NodeInfo host = store("c1").toBuilder().clearRoles().addRoles(Role.HOST).build();
+    map = map.toBuilder().setNodes(3, host).build();
+
+    for (int i = 0; i < 10; i++) {
+      census.note(Report.newBuilder().setNode(host).build());
+      run(1, "b1", "b2", "d1");
+    }
+
+    assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "d1");
+  }
+
+  @Test
   void aMoveWouldReplaceOneOfTheTwo_itIsCalledOff_andEndsWithoutTheThird() {
     Group.Builder moving = group().toBuilder();
     ReplicaNumbers.update(moving);

@@ -23,6 +23,16 @@ class ReadinessTest {
     assertThat(obstacleIn("a", List.of("a", "b"), "c")).isPresent();
   }
 
+  @Test
+  void nodeRunsNoReplicas_itWaitsOnlyIfAGroupStillNamesIt() {
+    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1);
+    map.addGroupsBuilder().setKind(Group.Kind.SHARD).addAllMembers(List.of("a", "b", "c"));
+    var layout = new Layout(map.build());
+
+    assertThat(Readiness.emptySeats(layout, "a")).isPresent();
+    assertThat(Readiness.emptySeats(layout, "edge")).isEmpty();
+  }
+
   private static Optional<String> obstacleIn(String region, List<String> open, String unfounded) {
     NodeInfo edge =
         NodeInfo.newBuilder().setId("edge").setRegion(region).addRoles(Role.EDGE).build();

@@ -137,8 +137,16 @@ public final class Evacuation {
 
   private boolean mayLose(Group.Builder group, String member) {
     return sound.contains(group.getId())
+        || goesOnWithout(group, member)
         || !workforce.isAlive(member)
         || stuck.isStuckAlone(group, member);
+  }
+
+  private boolean goesOnWithout(Group.Builder group, String member) {
+    List<String> voters = shrunk.votersOf(group.getId());
+    return !voters.isEmpty()
+        && !voters.contains(member)
+        && voters.stream().noneMatch(voter -> stuck.isStuck(group, voter));
   }
 
   /** A draining node that has to keep its replica can still give up the lead. */
