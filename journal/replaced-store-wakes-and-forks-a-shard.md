@@ -35,4 +35,4 @@ Likewise, if both peers restart on disks that lack a write, and both hear the re
 
 `models/incarnations.pml` forks with `HEED_ANY_PROCESS`, and with each rule taken out. `ReplacedProcessTest` fails without the fix, and `IncarnationsTest` has each rule. The script exited with 0 five times in a row, and so did its control once.
 An independent review read the rules against moves and restarts, which the model lacks or bounds, and found no fork. It showed the dismissal of a successor in `IncarnationGuardTest.replacedProcessWakesWhileItsSuccessorIsCutOff_…`, which was an expected failure until that was fixed.
-A second independent review tried a successor whose clock is behind: one process is heard at a time, and one is left. A certificate names its id, so a stolen key can displace only its own node. [A race with a new twin](two-processes-one-id.md#what-is-left) is still open.
+A second independent review tried a successor whose clock is behind: one process is heard at a time, and one is left. A certificate names its id, so a stolen key can displace only its own node. [A race with a new twin](twin-reaches-a-node-without-a-link.md#what-is-open) is still open in a partition.

@@ -43,7 +43,4 @@ So a process is only dismissed once another was alive after it began, which neve
   whenever a peer restarts. It has [since been closed](replaced-store-wakes-and-forks-a-shard.md) in a third way.
 - A machine that is cloned *with its memory* has the same random number.
 - A twin whose only seed is the original is turned away without being told why.
-- A new twin can end both processes. A node that is connected to the running one dismisses the twin, and a node that is not takes the twin for a restart, and dismisses the running one.
-  No write is lost, and the node has to be started again. `IncarnationGuardTest.newTwinReaches…` shows it, and is expected to fail.
-  Two fixes were weighed, and neither was built. To let the later process overrule its dismissal only narrows the race, since it may have exited by then. To dismiss a process only while its rival answers
-  gives up rule 4, on which the safety of nodes of d105f5d5 rests, and needs a model first.
+- A new twin could end both processes. That [now takes a partition](twin-reaches-a-node-without-a-link.md).

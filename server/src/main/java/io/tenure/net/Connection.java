@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private TrafficClass trafficClass;
   private Link link;
   private String peer;
+  private String peerAddress;
   private String peerCluster;
   private long peerProcess;
   private long peerStartedMillis;
@@ -109,6 +111,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   @Override
   public void challenge(long rival) {
     askForSignOfLife(KeepAlive.newBuilder().setRival(rival).build());
+  }
+
+  /** A process that we have dialled is where this node expects the id to be. */
+  @Override
+  public Future<?> seekRival() {
+    return wasDialled()
+        ? CompletableFuture.completedFuture(null)
+        : transport.dialIfElsewhere(peer, peerAddress);
   }
 
   boolean isHostInUse() {
@@ -308,6 +318,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       sendHello(firstHello().build());
     }
     peer = hello.getNode().getId();
+    peerAddress = hello.getNode().getAddress();
     noteCluster(hello);
     peerProcess = hello.getProcess();
     peerStartedMillis = hello.getStartedMillis();

@@ -1,11 +1,16 @@
 package io.tenure.net;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tenure.wire.Hello;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.Future;
 
 /**
  * Which process speaks for one peer's id. Two at once could vote twice, or one could vote without
@@ -14,6 +19,10 @@ import java.util.SequencedSet;
  *
  * <p>A hello may come late, from a process that is long dead, and must not cost its successor
  * anything. So a process is dismissed only once another has proved to be alive after it began.
+ *
+ * <p>A running process need not be connected to all of its peers. So before a new one is let in
+ * from another address, the old address is dialled. Otherwise this node would dismiss the running
+ * process while a node that is connected to it dismissed the new one, and neither would be left.
  *
  * <p>In a partition, two processes may each be heard by some of their peers. If all went by who
  * came first, both would be dismissed. So the one that started later is never dismissed for having
@@ -47,12 +56,19 @@ final class IncarnationGuard {
 
     /** Asks for a sign of life that names the rival, and ends the claim if there is none. */
     void challenge(long rival);
+
+    /**
+     * Dials the address at which the id was last known, unless that is this claim's own. It is done
+     * once a process there has made its claim, or has had the time to.
+     */
+    Future<?> seekRival();
   }
 
   private static final int MOST_REMEMBERED = 64;
 
   private final List<Claim> admitted = new ArrayList<>();
   private final SequencedSet<Long> dismissed = new LinkedHashSet<>();
+  private final SequencedMap<Long, Future<?>> searchesByNewcomer = new LinkedHashMap<>();
   private OptionalLong incumbent = OptionalLong.empty();
   private long incumbentSinceNanos;
   private long incumbentStartedMillis;
@@ -72,7 +88,7 @@ final class IncarnationGuard {
     }
     List<Claim> others = rivalsOf(claim);
     others.forEach(other -> other.challenge(claim.process()));
-    if (!others.isEmpty() || mayBeStale) {
+    if (isSeekingRivalOf(claim, others) || !others.isEmpty() || mayBeStale) {
       return Verdict.UNDECIDED;
     }
     admitted.add(claim);
@@ -107,6 +123,21 @@ final class IncarnationGuard {
     if (dismissed.size() > MOST_REMEMBERED) {
       dismissed.removeFirst();
     }
+  }
+
+  /** Each newcomer waits for one search. A challenge to a connected rival takes its place. */
+  private boolean isSeekingRivalOf(Claim claim, List<Claim> connectedRivals) {
+    if (claim.isEstablished() || incumbent.equals(OptionalLong.of(claim.process()))) {
+      return false;
+    }
+    Future<?> search =
+        searchesByNewcomer.computeIfAbsent(
+            claim.process(),
+            _ -> connectedRivals.isEmpty() ? claim.seekRival() : completedFuture(null));
+    if (searchesByNewcomer.size() > MOST_REMEMBERED) {
+      searchesByNewcomer.pollFirstEntry();
+    }
+    return !search.isDone();
   }
 
   private List<Claim> rivalsOf(Claim claim) {

@@ -1,5 +1,7 @@
 package io.tenure.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.Message;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -28,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -38,6 +41,10 @@ import org.slf4j.LoggerFactory;
 public final class Transport {
   private static final Logger log = LoggerFactory.getLogger(Transport.class);
   private static final int CONNECT_MILLIS = 1500;
+
+  /** Enough for a handshake at any distance, and less than a joining node waits for a seed. */
+  private static final int SEARCH_MILLIS = 2000;
+
   static final WriteBufferWaterMark BUFFER = new WriteBufferWaterMark(1 << 20, 2 << 20);
   private static final long LONGEST_PAUSE_NANOS = 1 << 20;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -263,6 +270,17 @@ public final class Transport {
     return node != null
         ? connect(node.getAddress(), trafficClass, /* isTrial= */ false)
         : CompletableFuture.failedFuture(new UnknownHostException(peer));
+  }
+
+  /** Done at once if the peer is known at no other address, and otherwise within two seconds. */
+  Future<?> dialIfElsewhere(String peer, String address) {
+    NodeInfo known = nodes.get(peer);
+    if (known == null || known.getAddress().equals(address)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<NodeInfo> attempt = dial(peer, TrafficClass.GENERAL);
+    loop.schedule(() -> attempt.cancel(false), SEARCH_MILLIS, MILLISECONDS);
+    return attempt;
   }
 
   /** An older build takes it for a real connection, and tells nobody of a loss in this class. */

@@ -220,13 +220,13 @@ class IncarnationGuardTest {
 
   /** Expected to fail: see journal/two-processes-one-id.md. */
   @Test
-  void newTwinReachesOneNodeBeforeTheRunningProcessDoes_oneOfThemIsLeft_expectedToFail() {
+  void newTwinReachesANodeThatIsCutOffFromTheRunningProcess_oneOfThemIsLeft_expectedToFail() {
     Peer connected = established(FIRST);
     new Peer().greet(SECOND);
     connected.answerChallenge();
     boolean twinEnds = isDismissed(SECOND);
 
-    // Another node, whose connection with the running process had been closed as unused.
+    // Another node, which has lost its connection with the running process and gets no new one.
     transport = newTransport();
     established(FIRST).channel.close();
     established(SECOND).channel.close();
