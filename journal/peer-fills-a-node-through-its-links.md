@@ -17,13 +17,19 @@ These were bounded one at a time, or not at all.
 Two more were found later. A batch could clear a million ranges of one object, and a store's work grows with the square of that number. An object clears one range for each of its stored maps, so a batch may now have 1,024 for each object, and a write buffer with that many counts as full.
 An edge could make up any number of subscriptions, and report any number of sockets on them, with any text for an id. These now count against a quota of a quarter of the host's heap for each edge (`EdgeQuotas`), and only well-formed ids reach an object.
 
+A mailbox counted a message at its encoded size, and one of many tiny fields takes some twenty times that once it is decoded. So a busy loop's mailbox could hold more than the heap.
+It now adds 64 bytes for each nested message, element of a list and unknown field, in every kind of message but Raft's (`DecodedSize`).
+
 ## Still open
 
-A message counts at its encoded size, and one of many tiny fields takes much more once it is decoded. A flood of such batches did not end the node, but an honest write took up to 3.8 s. `MailboxTest.batchesHaveManyTinyFields_…` shows the miscount, and is expected to fail. A bound on the number of fields would have to pass the hundreds of thousands that one honest turn may write. Revoke the certificate of a peer that does this.
+A host's key can still slow a store down. All peers share the thread that decodes frames, and each shard's mailbox and log, and none has a share of its own.
+Counting the decoded size bounds the memory, and not the delay: under the script's batches of many fields the slowest honest write took 0.69 s before and 0.64 s after, in one run each. An earlier run had seen 3.8 s.
+A lower bound on the number of fields would not do, since one honest turn may write hundreds of thousands, and a host may send such turns without pause. It would take fair shares of all three, which is a new mechanism on the path of every write.
+`MailboxTest.oneHostFloodsAShard_…` shows it for the mailbox, and is expected to fail. Revoke the certificate of a peer that does this.
 
 ## Cost
 
-A connection that passes a bound is closed, and its messages are sent again. An edge beyond its quota gets no further subscription, and loses the one that it reports on. Each urgent message is counted as it arrives. No format or protocol has changed.
+A connection that passes a bound is closed, and its messages are sent again. An edge beyond its quota gets no further subscription, and loses the one that it reports on. Each urgent message is counted as it arrives, and any message of over 256 bytes is walked once more. That cost was not measured. A mailbox whose loop is behind drops batches of many small writes sooner, and they are sent again. No format or protocol has changed.
 
 ## Tests
 

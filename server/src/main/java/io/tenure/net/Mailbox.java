@@ -29,7 +29,7 @@ public final class Mailbox implements Receiver {
   private static final long RESERVED_URGENT_BYTES = 4 << 20;
 
   /** With no message, news of a lost link, which has to keep its place among the messages. */
-  private record Letter(Address from, Message message, Limiter countedIn, int bytes) {}
+  private record Letter(Address from, Message message, Limiter countedIn, long bytes) {}
 
   private final Drain drain;
   private final Drain urgentDrain;
@@ -81,11 +81,11 @@ public final class Mailbox implements Receiver {
   }
 
   private void offer(Address from, Message message) {
-    int bytes = message == null ? 0 : message.getSerializedSize();
     // Large letters may use all of the room, since dropping one costs its sender's whole link.
     if (limiter.isFull()) {
       droppedFrom.add(from.node());
     } else {
+      long bytes = message == null ? 0 : DecodedSize.of(message);
       limiter.acquire(bytes);
       letters.add(new Letter(from, message, limiter, bytes));
     }
@@ -99,7 +99,7 @@ public final class Mailbox implements Receiver {
     if (urgentLimiter.bytes() > RESERVED_URGENT_BYTES && urgentLimiter.isFull()) {
       return false;
     }
-    int bytes = message.getSerializedSize();
+    long bytes = DecodedSize.of(message);
     urgentLimiter.acquire(bytes);
     boolean isQueued = urgent.offer(new Letter(from, message, urgentLimiter, bytes));
     if (!isQueued) {

@@ -2,9 +2,11 @@ package io.tenure.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Named.named;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
 import io.tenure.flow.ByteBudget;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -14,6 +16,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Operation;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.RaftMessage;
@@ -22,7 +25,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class MailboxTest {
   @Test
@@ -113,9 +120,8 @@ class MailboxTest {
     assertThat(inbox.lostLinks).containsExactly("forger");
   }
 
-  /** Expected to fail: see journal/peer-fills-a-node-through-its-links.md. */
   @Test
-  void batchesHaveManyTinyFields_theyCountAtTheirDecodedSize_expectedToFail() {
+  void batchesHaveManyTinyFields_theyCountAtTheirDecodedSize() {
     int budgetBytes = 64 << 20;
     int fields = 100_000;
     int leastBytesOfADecodedField = 16;
@@ -135,7 +141,52 @@ class MailboxTest {
     loop.runFor(1);
 
     long heldBytes = (long) inbox.messages.size() * fields * leastBytesOfADecodedField;
-    assertThatThrownBy(() -> assertThat(heldBytes).isLessThan(2L * budgetBytes))
+    assertThat(heldBytes).isLessThan(2L * budgetBytes);
+  }
+
+  @ParameterizedTest
+  @MethodSource("messagesOfTenThousandTinyFields")
+  void otherMessagesHaveManyTinyFields_theyCountAtTheirDecodedSizeToo(Message message) {
+    var loop = new ManualLoop();
+    var inbox = new Inbox();
+    var mailbox = new Mailbox(loop, inbox, new ByteBudget(0, 16 << 20, 16 << 20));
+
+    for (int i = 0; i < 1000; i++) {
+      mailbox.receive(Address.host("forger"), message);
+    }
+    loop.runFor(1);
+
+    assertThat(inbox.messages.size()).isBetween(1, 100);
+  }
+
+  static List<Named<Message>> messagesOfTenThousandTinyFields() {
+    var repeats = UnknownFieldSet.Field.newBuilder();
+    IntStream.range(0, 10_000).forEach(repeats::addVarint);
+    var unknown = UnknownFieldSet.newBuilder().addField(15, repeats.build()).build();
+    Batch.Builder batch = Batch.newBuilder();
+    batch.addOperationsBuilder().getCommitBuilder().addWritesBuilder().setUnknownFields(unknown);
+    Call.Builder call = Call.newBuilder();
+    call.getOriginBuilder().addAllWaiting(Collections.nCopies(10_000, ""));
+    return List.of(named("unknown fields", batch.build()), named("empty texts", call.build()));
+  }
+
+  /** Expected to fail: see journal/peer-fills-a-node-through-its-links.md. */
+  @Test
+  void oneHostFloodsAShard_anothersBatchStillGetsThrough_expectedToFail() {
+    var loop = new ManualLoop();
+    var inbox = new Inbox();
+    var mailbox = new Mailbox(loop, inbox, new ByteBudget(0, 16 << 20, 16 << 20));
+    Batch.Builder dense = Batch.newBuilder();
+    dense.addAllOperations(Collections.nCopies(100_000, Operation.getDefaultInstance()));
+    Batch honest = Batch.newBuilder().setTenancy(7).build();
+
+    for (int i = 0; i < 100; i++) {
+      mailbox.receive(Address.host("forger"), dense.build());
+    }
+    mailbox.receive(Address.host("honest"), honest);
+    loop.runFor(1);
+
+    assertThatThrownBy(() -> assertThat(inbox.messages.contains(honest)).isTrue())
         .isInstanceOf(AssertionError.class);
   }
 
