@@ -16,17 +16,21 @@ difference from the call's time, up to the length of the pause. That bound keeps
 That needs an earlier call to compare with. So a call now also says when its edge will give it up, by the host's wall clock (`HostClock`). That covers an edge's first call, a call that the network alone delays, and a suspension, which the monotonic clock misses.
 Wall clocks may be wrong, so a host only turns such a call back, with a reading of its clock. An edge that still waits corrects its estimate, and sends the call again.
 
+A call that arrived just in time could still wait 9.5 s for its turn, as a review of that fix had noted. The moment at which it is given up now also cuts its wait short (`Deadline.notAfter`), and the call is then turned back in the same way.
+A socket's subscription ends with it, so that no later call overtakes it. A turn that has started keeps all of its time.
+
 ## What is left
 
-Such a call can still run after its 504 if the host's wall clock is behind the edge's, for as long as that difference. So can one that arrives just before its deadline and then waits for its turn.
-Its client was told `applied: "unknown"`, so no answer is wrong. Only a round trip to the edge before each turn could rule that out. A case of `DeadlineTest` that is expected to fail shows the first.
+Such a call can still run after its 504 if the host's wall clock is behind the edge's estimate of it, for as long as that difference. A case of `DeadlineTest` that is expected to fail shows this.
+Its client was told `applied: "unknown"`, so no answer is wrong. To the host, an edge's first call that took a minute looks just like a prompt one from an edge whose clock differs by a minute. Only a round trip to the edge before the turn could tell them apart.
 
 ## Cost
 
-Ten more bytes in each call. A lane's first call to a host whose clock is over 10 s ahead takes a second round trip. Nodes of d105f5d5 ignore the new fields.
+Ten more bytes in each call. A lane's first call to a host whose clock is over 10 s ahead takes a second round trip. If it is ahead by less, the calls that wait there until the lane has learnt that lose their places in the queue, or get a 429 sooner if their object is overloaded. Nodes of d105f5d5 ignore the new fields.
 
 ## Tests
 
 `DeadlineTest.aCallWaitedForAPausedHostBeyondItsDeadline_itNeverRunsThoughNoOtherFollows`, which fails without the fix. The script exits with 0.
 An independent review read the fix for calls that it drops wrongly, found none, and added two cases for a first call and a delayed one. Those now set the new field, and pass. `LateCallTest` runs the first with real edges, also with wrong clocks, and fails without the fix.
 An independent review found that two of its three cases never sent their call to a host. All three now do, and demand the 504. It found no way for a wrong clock to have calls refused for good.
+`DeadlineTest.aDelayedCallArrivesJustInTime…` fails without the cutoff. `LateCallTest.theHostsClocksAreAlmostTenSecondsAhead_…` fails if a call that is cut off is refused instead of turned back.

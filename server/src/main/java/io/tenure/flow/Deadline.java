@@ -13,9 +13,12 @@ import io.tenure.wire.Call;
  * own clock is beyond it. And a receiver that has just been paused knows that a call may have
  * waited for it, so it deducts however much later than the sender's earlier calls this one has
  * come.
+ *
+ * <p>A call that the network alone has delayed shows in neither way, so it can be given a {@link
+ * #notAfter cutoff} by the wall clock.
  */
 public final class Deadline {
-  public static final Deadline NEVER = new Deadline(null, 0, 0);
+  public static final Deadline NEVER = new Deadline(null, 0, 0, 0);
 
   /** The latest reading of one sender's clock. */
   public static final class SenderClock {
@@ -43,19 +46,31 @@ public final class Deadline {
         hasCalled = true;
       }
       long waitedNanos = Math.clamp(offsetNanos - usualOffsetNanos, 0, pausedNanos);
-      return new Deadline(
-          this, call.getSentNanos() + leftNanos, nowNanos + leftNanos - waitedNanos);
+      long ownNanos = nowNanos + leftNanos - waitedNanos;
+      return new Deadline(this, call.getSentNanos() + leftNanos, ownNanos, ownNanos);
     }
   }
 
   private final SenderClock sender;
   private final long senderNanos;
   private final long ownNanos;
+  private final long cutoffNanos;
 
-  private Deadline(SenderClock sender, long senderNanos, long ownNanos) {
+  private Deadline(SenderClock sender, long senderNanos, long ownNanos, long cutoffNanos) {
     this.sender = sender;
     this.senderNanos = senderNanos;
     this.ownNanos = ownNanos;
+    this.cutoffNanos = cutoffNanos;
+  }
+
+  /**
+   * A deadline that passes within so many nanoseconds at the latest. That figure may come from a
+   * wrong clock, so it does not shorten the {@link #leftNanos time} of a turn that has started.
+   */
+  public Deadline notAfter(long withinNanos, long nowNanos) {
+    return withinNanos < cutoffNanos - nowNanos
+        ? new Deadline(sender, senderNanos, ownNanos, nowNanos + withinNanos)
+        : this;
   }
 
   public long leftNanos(long nowNanos) {
@@ -63,6 +78,6 @@ public final class Deadline {
   }
 
   public boolean hasPassed(long nowNanos) {
-    return sender != null && (nowNanos - ownNanos > 0 || sender.latestNanos - senderNanos > 0);
+    return sender != null && (nowNanos - cutoffNanos > 0 || sender.latestNanos - senderNanos > 0);
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.host;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
@@ -119,10 +121,19 @@ final class HostAdmission {
 
   Deadline deadlineOf(Address edge, Call call) {
     long nowNanos = context.nanoTime();
-    return edgeClocks
-        .computeIfAbsent(
-            new ClockId(edge.node(), call.getClockId()), _ -> new Deadline.SenderClock())
-        .deadlineOf(call, nowNanos, pauses.observe(nowNanos));
+    Deadline deadline =
+        edgeClocks
+            .computeIfAbsent(
+                new ClockId(edge.node(), call.getClockId()), _ -> new Deadline.SenderClock())
+            .deadlineOf(call, nowNanos, pauses.observe(nowNanos));
+    return deadline.notAfter(MILLISECONDS.toNanos(millisUntilGivenUp(call)), nowNanos);
+  }
+
+  /** By the wall clocks, which may be wrong. An edge of an earlier version does not say. */
+  private long millisUntilGivenUp(Call call) {
+    return call.getGivenUpWallMillis() == 0
+        ? Long.MAX_VALUE
+        : call.getGivenUpWallMillis() - context.loop().wallMillis();
   }
 
   void linkLost(String node) {
@@ -171,10 +182,19 @@ final class HostAdmission {
 
   /** For a call that was never admitted. */
   void send(Address edge, Call call, Reply.Builder reply) {
+    Status status = reply.getStatus();
+    boolean isDropped = status == Status.OVERLOADED || status == Status.EXPIRED;
+    if (isDropped && millisUntilGivenUp(call) <= 0) {
+      // If the edge still waits, a clock is wrong. It corrects its estimate, and may send again.
+      reply.setWallMillis(context.loop().wallMillis());
+      if (status == Status.EXPIRED) {
+        reply.setStatus(Status.NOT_HERE).clearValue();
+      }
+    }
     reply.setId(call.getId()).setHostPressure(pressureOn(call)).setHostIsStopping(isStopping);
     context.outbox().send(edge, reply.build());
-    if (reply.getStatus() == Status.OVERLOADED || reply.getStatus() == Status.EXPIRED) {
-      (reply.getStatus() == Status.EXPIRED ? expiries : refusals).increment();
+    if (isDropped) {
+      (status == Status.EXPIRED ? expiries : refusals).increment();
       if (call.hasOrder()) {
         // If this refusal were lost and later calls ran, the resent call would apply after them.
         // The edge is told so too, for it ignores the refusal of a call that it has given up on.

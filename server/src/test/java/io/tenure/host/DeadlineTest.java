@@ -115,6 +115,29 @@ class DeadlineTest {
     assertNothingWasAdded();
   }
 
+  @Test
+  void aDelayedCallArrivesJustInTimeAndThenWaitsForItsTurn_itNeverRuns() {
+    Call.Builder call = callWith(9500).setGivenUpWallMillis(loop.wallMillis() + 10_000);
+    loop.runFor(9800);
+    host.take(call.build());
+    loop.runFor(2000);
+
+    assertNothingWasAdded();
+  }
+
+  @Test
+  void theHostsWallClockIsNineSecondsAhead_aWaitingCallIsTurnedBackWithAReadingOfThatClock() {
+    Call.Builder call = callWith(9500).setGivenUpWallMillis(loop.wallMillis() + 10_000);
+    loop.jumpWallClock(9500);
+    long arrivedMillis = loop.wallMillis();
+    host.take(call.build());
+    loop.runFor(2000);
+
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.NOT_HERE);
+    assertThat(replies.getFirst().getWallMillis()).isBetween(arrivedMillis, loop.wallMillis());
+    assertNothingWasAdded();
+  }
+
   /** Expected to fail: see journal/dropped-call-runs-later.md. */
   @Test
   void theHostsWallClockIsAMinuteBehind_aDelayedFirstCallNeverRuns_expectedToFail() {
