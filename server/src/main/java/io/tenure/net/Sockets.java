@@ -74,15 +74,16 @@ public final class Sockets {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  /**
-   * Neither end of it sends a packet that is larger than the {@link Padding}, even where jumbo
-   * frames are allowed. So a route that passes a hello passes everything.
-   */
   static Channel newChannel() {
-    if (!Epoll.isAvailable()) {
-      return new NioSocketChannel();
-    }
-    var channel = new EpollSocketChannel();
+    return limitPackets(Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel());
+  }
+
+  /**
+   * Neither end of the channel then sends a packet that is larger than the {@link Padding}, even
+   * where jumbo frames are allowed. So a route that passes a hello passes everything. A listener
+   * hands the limit on to the connections that it accepts. Without epoll this does nothing.
+   */
+  static Channel limitPackets(Channel channel) {
     try {
       channel.config().setOption(TCP_MAXSEG, Padding.BYTES.size());
     } catch (ChannelException _) {

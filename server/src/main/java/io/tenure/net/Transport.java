@@ -119,12 +119,14 @@ public final class Transport {
   }
 
   public void listen(InetSocketAddress address) {
-    Sockets.bind(
-        new ServerBootstrap()
-            .group(loop)
-            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
-            .childHandler(pipeline(null)),
-        address);
+    Channel listener =
+        Sockets.bind(
+            new ServerBootstrap()
+                .group(loop)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
+                .childHandler(pipeline(null)),
+            address);
+    Sockets.limitPackets(listener);
   }
 
   public void register(Address address, Receiver receiver) {
