@@ -39,3 +39,4 @@ A new cluster starts 3 s later. It does not start while nodes of another cluster
 An independent review read what an edge's or a host's key can forge during a founding. It cannot offer a map, but by naming a cluster it can hold the founding up, and `/readyz` then names that node.
 The review found no fix for a call that comes too late. `JoiningTest.storeOfTheirClusterCallsLate_…` shows that case, and is expected to fail.
 `JoiningTest.anEdgeNamesAClusterThatItMadeUp_…` shows the founding that is held up, and is expected to fail too. Seeds that ignored edges and hosts would found a second cluster whenever only those call, which is worse.
+No safe fix exists. An honest edge, whose seeds have lost their disks and whose stores are down, says the same hello under the same kind of certificate, and a seed with an empty disk has nothing to check a cluster's id against. A limit on the wait would found the second cluster later.

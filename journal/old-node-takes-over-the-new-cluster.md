@@ -37,4 +37,6 @@ A second independent review read `SeedAnswers` against a founding, a restore and
 ## What is open
 
 A seed that is stopped after it has answered still counts, so a node in doubt then waits for the third seed, or for its own restart. `JoiningTest` has a case that is expected to fail.
-No fix has been tried. Forgetting a silent seed would also make the node join the old cluster whenever the new seed is the one that is down.
+No safe fix exists. In one run the operator stops the old seed, and in another the new seed crashes. The node has the same messages in both, with the roles of the two clusters exchanged, so a node that joins in the first run joins the lost cluster in the second.
+Nor do the maps say which cluster is meant. The later one is right after a restore, and wrong after [a founding by mistake](emptied-coordinators-found-a-second-cluster.md).
+`/readyz` used to say only that the old seed should be stopped, which was not enough. It now adds that another seed must be started, or this node restarted.

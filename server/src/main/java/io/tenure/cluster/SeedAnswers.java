@@ -85,7 +85,8 @@ final class SeedAnswers {
     }
     return clusters.size() > 1
         ? Optional.of(
-            "the seeds %s are of different clusters. Stop the one that is left over from an old one"
+            ("the seeds %s are of different clusters. Stop the one that is left over from an old"
+                    + " one, and then start another seed or restart this node")
                 .formatted(String.join(" and ", clusters.keySet())))
         : Optional.empty();
   }

@@ -248,7 +248,7 @@ class JoiningTest {
     loop.runFor(20_000);
 
     assertThat(store.outcome()).isEmpty();
-    assertThat(store.whyItWaits).contains("different clusters");
+    assertThat(store.whyItWaits).contains("different clusters", "restart this node");
   }
 
   @Test
