@@ -25,6 +25,12 @@ A node with replicas exports `tenure_store_disk_free_bytes` and `tenure_store_di
 
 A client is not told that a disk is the cause. To its edge, a shard with two full disks looks like any other that has lost its quorum. Nor are writes refused early to keep a reserve: a leader knows only its own disk, and must not refuse what its two peers can store.
 
+## What is open
+
+Telling the client was weighed again, and not built. A replica with a full disk is stopped and has no mailbox, and a call waits at its host, which the edge does not ask for reasons.
+The reason would need a stand-in that answers for a stopped replica, a new field between nodes, and a path through the host and the edge into each kind of refusal. Every caller would then learn the state of the disks.
+The present answers are true and may be retried, and no promise says that they name a cause.
+
 ## Cost
 
 None.

@@ -24,6 +24,10 @@ The lane polls the directory (`UnusedNameWatch`). Once the name is in use it sub
 A name still gets a home when a reader makes the application's own code need an owner: if the type overrides `onConnect` or `onPresence`, which may write, or if a read calls another object.
 Running `onConnect` on empty state first would run it twice whenever it does write, and it is promised to run once. A case of `ReadersSocketTest` that is expected to fail shows this.
 
+Two other ways were weighed, and neither was built. To refuse readers on unused names of such types would break every application whose viewers may come before the first writer.
+To run `onConnect` as a trial, which stores nothing unless it writes, would help only with sockets that it refuses. One that it admits can be sent to or closed by the object, and is told to `onPresence`, and all of that needs an owner.
+So whoever `onConnect` admits could still store names, and the trial would add a second path for admitting sockets.
+
 Readers on an unused name of any other type see no presence, not even each other's. Only an owner joins the viewers of several edges, and an owner needs a stored lease.
 Taking one for every viewer would let a reader fill the disks again, and a view of one lane's viewers alone would be wrong.
 
