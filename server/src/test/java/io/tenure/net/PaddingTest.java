@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
@@ -54,7 +55,7 @@ class PaddingTest {
   @Test
   void aProxyDialsANodeAndSetsNoLimit_itStillSendsNoJumboFrames() throws Exception {
     assumeTrue(Epoll.isAvailable());
-    var address = new InetSocketAddress("127.0.0.1", FreePorts.next());
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.next());
     new Transport(NodeInfo.newBuilder().setId("a").build(), loops.next(), _ -> 0).listen(address);
 
     assertSendsNoJumboFrames(dial(loops, EpollSocketChannel::new, address));

@@ -48,7 +48,7 @@ class SecondAddressTest {
 
   @Test
   void theProcessAtTheOldAddressIsFrozen_theNewcomerIsHeard() throws Exception {
-    try (var frozen = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (var frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       callUntilHeardOrDismissed(nodeAt(ID, frozen.getLocalPort()));
     }
 
