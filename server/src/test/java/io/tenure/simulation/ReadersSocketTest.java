@@ -9,12 +9,14 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,76 @@ class ReadersSocketTest {
     }
     bench.world.runFor(3000);
     assertThat(socket.marks).containsOnlyKeys(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void itKeepsReadingAsTheFirstWritesCome_noReadSeesLessThanAnEarlierOne(int edgeIndex) {
+    SimNode readersEdge = bench.cluster.edges.get(edgeIndex);
+    SimSocket socket = open(new SimSocket(NAME, readersEdge, OptionalLong.empty(), 0), READER);
+    var answers = new Result[500];
+    for (int i = 0; i < answers.length; i++) {
+      int call = i;
+      socket.seat.call("read", ByteString.EMPTY, "", READER, result -> answers[call] = result);
+      if (i >= 100 && i % 10 == 0) {
+        bench.send(NAME, "append", MARK, "", _ -> {});
+      }
+      bench.world.runFor(2);
+    }
+    bench.world.runFor(5000);
+
+    assertThat(answers).extracting(Result::code).containsOnly(Code.OK);
+    List<Integer> lengths = Stream.of(answers).map(it -> it.value().size()).toList();
+    assertThat(lengths).isSorted();
+    assertThat(lengths.getFirst()).isLessThan(lengths.getLast());
+  }
+
+  @Test
+  void itsFirstReadIsTurnedBackUntilAWriterHasCome_theSecondSeesThatWriteToo() {
+    SimSocket socket = open(NAME, READER);
+    ByteString slow = ByteString.copyFromUtf8("{ }");
+    // A host turns back a call that seems to have been given up, and the edge sends it again.
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            message instanceof Call call && call.getArguments().equals(slow)
+                ? call.toBuilder().setGivenUpWallMillis(1).build()
+                : message;
+    socket.seat.call("read", slow, "", READER, results::add);
+    socket.seat.call("read", ByteString.EMPTY, "", READER, results::add);
+    bench.world.runFor(1000);
+
+    bench.send(NAME, "append", MARK, "", _ -> {});
+    bench.world.runFor(1000);
+    bench.cluster.network.forger = (_, _, message) -> message;
+    bench.world.runFor(3000);
+
+    assertThat(results).map(it -> it.value().toStringUtf8()).containsExactly("[7]", "[7]");
+  }
+
+  @Test
+  void itsFirstReadIsLostAndTheSecondFindsNothing_bothAreAnsweredInOrderAndInTime() {
+    SimSocket socket = open(NAME, READER);
+    ByteString lost = ByteString.copyFromUtf8("{ }");
+    bench.cluster.network.loses = it -> it instanceof Call call && call.getArguments().equals(lost);
+
+    socket.seat.call("read", lost, "", READER, results::add);
+    bench.world.runFor(1000);
+    socket.seat.call("read", ByteString.EMPTY, "", READER, results::add);
+    bench.world.runFor(9500);
+
+    assertThat(results).map(Result::code).containsExactly(Code.UNAVAILABLE, Code.OK);
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void itReadsAndThenWritesWithANewToken_theReadDoesNotSeeTheWrite() {
+    SimSocket socket = open(NAME, READER);
+
+    socket.seat.call("read", ByteString.EMPTY, "", READER, results::add);
+    socket.seat.call("append", MARK_JSON, "", WRITER, results::add);
+    bench.world.runFor(3000);
+
+    assertThat(results).map(it -> it.value().toStringUtf8()).containsExactly("[]", "1");
   }
 
   @Test

@@ -28,7 +28,8 @@ import java.util.Set;
  *
  * <p>Subscribing creates the object, which sockets that may only read must not do. If it has no
  * others and the name is not in use, the room is <em>vacant</em>: it has no subscription and no
- * events, and its calls are routed one by one, until the {@link UnusedNameWatch} finds the name.
+ * events, and its calls are {@link VacantRoomReads}, until they or the {@link UnusedNameWatch} find
+ * the name.
  */
 public final class Room implements Hosts.Listener {
   private static final long RESUBSCRIBE_NANOS = Duration.ofMillis(250).toNanos();

@@ -8,7 +8,6 @@ import io.tenure.edge.routing.CallSpans;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.PendingCall;
-import io.tenure.edge.routing.RoutedCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
 import io.tenure.telemetry.Tracing;
@@ -26,19 +25,16 @@ import java.util.function.Consumer;
  * whatever is still on its way, so the unanswered calls are resent, in order and under their keys.
  */
 final class SocketCalls {
-  private static final Result OVERTAKEN =
-      Result.refusal(Code.UNAVAILABLE, "a later call may already have been applied");
-
   private final Room room;
   private final Router router;
   private final Set<SocketCall> unanswered = new LinkedHashSet<>();
   private final SharedReads<SocketCall> reads;
+  private final VacantRoomReads vacantReads;
   private Hosts.Sent subscription;
   private List<String> readOnlyMethods = List.of();
   private long lastOrder;
   private long callCount;
   private int waitingMembers;
-  private int routedReads;
 
   /** The host ended the latest subscription because it was overloaded. */
   private boolean wasShed;
@@ -46,6 +42,7 @@ final class SocketCalls {
   SocketCalls(Room room, Router router) {
     this.room = room;
     this.router = router;
+    this.vacantReads = new VacantRoomReads(room, router);
     this.reads =
         new SharedReads<>(
             router.context,
@@ -58,7 +55,7 @@ final class SocketCalls {
   }
 
   boolean isEmpty() {
-    return unanswered.isEmpty() && waitingMembers == 0 && routedReads == 0;
+    return unanswered.isEmpty() && waitingMembers == 0;
   }
 
   void subscribed(Hosts.Sent subscription, List<String> readOnlyMethods) {
@@ -66,6 +63,7 @@ final class SocketCalls {
     this.readOnlyMethods = readOnlyMethods;
     lastOrder = 0;
     wasShed = false;
+    vacantReads.cancelAll();
     List.copyOf(unanswered).forEach(SocketCall::resend);
   }
 
@@ -94,36 +92,18 @@ final class SocketCalls {
           WaitingCall.of(invocation.arguments().size(), () -> admit(seat, invocation, then), then));
       return;
     }
-    if (room.isVacant() && invocation.caller().getReadOnly()) {
-      route(seat, invocation, admitted);
-      return;
-    }
     var call = new SocketCall(seat, invocation, admitted);
     if (router.calls.admit(call)) {
       unanswered.add(call);
       if (subscription != null) {
         call.sendOrShare();
+      } else if (room.isVacant() && invocation.caller().getReadOnly()) {
+        vacantReads.start(seat, call);
       } else if (room.isVacant()) {
         // The socket has been given a token that may write.
         room.needOwner();
       }
     }
-  }
-
-  /** Such a read has no place in a subscription's order, so it fails if a write may have passed. */
-  private void route(RoomMember seat, Invocation read, Consumer<Result> then) {
-    long serial = ++callCount;
-    routedReads++;
-    new RoutedCall(
-            router,
-            read,
-            null,
-            (result, _, _) -> {
-              routedReads--;
-              then.accept(seat.lastWriteSent > serial ? OVERTAKEN : result);
-              room.proceed();
-            })
-        .start();
   }
 
   void addWaiting(RoomMember seat, String method, WaitingCall call) {
@@ -263,6 +243,7 @@ final class SocketCalls {
         room.feed.hurry(seat);
       }
       then.accept(result);
+      vacantReads.answered(seat, this);
       room.proceed();
     }
   }

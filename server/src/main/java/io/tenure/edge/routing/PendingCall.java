@@ -24,6 +24,9 @@ public abstract class PendingCall {
   /** What the lane has counted for this call. */
   final int heldBytes;
 
+  /** It works for another call, which is counted in its place and ends it in time. */
+  boolean isWithinAnother;
+
   private final OpenCalls calls;
   private final boolean isEdgeKey;
   private String key;
@@ -125,9 +128,12 @@ public abstract class PendingCall {
     }
   }
 
-  private void finish(Result result, Reply reply) {
+  /** The reply is null if no host gave one. */
+  public void finish(Result result, Reply reply) {
     finished = true;
-    calls.finished(this, result);
+    if (!isWithinAnother) {
+      calls.finished(this, result);
+    }
     answered(result, reply);
   }
 }

@@ -72,6 +72,12 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     start();
   }
 
+  /** For a call that has been admitted already. Its owner must end this one with it. */
+  public void startWithinAnotherCall() {
+    isWithinAnother = true;
+    route();
+  }
+
   public void start() {
     if (!router.calls.admit(this)) {
       return;
