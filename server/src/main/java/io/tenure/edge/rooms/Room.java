@@ -28,7 +28,8 @@ import java.util.Set;
  *
  * <p>Subscribing creates the object, which sockets that may only read must not do. If it has no
  * others and the name is not in use, the room is <em>vacant</em>: it has no subscription and no
- * events, and its calls are routed one by one, until the {@link UnusedNameWatch} finds the name.
+ * events, and its calls are {@link VacantRoomReads}, until they or the {@link UnusedNameWatch} find
+ * the name.
  */
 public final class Room implements Hosts.Listener {
   private static final long RESUBSCRIBE_NANOS = Duration.ofMillis(250).toNanos();
@@ -58,6 +59,9 @@ public final class Room implements Hosts.Listener {
   private boolean needsOwner;
 
   private boolean wasFoundUnused;
+
+  /** The region that a member asked for who was the first to write in a vacant room, or null. */
+  private String firstWritersHome;
 
   /** The feed's count of deliveries, as far as the pace has been told of them. */
   private long pacedDeliveries;
@@ -127,12 +131,31 @@ public final class Room implements Hosts.Listener {
     proceed();
   }
 
+  /** A member of a vacant room has been given a token that may write, and makes a call. */
+  void createFor(RoomMember writer) {
+    firstWritersHome = writer.home;
+    needOwner();
+  }
+
+  /** The region for the object, in case it is new. Whoever may write comes before a reader. */
+  private String homeFor(List<RoomMember> joiners) {
+    if (firstWritersHome != null) {
+      return firstWritersHome;
+    }
+    return joiners.stream()
+        .filter(seat -> !seat.subscriber.caller().getReadOnly())
+        .findFirst()
+        .or(() -> joiners.stream().findFirst())
+        .map(seat -> seat.home)
+        .orElse("");
+  }
+
   /** Joiners share one round trip, begun after they came, so none is told an old event number. */
   private void askOwner() {
     asking = true;
     List<RoomMember> joiners = List.copyOf(joining);
     joiners.forEach(joiner -> joiner.subscriber.countReferences(1));
-    String home = joiners.isEmpty() ? "" : joiners.getFirst().home;
+    String home = homeFor(joiners);
     Subscribe subscribe =
         subscription != null
             ? null
@@ -143,6 +166,9 @@ public final class Room implements Hosts.Listener {
             subscribe,
             (result, reply, shard) -> {
               joiners.forEach(joiner -> joiner.subscriber.countReferences(-1));
+              if (result.code() == Code.BAD_REQUEST && home.equals(firstWritersHome)) {
+                firstWritersHome = null;
+              }
               // A region that does not exist is the mistake only of those who asked for it.
               List<RoomMember> waiting =
                   joiners.stream()
