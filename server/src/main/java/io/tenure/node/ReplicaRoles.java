@@ -195,6 +195,10 @@ final class ReplicaRoles {
     return replicas.areReadyToStop();
   }
 
+  void sayFarewell() {
+    replicas.sayFarewell();
+  }
+
   List<Integer> vouch() {
     return replicas.vouch();
   }

@@ -122,6 +122,10 @@ final class Replica {
     return wasHeldBack;
   }
 
+  void sayFarewell() {
+    loop.execute(() -> whileRunning(() -> member.sayFarewell()));
+  }
+
   CompletableFuture<Void> stop() {
     loop.execute(
         () -> {
