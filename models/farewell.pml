@@ -191,20 +191,37 @@ inline take(q) {
   log[q] = log[p]; floor[q] = (log[q] >= floor[q] -> 0 : floor[q])
 }
 
+#define mayStand (isWitness(p) && term[p] < LAST_TERM && (p != C || isAmongThree(p)))
+#define mayVote(q) (admitted[q] && log[p] >= log[q] && log[p] >= floor[q] && (q != C || isAmongThree(p)))
+
+#ifdef ELECT_AT_ONCE /* a quicker search, in which an election is one step */
+#define onVoteOf(q) d_step { \
+    mayTalk(p, q) && mayStand && mayVote(q) && term[q] < LAST_TERM -> \
+    exchange(p, q); \
+    if \
+    :: isHeeded && (q != C || isAmongThree(p)) -> \
+       highest = max(term[p], term[q]) + 1; follow(p, highest); follow(q, highest); \
+       backer[p] = idOf(q); lead() \
+    :: else \
+    fi; \
+    clearScratch }
+#else
+#define onVoteOf(q) d_step { \
+    mayTalk(p, q) && role[p] == candidate && term[p] > term[q] && mayVote(q) -> \
+    exchange(p, q); \
+    if \
+    :: isHeeded && role[p] == candidate -> follow(q, term[p]); role[p] = elected; backer[p] = idOf(q) \
+    :: else \
+    fi; \
+    clearScratch }
+#endif
+
 #define withPeer(q) \
   :: d_step { mayTalk(p, q) -> exchange(p, q); clearScratch } \
   :: d_step { \
        mayTalk(p, q) && !admitted[p] && answers(q) && mayProbe(p, q) -> \
        exchange(p, q); if :: isHeeded -> hear(q) :: else fi; clearScratch } \
-  :: d_step { \
-       mayTalk(p, q) && role[p] == candidate && admitted[q] && term[p] > term[q] && \
-       log[p] >= log[q] && log[p] >= floor[q] && (q != C || isAmongThree(p)) -> \
-       exchange(p, q); \
-       if \
-       :: isHeeded && role[p] == candidate -> follow(q, term[p]); role[p] = elected; backer[p] = idOf(q) \
-       :: else \
-       fi; \
-       clearScratch } \
+  :: onVoteOf(q) \
   :: d_step { \
        mayTalk(p, q) && role[p] == leader && admitted[q] && term[p] >= term[q] -> \
        exchange(p, q); \
@@ -228,11 +245,10 @@ proctype Process(byte p) {
   do
   withPeer(A) withPeer(B) withPeer(C) withPeer(SECOND)
   :: d_step { running[p] && !admitted[p] -> endRound(); clearScratch }
-  :: d_step {
-       isWitness(p) && term[p] < LAST_TERM && (p != C || isAmongThree(p)) ->
-       follow(p, term[p] + 1); role[p] = candidate
-     }
+#ifndef ELECT_AT_ONCE
+  :: d_step { mayStand -> follow(p, term[p] + 1); role[p] = candidate }
   :: d_step { role[p] == elected -> lead() }
+#endif
   :: d_step { role[p] != follower -> resign(p) }
   :: d_step {
        p == B && !isFarewellSent && maySayFarewell ->
