@@ -42,12 +42,12 @@ Once the third has voted, there are three voters again. If it then falls silent 
 
 ## What is left
 
-The group still waits for the stopped replica, or for `vouch`, in these cases.
+The group still waits for the stopped replica, or for an operator, in these cases.
 
 - **The third replica or the survivor has restarted.** Among three voters it would wait for the stopped one too.
 - **The farewell does not arrive,** because the process is killed before it has finished stopping, or is cut off from its partner by then. The partner cannot tell that from [the crash of one of two voters](moving-partition-stops-a-shard.md).
 - **The third holds an entry that was never acknowledged, and that the survivor lacks.** It then refuses its vote, [as after `vouch`](../docs/operating.md#two-voters).
-  This needs a stopping leader that reached the third but not its partner.
+  This needs a stopping leader that reached the third but not its partner. It is a known issue, and `FarewellTest.theThirdHasAnEntry…_expectedToFail` shows it.
 
 ## Tests
 

@@ -1,10 +1,17 @@
 package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,6 +96,56 @@ class FarewellTest extends GroupTestBase {
     group.awaitAllSavedOn("a", "b", "c");
   }
 
+  /** Expected to fail: see journal/stop-during-a-short-pause-stops-every-shard.md. */
+  @Test
+  void theThirdHasAnEntryThatTheSurvivorLacks_theGroupGoesOn_expectedToFail() {
+    sayFarewellWhileCIsAway("b");
+    group.stop("b");
+    group.start("b");
+    group.write(group.awaitLeader("a"), 1);
+    var hasReachedC = new AtomicBoolean();
+    var hasSaidFarewell = new AtomicBoolean();
+    group.network.tamper(
+        message -> {
+          if (isFarewell(message)) {
+            hasSaidFarewell.set(true);
+          }
+          String addressee = addresseeOfThreeVoters(message);
+          if (addressee.equals("c")) {
+            hasReachedC.set(true);
+          }
+          return addressee.equals("b") ? emptied((RaftMessage) message) : message;
+        });
+    group.network.rejoin("c");
+    await().untilTrue(hasReachedC);
+
+    group.node("a").sayFarewell();
+    await().untilTrue(hasSaidFarewell);
+    group.stop("a");
+
+    assertThatThrownBy(
+            () ->
+                await()
+                    .atMost(Duration.ofSeconds(5))
+                    .until(() -> group.leads("b") || group.leads("c")))
+        .isInstanceOf(ConditionTimeoutException.class);
+  }
+
+  /** Empty unless the message carries the entry that begins to add the third voter. */
+  private static String addresseeOfThreeVoters(Message message) {
+    if (!(message instanceof RaftMessage raft) || !raft.getCall().getHasEntries()) {
+      return "";
+    }
+    try {
+      var append = AppendEntriesRequest.parseFrom(raft.getCall().getBody());
+      boolean addsTheThird =
+          append.getEntriesList().stream().anyMatch(entry -> entry.getOldPeersCount() == 2);
+      return addsTheThird ? PeerId.parsePeer(append.getPeerId()).getIp() : "";
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Leaves a write that c lacks. */
   private void sayFarewellWhileCIsAway(String node) {
     group.write("a", 1);
@@ -100,7 +157,7 @@ class FarewellTest extends GroupTestBase {
     var hasArrived = new AtomicBoolean();
     group.network.tamper(
         message -> {
-          if (message instanceof RaftMessage raft && raft.getProbe().getIsFarewell()) {
+          if (isFarewell(message)) {
             hasArrived.set(true);
           }
           return message;
@@ -112,6 +169,10 @@ class FarewellTest extends GroupTestBase {
   /** This is said after some seconds without a leader, long after it has begun to stand. */
   private void awaitAStandsAmongThree() {
     group.awaitWaitingFor("a", "The only other voter, b, is silent");
+  }
+
+  private static boolean isFarewell(Message message) {
+    return message instanceof RaftMessage raft && raft.getProbe().getIsFarewell();
   }
 
   private static RaftMessage emptied(RaftMessage message) {
