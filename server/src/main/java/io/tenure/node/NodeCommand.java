@@ -31,18 +31,27 @@ final class NodeCommand implements Callable<Integer> {
     }
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::uncaught);
     try {
-      options.check();
-      return fail(run(new Node(options)));
+      return fail(start().join());
     } catch (IllegalArgumentException | UncheckedIOException | ApplicationException e) {
       return fail(e.getMessage());
     }
   }
 
-  /** Returns only if the cluster refuses the node, with the reason. */
-  private static String run(Node node) {
-    CompletableFuture<String> refusal = node.start();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
-    return refusal.join();
+  /** The future completes only if the cluster refuses the node, with the reason. */
+  private CompletableFuture<String> start() {
+    Runtime runtime = Runtime.getRuntime();
+    // A node that is still starting has nothing to hand over.
+    Thread earlyStop = new Thread(() -> runtime.halt(0), "stop");
+    runtime.addShutdownHook(earlyStop);
+    try {
+      options.check();
+      Node node = new Node(options);
+      CompletableFuture<String> refusal = node.start();
+      runtime.addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
+      return refusal;
+    } finally {
+      runtime.removeShutdownHook(earlyStop);
+    }
   }
 
   private static void stop(Node node, CompletableFuture<String> refusal) {

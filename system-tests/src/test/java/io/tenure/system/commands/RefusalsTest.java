@@ -125,6 +125,21 @@ class RefusalsTest {
     assertThat(data).doesNotExist();
   }
 
+  /** The node cannot finish starting, because it reads its secret from a pipe that stays empty. */
+  @Test
+  void nodeIsStoppedWhileItStarts_exitsWithZero() throws Exception {
+    Path pipe = folder.resolve("secret");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    List<String> arguments = node(Map.of("--jwt-secret-file", pipe.toString()));
+
+    try (Program program = Program.tenure(folder.resolve("output.log"), arguments);
+        var _ = Files.newOutputStream(pipe)) {
+      program.handle().destroy();
+
+      assertThat(program.awaitExit()).as(program.output()).isZero();
+    }
+  }
+
   private static List<String> dev(Path data, int port, String... more) {
     return Stream.concat(Stream.of("dev", "--data=" + data, "--port=" + port), Stream.of(more))
         .toList();

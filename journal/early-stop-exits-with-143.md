@@ -1,0 +1,24 @@
+# A node that was stopped in its first seconds exited with 143
+
+Two testers found it, one of the core and one of the operator's tools.
+
+## How it showed
+
+SIGTERM soon after a start ended the node with 143 instead of 0, which a supervisor takes for a failure. Nothing was lost.
+
+## Cause
+
+The node began to handle the signal only once it had opened its files and ports.
+
+## Fix
+
+It handles the signal as soon as it has read its flags. Until it has started it has nothing to hand over, and exits with 0 at once.
+No program can handle a signal that comes while its JVM is still booting.
+
+## Cost
+
+None.
+
+## Tests
+
+`RefusalsTest.nodeIsStoppedWhileItStarts…` holds a node in its start, and fails without the fix.
