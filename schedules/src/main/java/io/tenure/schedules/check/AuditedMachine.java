@@ -38,9 +38,9 @@ final class AuditedMachine implements Machine {
 
   AuditedMachine(Observer observer, Factory factory, Parts parts) {
     this.observer = observer;
-    this.group = observer.group(parts.group());
     this.parts = parts;
-    this.replica = observer.machineStarts(group, parts.node());
+    this.replica = observer.machineStarts(parts.group(), parts.node());
+    this.group = replica.group;
     load();
     this.real =
         factory.create(

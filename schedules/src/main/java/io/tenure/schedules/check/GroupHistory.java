@@ -192,10 +192,6 @@ public final class GroupHistory {
     return everVoters.contains(peer.getIp()) && !voters.all().contains(peer);
   }
 
-  Replica latestReplicaOn(String node) {
-    return latestReplicas.get(node);
-  }
-
   void opened(Replica replica) {
     latestReplicas.put(replica.node.id(), replica);
     running.add(replica);

@@ -10,15 +10,18 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The newest cluster map that any coordinator has applied, and the trace of how it changed. */
 public final class MapHistory {
   private final Cluster cluster;
   private final Trace trace;
+  private final Consumer<Group> beginsAgain;
   private ClusterMap map = ClusterMap.getDefaultInstance();
 
-  MapHistory(Cluster cluster, Trace trace) {
+  MapHistory(Cluster cluster, Trace trace, Consumer<Group> beginsAgain) {
     this.cluster = cluster;
+    this.beginsAgain = beginsAgain;
     this.trace = trace;
   }
 
@@ -77,8 +80,23 @@ public final class MapHistory {
         trace.event("map %d: group %d: %s", next.getVersion(), group.getId(), describe(group));
         countMoves(before, group);
       }
+      if (isRenewedBeforeUse(before, group)) {
+        beginsAgain.accept(before);
+      }
     }
     map = next;
+  }
+
+  /**
+   * No edge or host uses a group before the map calls it founded, so until then the planner may
+   * retire all its replicas at once. A founded group that fared so would be held to its history.
+   */
+  private static boolean isRenewedBeforeUse(Group before, Group group) {
+    return before.getMembersCount() > 0
+        && before.getKind() != Group.Kind.MAP
+        && !before.getFounded()
+        && ReplicaNumbers.of(group).values().stream()
+            .allMatch(number -> number > before.getLastReplicaNumber());
   }
 
   static String describe(Group group) {

@@ -9,11 +9,13 @@ import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Trace;
+import io.tenure.wire.Group;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -22,11 +24,20 @@ public final class Observer {
   /** A replica that has caught up says so on its disk within this time, even on a slow one. */
   private static final Duration TIME_TO_NOTE_A_REFILL = Duration.ofSeconds(2);
 
+  private record Seat(int group, String node) {}
+
   final Trace trace;
   final Workload workload;
   final MapHistory map;
   private final Cluster cluster;
   private final Map<Integer, GroupHistory> groups = new TreeMap<>();
+
+  /**
+   * Each group's histories from before it began again, by the last replica number that they gave.
+   */
+  private final Map<Integer, NavigableMap<Integer, GroupHistory>> abandoned = new HashMap<>();
+
+  private final Map<Seat, Replica> latestReplicas = new HashMap<>();
   private final IdentityHashMap<NodeImpl, Replica> replicas = new IdentityHashMap<>();
   private final IdentityHashMap<LogManager, Replica> byLog = new IdentityHashMap<>();
 
@@ -34,7 +45,7 @@ public final class Observer {
     this.cluster = cluster;
     this.workload = workload;
     this.trace = trace;
-    this.map = new MapHistory(cluster, trace);
+    this.map = new MapHistory(cluster, trace, this::beginsAgain);
   }
 
   /** Makes the one observer of this JVM. */
@@ -86,6 +97,20 @@ public final class Observer {
     return groups.computeIfAbsent(id, _ -> new GroupHistory(id, trace));
   }
 
+  /** Old replicas may run on for a while, and are still held against their own history. */
+  private void beginsAgain(Group before) {
+    trace.event("group %d begins again", before.getId());
+    abandoned
+        .computeIfAbsent(before.getId(), _ -> new TreeMap<>())
+        .put(before.getLastReplicaNumber(), group(before.getId()));
+    groups.put(before.getId(), new GroupHistory(before.getId(), trace));
+  }
+
+  private GroupHistory historyOf(int id, PeerId peer) {
+    var earlier = abandoned.getOrDefault(id, new TreeMap<>()).ceilingEntry(Replica.numberOf(peer));
+    return earlier != null ? earlier.getValue() : group(id);
+  }
+
   Optional<Replica> replicaOf(NodeImpl raft) {
     return Optional.ofNullable(replicas.get(raft));
   }
@@ -102,13 +127,15 @@ public final class Observer {
   }
 
   void opens(NodeImpl raft) {
-    GroupHistory group = group(Integer.parseInt(raft.getGroupId().replace("group-", "")));
+    int id = Integer.parseInt(raft.getGroupId().replace("group-", ""));
+    GroupHistory group = historyOf(id, raft.getNodeId().getPeerId());
     var replica = new Replica(group, cluster.node(Scheduler.currentProcess().name()), raft);
     trace.event("%s: %s opens", group, replica);
     if (group.hasRetired(replica.peer) && !map.names(group.id, replica.node)) {
       trace.count(RarePath.OLD_DISK_REVIVED_A_REPLICA);
     }
     replicas.put(raft, replica);
+    latestReplicas.put(new Seat(id, replica.node.id()), replica);
     group.opened(replica);
   }
 
@@ -127,10 +154,10 @@ public final class Observer {
   }
 
   /** Returns the machine's replica. A second machine means that a checkpoint was installed. */
-  Replica machineStarts(GroupHistory group, String node) {
-    Replica replica = group.latestReplicaOn(node);
+  Replica machineStarts(int group, String node) {
+    Replica replica = latestReplicas.get(new Seat(group, node));
     if (replica.hasMachine) {
-      trace.event("%s: %s installs a checkpoint", group, replica);
+      trace.event("%s: %s installs a checkpoint", replica.group, replica);
       trace.count(RarePath.CHECKPOINT_INSTALLED);
     }
     replica.hasMachine = true;
@@ -150,6 +177,14 @@ public final class Observer {
       trace.count(RarePath.CRASH_IN_JOINT_CONFIGURATION);
     }
     groups.values().forEach(group -> group.processEnded(node));
+    // One that has only just caught up may not have noted that, and then still counts as emptied.
+    long latestNanos = Clock.nowNanos() - TIME_TO_NOTE_A_REFILL.toNanos();
+    for (GroupHistory group : groups.values()) {
+      group
+          .filledNanos
+          .entrySet()
+          .removeIf(it -> it.getKey().getIp().equals(node.id()) && it.getValue() > latestNanos);
+    }
     replicas.values().removeIf(replica -> replica.node.equals(node));
     byLog.values().removeIf(replica -> replica.node.equals(node));
   }

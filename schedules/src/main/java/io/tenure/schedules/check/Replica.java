@@ -44,7 +44,11 @@ final class Replica {
 
   /** A replica's node, and its number if it has one. */
   static String nameOf(PeerId peer) {
-    return peer.getPort() == 1 ? peer.getIp() : peer.getIp() + "#" + (peer.getPort() - 1);
+    return numberOf(peer) == 0 ? peer.getIp() : peer.getIp() + "#" + numberOf(peer);
+  }
+
+  static int numberOf(PeerId peer) {
+    return peer.getPort() - 1;
   }
 
   long term() {
