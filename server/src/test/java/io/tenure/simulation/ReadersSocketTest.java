@@ -163,6 +163,38 @@ class ReadersSocketTest {
   }
 
   @Test
+  void itAskedForARegionAndIsGivenATokenThatMayWrite_theObjectLivesThere() {
+    SimSocket socket = join("a", READER);
+    bench.world.runFor(3000);
+
+    socket.seat.call("append", MARK_JSON, "", WRITER, results::add);
+    bench.world.runFor(3000);
+
+    assertThat(bench.cluster.regionOf(NAME)).isEqualTo("a");
+  }
+
+  @Test
+  void aWriterJoinsAtTheSameMoment_theWriterChoosesTheRegion() {
+    join("c", READER);
+    join("a", WRITER);
+    bench.world.runFor(3000);
+
+    assertThat(bench.cluster.regionOf(NAME)).isEqualTo("a");
+  }
+
+  @Test
+  void itWasLetInWithARegionThatDoesNotExistAndThenWrites_theRoomStillGetsAnOwner() {
+    join("c", READER);
+    SimSocket socket = join("nowhere", READER);
+    bench.world.runFor(3000);
+
+    socket.seat.call("append", MARK_JSON, "", WRITER, results::add);
+    bench.world.runFor(3000);
+
+    assertThat(results).map(Result::code).containsExactly(Code.OK);
+  }
+
+  @Test
   void itLeaves_theDirectoryIsNoLongerAsked() {
     open(NAME, READER).seat.leave();
     bench.world.runFor(1000);
@@ -208,6 +240,13 @@ class ReadersSocketTest {
     bench.world.runFor(3000);
 
     assertThat(viewers).allMatch(viewer -> viewer.viewers == 2);
+  }
+
+  private SimSocket join(String home, CallerInfo caller) {
+    var socket = new SimSocket(NAME, edge, OptionalLong.empty(), 0);
+    socket.caller = caller;
+    socket.seat = bench.cluster.laneOf(edge).join(NAME, home, socket.after, socket);
+    return socket;
   }
 
   private SimSocket openViewer() {

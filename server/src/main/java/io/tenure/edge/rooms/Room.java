@@ -60,6 +60,9 @@ public final class Room implements Hosts.Listener {
 
   private boolean wasFoundUnused;
 
+  /** The region that a member asked for who was the first to write in a vacant room, or null. */
+  private String firstWritersHome;
+
   /** The feed's count of deliveries, as far as the pace has been told of them. */
   private long pacedDeliveries;
 
@@ -128,12 +131,31 @@ public final class Room implements Hosts.Listener {
     proceed();
   }
 
+  /** A member of a vacant room has been given a token that may write, and makes a call. */
+  void createFor(RoomMember writer) {
+    firstWritersHome = writer.home;
+    needOwner();
+  }
+
+  /** The region for the object, in case it is new. Whoever may write comes before a reader. */
+  private String homeFor(List<RoomMember> joiners) {
+    if (firstWritersHome != null) {
+      return firstWritersHome;
+    }
+    return joiners.stream()
+        .filter(seat -> !seat.subscriber.caller().getReadOnly())
+        .findFirst()
+        .or(() -> joiners.stream().findFirst())
+        .map(seat -> seat.home)
+        .orElse("");
+  }
+
   /** Joiners share one round trip, begun after they came, so none is told an old event number. */
   private void askOwner() {
     asking = true;
     List<RoomMember> joiners = List.copyOf(joining);
     joiners.forEach(joiner -> joiner.subscriber.countReferences(1));
-    String home = joiners.isEmpty() ? "" : joiners.getFirst().home;
+    String home = homeFor(joiners);
     Subscribe subscribe =
         subscription != null
             ? null
@@ -144,6 +166,9 @@ public final class Room implements Hosts.Listener {
             subscribe,
             (result, reply, shard) -> {
               joiners.forEach(joiner -> joiner.subscriber.countReferences(-1));
+              if (result.code() == Code.BAD_REQUEST && home.equals(firstWritersHome)) {
+                firstWritersHome = null;
+              }
               // A region that does not exist is the mistake only of those who asked for it.
               List<RoomMember> waiting =
                   joiners.stream()

@@ -100,8 +100,7 @@ final class SocketCalls {
       } else if (room.isVacant() && invocation.caller().getReadOnly()) {
         vacantReads.start(seat, call);
       } else if (room.isVacant()) {
-        // The socket has been given a token that may write.
-        room.needOwner();
+        room.createFor(seat);
       }
     }
   }

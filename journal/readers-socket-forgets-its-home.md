@@ -1,0 +1,22 @@
+# A reader's socket that later wrote lost its `Tenure-Home`
+
+## How it showed
+
+A tester of the clients found it, and wrote `checks/defects/readers-socket-forgets-its-home.js`. A socket opens an unused name with `Tenure-Home: c` and a token that may only read. It then sends a token that may write, and writes. The object lived in the edge's own region, which breaks promise 21.
+
+## Cause
+
+A room took the region from the first of the sockets that were joining. [A reader's join creates nothing](reader-fills-the-stores-disks.md), so by the time of the write nobody was joining. A reader that joined together with a writer could also choose in the writer's place.
+
+## Fix
+
+The room takes the region of the member whose call ends its vacancy, or else that of the first joiner who may write (`Room.homeFor`).
+If that member's region does not exist, the room forgets it and uses the edge's own, so that it cannot keep the others from their object.
+
+## Cost
+
+None.
+
+## Tests
+
+`ReadersSocketTest.itAskedForARegion…` and `aWriterJoinsAtTheSameMoment_…` fail without the fix. A third case has the region that does not exist. The script exits with 0.
