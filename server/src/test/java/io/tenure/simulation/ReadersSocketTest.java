@@ -164,27 +164,27 @@ class ReadersSocketTest {
 
   @Test
   void itAskedForARegionAndIsGivenATokenThatMayWrite_theObjectLivesThere() {
-    SimSocket socket = join("b", READER);
+    SimSocket socket = join("a", READER);
     bench.world.runFor(3000);
 
     socket.seat.call("append", MARK_JSON, "", WRITER, results::add);
     bench.world.runFor(3000);
 
-    assertThat(bench.cluster.regionOf(NAME)).isEqualTo("b");
+    assertThat(bench.cluster.regionOf(NAME)).isEqualTo("a");
   }
 
   @Test
   void aWriterJoinsAtTheSameMoment_theWriterChoosesTheRegion() {
-    join("a", READER);
-    join("b", WRITER);
+    join("c", READER);
+    join("a", WRITER);
     bench.world.runFor(3000);
 
-    assertThat(bench.cluster.regionOf(NAME)).isEqualTo("b");
+    assertThat(bench.cluster.regionOf(NAME)).isEqualTo("a");
   }
 
   @Test
   void itWasLetInWithARegionThatDoesNotExistAndThenWrites_theRoomStillGetsAnOwner() {
-    join("a", READER);
+    join("c", READER);
     SimSocket socket = join("nowhere", READER);
     bench.world.runFor(3000);
 
