@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.host.Messaging;
 import io.tenure.host.Request;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.object.Activation;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.runtime.ObjectType;
@@ -71,7 +72,12 @@ public final class UnfinishedTurns {
   static boolean isAttemptAt(UnfinishedTurn row, Request request) {
     return request.isSavedWork()
         && row.getCallKey().equals(request.savedWorkKey())
-        && (!row.hasCall() || row.getCall().getArguments().equals(request.call.getArguments()));
+        && (!row.hasCall() || haveSameArguments(row.getCall(), request.call));
+  }
+
+  private static boolean haveSameArguments(Call first, Call later) {
+    return first.getArguments().equals(later.getArguments())
+        || Fingerprints.isUnorderedOf(later, first.getOrigin().getUnorderedFingerprint());
   }
 
   /** An attempt that the host makes of its own accord. Null if this host cannot run the turn. */

@@ -8,6 +8,7 @@ import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.commit.OutputGate;
+import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.object.Activation;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.runtime.Outcome;
@@ -176,6 +177,7 @@ public final class WaitingTurn {
   private final class Wait implements OutputGate.Output {
     final ObjectCall call;
     private final Runnable resume;
+    private final long fingerprint;
     private final String key;
     private final String rival;
     private final String marker;
@@ -198,6 +200,7 @@ public final class WaitingTurn {
     Wait(ObjectCall call, Runnable resume) {
       this.call = call;
       this.resume = resume;
+      this.fingerprint = Fingerprints.unorderedOf(call);
       this.key = derivedFrom(turnKey);
       this.rival = derivedFrom(rivalKey);
       this.marker = derivedFrom(markerKey);
@@ -262,6 +265,7 @@ public final class WaitingTurn {
               .addAllWaiting(callers)
               .setReadOnly(!call.mayWrite())
               .setCallNumber(number)
+              .setUnorderedFingerprint(fingerprint)
               .setIsSavedWork(isSavedWork)
               .setInsists(history.insistsOn(call.callee(), key))
               .addAllClockReadings(journal.clockReadings());

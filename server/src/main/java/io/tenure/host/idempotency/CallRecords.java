@@ -69,6 +69,7 @@ public final class CallRecords {
       List<Long> readings = origin.getClockReadingsList();
       int count = Math.min(readings.size(), CallJournal.MAX_CLOCK_READINGS);
       record.setCallNumber(origin.getCallNumber()).addAllClockReadings(readings.subList(0, count));
+      record.setUnorderedFingerprint(origin.getUnorderedFingerprint());
     }
     return record.setMayHaveChangedOthers(request.mayHaveChangedOthers());
   }

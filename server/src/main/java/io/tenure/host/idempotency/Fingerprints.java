@@ -1,8 +1,11 @@
 package io.tenure.host.idempotency;
 
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.outgoing.MarkedSets;
+import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
 import io.tenure.wire.Hashes;
+import io.tenure.wire.KeyRecord;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -10,6 +13,9 @@ import tools.jackson.core.JsonToken;
 /**
  * Tells a repeat of a call from another call under the same key. Spacing and the order of members
  * make no difference, since a client may well encode its retry afresh.
+ *
+ * <p>A call from an object has a second fingerprint, in which the order of a set's elements makes
+ * no difference either. Its caller works that out, because JSON does not show what was a set.
  */
 public final class Fingerprints {
   private static final long EMPTY_OBJECT = 1;
@@ -22,28 +28,51 @@ public final class Fingerprints {
       // A client can work out the keys of an object's calls, and must not share their answers.
       method = Hashes.mix(method * 31 + Hashes.of(call.getOrigin().getObject()));
     }
-    try (JsonParser parser = new Arguments(call.getArguments(), call.getFromQuery()).parser()) {
-      long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser);
+    return of(method, new Arguments(call.getArguments(), call.getFromQuery()), false);
+  }
+
+  public static long unorderedOf(ObjectCall call) {
+    return of(Hashes.of(call.method()), new Arguments(call.markedArguments(), false), true);
+  }
+
+  /** Whether the record was made for this very call. */
+  public static boolean match(KeyRecord first, Call call) {
+    return isUnorderedOf(call, first.getUnorderedFingerprint())
+        || first.getFingerprint() == of(call);
+  }
+
+  public static boolean isUnorderedOf(Call call, long fingerprint) {
+    return fingerprint != 0 && fingerprint == call.getOrigin().getUnorderedFingerprint();
+  }
+
+  private static long of(long method, Arguments json, boolean hasMarks) {
+    try (JsonParser parser = json.parser()) {
+      long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser, hasMarks);
       return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;
     } catch (JacksonException malformed) {
       return method;
     }
   }
 
-  private static long ofValue(JsonParser parser) {
+  private static long ofValue(JsonParser parser, boolean hasMarks) {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.START_OBJECT) {
       long sum = EMPTY_OBJECT;
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         parser.nextToken();
-        sum += Hashes.mix(Hashes.of(name) * 31 + ofValue(parser));
+        sum += Hashes.mix(Hashes.of(name) * 31 + ofValue(parser, hasMarks));
       }
       return sum;
     }
     if (token == JsonToken.START_ARRAY) {
       long chain = 2;
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        chain = Hashes.mix(chain * 31 + ofValue(parser));
+      boolean isSet =
+          parser.nextToken() == JsonToken.VALUE_STRING
+              && hasMarks
+              && parser.getString().equals(MarkedSets.MARK);
+      for (; parser.currentToken() != JsonToken.END_ARRAY; parser.nextToken()) {
+        long element = ofValue(parser, hasMarks);
+        chain = isSet ? chain + Hashes.mix(element) : Hashes.mix(chain * 31 + element);
       }
       return chain;
     }

@@ -369,7 +369,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           .setKeyClockMillis(tenancy.keyClock().getNowMillis());
     }
     Reply.Builder reply =
-        first.getFingerprint() == Fingerprints.of(request.call)
+        Fingerprints.match(first, request.call)
             ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
             : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
     return CallRecords.repeat(request, first, reply);

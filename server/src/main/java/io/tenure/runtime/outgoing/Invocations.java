@@ -157,11 +157,13 @@ public final class Invocations {
       GuardedState state, ObjectRef<?> callee, Invocation invocation, Duration timeout) {
     // What this turn has written may yet be rolled back, so no other object may store news of it.
     boolean mayWrite = state.isWritable() && !state.hasWritten();
+    ByteString arguments = argumentsOf(invocation);
     var call =
         new ObjectCall(
             nameOf(callee),
             checked(invocation.method()),
-            argumentsOf(invocation),
+            arguments,
+            MarkedSets.encode(invocation.arguments(), arguments),
             mayWrite,
             timeout);
     CallJournal journal = state.callJournal();

@@ -7,10 +7,16 @@ import java.time.Duration;
  * A call that a turn makes to another object.
  *
  * @param callee "type/name"
+ * @param markedArguments the arguments as {@link MarkedSets} writes them
  * @param mayWrite false if only a read-only method may answer it
  */
 public record ObjectCall(
-    String callee, String method, ByteString arguments, boolean mayWrite, Duration timeout) {
+    String callee,
+    String method,
+    ByteString arguments,
+    ByteString markedArguments,
+    boolean mayWrite,
+    Duration timeout) {
 
   /** The timeout does not count, since code may work it out from a clock. */
   boolean isSameAs(ObjectCall other) {
