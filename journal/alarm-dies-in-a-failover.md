@@ -14,7 +14,7 @@ The key was durable, but the clock's readings lived in memory only.
 ## Fix
 
 A call carries its turn's readings, and the callee stores them with the key's record. If a further attempt passes other arguments, the callee returns those readings, and the turn runs again with them (`CallHistory`).
-So the caller saves the same time that the callee was given. This serves every kind of turn, and needs no commit by the caller.
+So the caller saves the same time that the callee was given. That [was not enough](call-chosen-by-the-clock-applies-twice.md), and the caller now saves its readings too.
 
 An argument can also differ because state changed between attempts, or an effect's second run gave another value. At first such a turn was given the first call's result, which [was a wrong answer](alarm-is-told-that-other-arguments-were-applied.md). That file has the fix.
 

@@ -13,6 +13,7 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallLog;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.Keys;
@@ -70,6 +71,9 @@ public final class Request {
 
   /** The stored row of its turn, or null if there is none. */
   public UnfinishedTurn unfinished;
+
+  /** The stored log of its turn's calls, or null if there is none. */
+  public CallLog callLog;
 
   /** An earlier attempt under its key may have changed another object by calling it. */
   public boolean followsCallingAttempt;

@@ -94,6 +94,10 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     if (type.loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
     }
+    if (turnState.callJournal().isRehearsal()) {
+      // It may have failed on an invented result, which is not worth a line in the log.
+      return new Outcome.Failed("the rehearsal was cut short");
+    }
     noteEnding(turnState, thrown);
     return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name());
   }

@@ -34,6 +34,9 @@ public final class StateKeys {
   /** The whole key of an object's {@link UnfinishedTurn}. */
   public static final byte UNFINISHED_TURN = (byte) 0xf5;
 
+  /** The first byte of the keys whose values are {@link CallLog}s. */
+  public static final byte CALL_LOG = (byte) 0xf6;
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

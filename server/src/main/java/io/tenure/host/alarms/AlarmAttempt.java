@@ -78,6 +78,10 @@ public final class AlarmAttempt {
     return alarm.arguments();
   }
 
+  public String name() {
+    return alarm.name();
+  }
+
   /** Empty if the alarm's turn has never called another object. */
   public String callKey() {
     return alarm.callKey();

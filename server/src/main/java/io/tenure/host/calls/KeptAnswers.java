@@ -96,7 +96,11 @@ public final class KeptAnswers {
       call.getOrigin().getReleasedAnswersList().stream()
           .filter(name -> name.length() <= 2 * KEY_LENGTH)
           .limit(MOST_RELEASED)
-          .forEach(name -> turn.delete(rowOf(name)));
+          .forEach(
+              name -> {
+                turn.delete(rowOf(name));
+                CallLogs.release(name, turn);
+              });
       return Reply.newBuilder().setStatus(Status.OK);
     };
   }

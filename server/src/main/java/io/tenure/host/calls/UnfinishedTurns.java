@@ -43,6 +43,11 @@ public final class UnfinishedTurns {
     }
   }
 
+  static boolean isOf(String callKey, TurnState state) {
+    UnfinishedTurn row = read(state);
+    return row != null && row.getCallKey().equals(callKey);
+  }
+
   static void write(TurnState state, UnfinishedTurn row) {
     state.put(KEY, row.toByteString());
   }
@@ -53,12 +58,10 @@ public final class UnfinishedTurns {
 
   /** The row for a turn that is about to call another object. */
   static UnfinishedTurn of(Request request) {
-    UnfinishedTurn.Builder row =
-        UnfinishedTurn.newBuilder()
-            .setCallKey(request.savedWorkKey())
-            .putAllReads(request.waitingTurn.reads.results());
+    UnfinishedTurn.Builder row = UnfinishedTurn.newBuilder().setCallKey(request.savedWorkKey());
     if (request.unfinished != null) {
       row.setObstacleMillis(request.unfinished.getObstacleMillis());
+      row.putAllReads(request.unfinished.getReadsMap());
     }
     if (request.call.hasOrigin()) {
       row.setCall(essenceOf(request.call, request.call.getObject()));

@@ -7,8 +7,8 @@ import io.tenure.cluster.Context;
 import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
+import io.tenure.host.calls.CallHistory.Source;
 import io.tenure.host.commit.OutputGate;
-import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.object.Activation;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.runtime.Outcome;
@@ -16,6 +16,7 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallLog;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
@@ -24,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A turn that has called another object. Between its runs it holds no thread and uses none of its
@@ -43,7 +43,6 @@ public final class WaitingTurn {
   private static final long FAIR_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   public final CallJournal journal;
-  final RecordedReads reads;
 
   private final Activation activation;
   private final Context context;
@@ -54,6 +53,7 @@ public final class WaitingTurn {
   private final boolean readsByQuorum;
   private final boolean isSavedWork;
   private final long deadlineNanos;
+  private final Replay replay;
   private final CallHistory history;
   private final AnswerRelease release;
 
@@ -82,9 +82,8 @@ public final class WaitingTurn {
     this.markerKey = call.getMarkerKey();
     this.readsByQuorum = call.getQuorum();
     this.isSavedWork = request.isSavedWork();
-    this.reads =
-        new RecordedReads(request.unfinished == null ? Map.of() : request.unfinished.getReadsMap());
-    this.history = new CallHistory(journal);
+    this.replay = new Replay(request, journal);
+    this.history = replay.history;
     this.release = new AnswerRelease(activation.tenancy, activation.object);
     this.deadlineNanos = context.nanoTime() + leftNanos;
     if (call.hasOrigin() && !call.getOrigin().hasEnvelope()) {
@@ -98,18 +97,23 @@ public final class WaitingTurn {
     return wait != null && wait.hasPassedGate ? wait.call.callee() : null;
   }
 
-  /** Whether a call of this attempt may have changed its callee, or any object beyond. */
+  /** Whether a call of the turn may have changed its callee, or any object beyond. */
   public boolean mayHaveChangedOthers() {
-    return history.mayHaveChangedOthers();
+    return history.mayHaveChangedOthers() || replay.hasAppliedCalls();
   }
 
-  /**
-   * Whether the turn is to run again, because it has failed on an answer that an earlier attempt
-   * left. A client can start afresh under another key, but saved work would fail so for ever.
-   */
+  /** Whether a run that has ended so is to be thrown away, and followed by another. */
   public boolean runsAgainAfter(Outcome outcome) {
-    boolean hasFailed = outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected;
-    return isSavedWork && hasFailed && history.insistOnLeftover();
+    return replay.runsAgainAfter(outcome, hasTimedOutCall);
+  }
+
+  /** The outcome of the last run, or a failure if that broke a rule of calls. */
+  public Outcome checked(Outcome outcome) {
+    return replay.checked(outcome);
+  }
+
+  CallLog.Builder log() {
+    return replay.log();
   }
 
   /** Whether a call of this attempt had a fair wait, and nothing is known of what became of it. */
@@ -117,13 +121,9 @@ public final class WaitingTurn {
     return hasUnansweredCall;
   }
 
-  boolean hasTimedOutCall() {
-    return hasTimedOutCall;
-  }
-
   /** For an attempt that has not returned. */
   WriteBarrier.Setback setbackOf(Outcome outcome) {
-    if (!history.mayHaveChangedOthers()) {
+    if (!mayHaveChangedOthers()) {
       return WriteBarrier.Setback.HARMLESS;
     } else if (hasUnansweredCall) {
       return WriteBarrier.Setback.UNANSWERED;
@@ -148,20 +148,47 @@ public final class WaitingTurn {
   }
 
   /**
-   * Makes the call that the journal wants, once this batch has been applied. Calls {@code resume}
-   * when the journal has the answer, unless the activation has ended.
+   * Decides on the call that the journal wants, and adds it to the log if it is to be sent. Returns
+   * false if the turn has to run again instead.
    */
-  public void callOut(long batch, Runnable resume) {
-    Wait started = new Wait(journal.wanted(), resume);
-    wait = started;
+  public boolean prepareCall(Runnable resume) {
+    Wait next = new Wait(journal.wanted(), resume);
+    boolean writes = wantsToWrite();
+    next.ownAnswer = replay.loggedAnswerTo(next.id, next.key, writes);
+    if (next.ownAnswer != null) {
+      next.source = Source.LOG;
+    } else if (writes) {
+      switch (replay.admit(next.id)) {
+        case SEND -> {}
+        case REFUSE -> {
+          next.ownAnswer = SubstitutionCheck.REFUSAL;
+          next.source = Source.REFUSAL;
+        }
+        case RUN_AGAIN -> {
+          return false;
+        }
+      }
+    }
+    wait = next;
+    return true;
+  }
+
+  /**
+   * Makes the prepared call, once this batch has been applied. The turn is resumed when the journal
+   * has the answer, unless the activation has ended.
+   */
+  public void callOut(long batch) {
+    Wait started = wait;
     messaging.calls.increment();
     List<String> chain = new ArrayList<>(callers);
     chain.add(activation.object);
     int start = chain.indexOf(started.call.callee());
-    CallAnswer read = isSavedWork ? reads.find(started.readId()) : null;
-    if (read != null) {
-      Reply reply = Reply.newBuilder().setIsReadOnly(true).build();
-      context.loop().execute(() -> started.end(read, reply));
+    if (started.ownAnswer != null) {
+      Reply reply =
+          started.source == Source.LOG
+              ? Reply.newBuilder().setIsReadOnly(!wantsToWrite()).build()
+              : Reply.newBuilder().setStatus(Status.KEY_REUSED).build();
+      context.loop().execute(() -> started.end(started.ownAnswer, reply));
     } else if (start >= 0) {
       messaging.cycles.increment();
       context
@@ -177,7 +204,7 @@ public final class WaitingTurn {
   private final class Wait implements OutputGate.Output {
     final ObjectCall call;
     private final Runnable resume;
-    private final long fingerprint;
+    private final CallId id;
     private final String key;
     private final String rival;
     private final String marker;
@@ -188,6 +215,11 @@ public final class WaitingTurn {
             .build();
     private final long untilNanos;
     private final boolean isFairWait;
+
+    /** Null unless the call is answered without asking its callee. */
+    private CallAnswer ownAnswer;
+
+    private Source source = Source.CALLEE;
     private boolean hasPassedGate;
     private boolean needsAttempt;
 
@@ -200,7 +232,7 @@ public final class WaitingTurn {
     Wait(ObjectCall call, Runnable resume) {
       this.call = call;
       this.resume = resume;
-      this.fingerprint = Fingerprints.unorderedOf(call);
+      this.id = CallId.of(call, journal.earlierCallsLikeWanted());
       this.key = derivedFrom(turnKey);
       this.rival = derivedFrom(rivalKey);
       this.marker = derivedFrom(markerKey);
@@ -217,10 +249,6 @@ public final class WaitingTurn {
           ? ""
           : CallKeys.derive(
               own, activation.object, call.method(), journal.earlierCallsLikeWanted());
-    }
-
-    long readId() {
-      return RecordedReads.idOf(call, key);
     }
 
     @Override
@@ -265,9 +293,9 @@ public final class WaitingTurn {
               .addAllWaiting(callers)
               .setReadOnly(!call.mayWrite())
               .setCallNumber(number)
-              .setUnorderedFingerprint(fingerprint)
+              .setUnorderedFingerprint(id.fingerprint())
               .setIsSavedWork(isSavedWork)
-              .setInsists(history.insistsOn(call.callee(), key))
+              .setInsists(history.insistsOn(id))
               .addAllClockReadings(journal.clockReadings());
       Call.Builder attempt =
           Call.newBuilder()
@@ -334,10 +362,7 @@ public final class WaitingTurn {
     private void end(CallAnswer answer, Reply reply) {
       if (isCurrent()) {
         wait = null;
-        if (isSavedWork && (reply.getIsReadOnly() || (reply.getEpoch() == 0 && !wantsToWrite()))) {
-          reads.add(readId(), StoredAnswers.of(answer));
-        }
-        history.add(key, answer, reply);
+        replay.answered(id, answer, reply, source);
         resume.run();
       }
     }

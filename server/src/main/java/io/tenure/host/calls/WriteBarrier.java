@@ -157,9 +157,6 @@ public final class WriteBarrier {
     } else if (setback == Setback.HARMLESS || isWriterWaiting) {
       UnfinishedTurns.remove(saved);
       return;
-    } else if (request.waitingTurn == null || !request.waitingTurn.hasTimedOutCall()) {
-      // It may fail because of what it has read, and would then fail for ever.
-      row = row.toBuilder().clearReads().build();
     }
     if (!row.equals(request.unfinished)) {
       UnfinishedTurns.write(saved, row);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
 import io.tenure.wire.MessageIds;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
@@ -62,6 +63,17 @@ public final class CallRecords {
         .setMayHaveChangedOthers(isFirstAnswer && first.getMayHaveChangedOthers());
   }
 
+  /** The call is to run, and takes over what an earlier attempt has noted under its key. */
+  public static void takeOver(Request request, KeyRecord earlier) {
+    request.followsCallingAttempt |= earlier.getMayHaveChangedOthers();
+    boolean isLater =
+        request.callLog == null
+            || earlier.getCallLog().getRevision() > request.callLog.getRevision();
+    if (earlier.hasCallLog() && isLater && Fingerprints.match(earlier, request.call)) {
+      request.callLog = earlier.getCallLog();
+    }
+  }
+
   /** Adds what further attempts under the key need to know. */
   public static KeyRecord.Builder complete(KeyRecord.Builder record, Request request) {
     ObjectOrigin origin = request.call.getOrigin();
@@ -71,22 +83,27 @@ public final class CallRecords {
       record.setCallNumber(origin.getCallNumber()).addAllClockReadings(readings.subList(0, count));
       record.setUnorderedFingerprint(origin.getUnorderedFingerprint());
     }
+    if (request.callLog != null
+        && !request.isSavedWork()
+        && Keys.leavesKeyFree(record.getStatus())) {
+      record.setCallLog(request.callLog);
+    }
     return record.setMayHaveChangedOthers(request.mayHaveChangedOthers());
   }
 
   /**
-   * Whether the turn has yet to save the record below. Saved work has no client to tell, and its
-   * kept copy would still say "unfinished" after an older host had finished the turn.
+   * Whether the turn has to save the record below. Saved work has no client to tell, and its kept
+   * copy would still say "unfinished" after an older host had finished the turn.
    */
-  public static boolean needsUnfinished(Request request) {
+  public static boolean needsUnfinished(Request request, boolean hasNewLog) {
     return request.isKeyed()
-        && !request.isRecordedAsUnfinished
+        && (hasNewLog || !request.isRecordedAsUnfinished)
         && !request.call.getOrigin().getIsSavedWork();
   }
 
   /**
-   * Makes the record that a turn saves before its first call that may write. Should the turn be cut
-   * short, a further attempt learns from it that other objects may have been changed.
+   * Makes the record that a turn saves before a call that may write. Should the turn be cut short,
+   * a further attempt learns from it that other objects may have been changed.
    */
   public static KeyRecord.Builder unfinished(KeyRecord.Builder record) {
     return record

@@ -63,7 +63,7 @@ public final class KeyCheck {
     if (rival == null) {
       return null;
     }
-    request.followsCallingAttempt |= rival.getRecord().getMayHaveChangedOthers();
+    CallRecords.takeOver(request, rival.getRecord());
     boolean wasUsed =
         rival.hasRecord() ? !Keys.leavesKeyFree(rival.getRecord().getStatus()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;

@@ -38,9 +38,12 @@ public final class KeyLookup implements Consumer<Answer> {
    */
   private boolean isLater(KeyRecord found) {
     KeyRecord other = best.getRecord();
-    return found.getCallNumber().equals(other.getCallNumber())
-        ? found.getMayHaveChangedOthers() && !other.getMayHaveChangedOthers()
-        : MessageIds.isAfter(found.getCallNumber(), other.getCallNumber());
+    if (!found.getCallNumber().equals(other.getCallNumber())) {
+      return MessageIds.isAfter(found.getCallNumber(), other.getCallNumber());
+    }
+    return found.getMayHaveChangedOthers() == other.getMayHaveChangedOthers()
+        ? found.getCallLog().getRevision() > other.getCallLog().getRevision()
+        : found.getMayHaveChangedOthers();
   }
 
   /** Whether an answer is still on its way, or has brought the result that the call will get. */

@@ -36,9 +36,9 @@ public final class RecentKeys {
         recent.putLast(
             new Id(owner, record.getKey()), new Recent(record, keyMillis, batch, nowNanos));
     if (replaced != null) {
-      bytes -= replaced.record().getValue().size() + OVERHEAD_BYTES;
+      bytes -= bytesOf(replaced.record());
     }
-    bytes += record.getValue().size() + OVERHEAD_BYTES;
+    bytes += bytesOf(record);
   }
 
   public void forgetOld(long lastAppliedBatch, long nowNanos) {
@@ -49,7 +49,13 @@ public final class RecentKeys {
         return;
       }
       recent.pollFirstEntry().getKey().owner().forgotten(oldest.keyMillis(), oldest.batch());
-      bytes -= oldest.record().getValue().size() + OVERHEAD_BYTES;
+      bytes -= bytesOf(oldest.record());
     }
+  }
+
+  private static long bytesOf(KeyRecord record) {
+    return (long) record.getValue().size()
+        + record.getCallLog().getSerializedSize()
+        + OVERHEAD_BYTES;
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.flow.Limiter;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.calls.CallKeys;
+import io.tenure.host.calls.CallLogs;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.calls.UnfinishedTurns;
 import io.tenure.host.calls.WaitingTurn;
@@ -155,7 +156,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** If it is not, the call takes over what an earlier attempt has noted under its key. */
   private static boolean isAnsweredBy(FoundKey seen, Request request) {
     boolean isAnswer = KeyCheck.isAnswerTo(request, seen);
-    request.followsCallingAttempt |= !isAnswer && seen.getRecord().getMayHaveChangedOthers();
+    if (!isAnswer) {
+      CallRecords.takeOver(request, seen.getRecord());
+    }
     return isAnswer;
   }
 
@@ -478,8 +481,24 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     return verdict == null || verdict instanceof Verdict.Run;
   }
 
+  /** Returns false if it has to be loaded first. */
+  private boolean findCallLog(Request request) {
+    if (!request.isSavedWork() || request.readOnly || request.waitingTurn != null) {
+      return true;
+    }
+    Turn look = live.newTurn();
+    try {
+      request.callLog = CallLogs.read(request, look);
+      return true;
+    } catch (TurnState.NotLoaded _) {
+      busy = true;
+      load(look);
+      return false;
+    }
+  }
+
   private void run(Request request) {
-    if (!passesBarrier(request)) {
+    if (!passesBarrier(request) || !findCallLog(request)) {
       return;
     }
     busy = true;
@@ -493,6 +512,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     if (request.waitingTurn != null) {
       turn.replay(request.waitingTurn.journal);
+    } else if (request.callLog != null) {
+      var _ = turn.callJournal().replaceClockReadings(request.callLog.getClockReadingsList());
     }
     Supplier<Outcome> untraced = live.code(request, turn);
     Supplier<Outcome> code = request.trace == null ? untraced : request.trace.aroundTurn(untraced);
@@ -560,13 +581,16 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** Commits the run, unless its turn is to run again. */
   private void end(Turn turn, Outcome outcome) {
     Request request = waiting.first();
-    WaitingTurn calls = request.waitingTurn;
+    // It may have failed on an old reading of the clock, before it got to any call.
+    boolean mayBeStale =
+        request.callLog != null && request.isSavedWork() && !(outcome instanceof Outcome.Returned);
+    WaitingTurn calls = mayBeStale ? waitingTurnOf(request, turn) : request.waitingTurn;
     if (calls == null) {
       commit(turn, outcome);
     } else if (calls.runsAgainAfter(outcome)) {
       live.discardInstance();
     } else {
-      Outcome checked = calls.journal.checked(outcome);
+      Outcome checked = calls.checked(outcome);
       commit(turn, checked);
       boolean isMessage = request.call.getOrigin().hasEnvelope();
       if (isMessage
@@ -590,29 +614,42 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       activation.advance();
       return;
     }
+    Runnable resume =
+        () -> {
+          busy = false;
+          activation.advance();
+        };
+    WaitingTurn calls = waitingTurnOf(request, turn);
+    if (!calls.prepareCall(resume)) {
+      resume.run();
+      return;
+    }
+    boolean hasNewLog = calls.wantsToWrite() && CallLogs.update(request);
+    if (turn.wantedCall().mayWrite() && CallRecords.needsUnfinished(request, hasNewLog)) {
+      request.isRecordedAsUnfinished = true;
+      Reply.Builder cutShort = Replies.error(Status.CALLEE_TIMED_OUT, "the turn was cut short");
+      save(request, live.nextCommit().setKey(CallRecords.unfinished(recordOf(request, cutShort))));
+    }
+    if (request.isSavedWork() && calls.wantsToWrite()) {
+      Turn rows = live.newTurn();
+      live.barrier = live.barrier != null ? live.barrier : new WriteBarrier(activation);
+      live.barrier.beforeCall(request, rows);
+      if (hasNewLog) {
+        CallLogs.write(request, rows);
+      }
+      save(request, live.nextCommit().addAllWrites(rows.writes()));
+    }
+    calls.callOut(live.lastBatch());
+  }
+
+  private WaitingTurn waitingTurnOf(Request request, Turn turn) {
     if (request.waitingTurn == null) {
       long leftNanos =
           Math.min(request.leftNanos(tenancy.nanoTime()), WaitingTurn.LONGEST_WAIT.toNanos());
       request.waitingTurn =
           new WaitingTurn(activation, request, turn.callJournal(), callKeyOf(request), leftNanos);
     }
-    if (turn.wantedCall().mayWrite() && CallRecords.needsUnfinished(request)) {
-      request.isRecordedAsUnfinished = true;
-      Reply.Builder cutShort = Replies.error(Status.CALLEE_TIMED_OUT, "the turn was cut short");
-      save(request, live.nextCommit().setKey(CallRecords.unfinished(recordOf(request, cutShort))));
-    }
-    if (request.isSavedWork() && request.waitingTurn.wantsToWrite()) {
-      Turn row = live.newTurn();
-      live.barrier = live.barrier != null ? live.barrier : new WriteBarrier(activation);
-      live.barrier.beforeCall(request, row);
-      save(request, live.nextCommit().addAllWrites(row.writes()));
-    }
-    request.waitingTurn.callOut(
-        live.lastBatch(),
-        () -> {
-          busy = false;
-          activation.advance();
-        });
+    return request.waitingTurn;
   }
 
   private String callKeyOf(Request request) {
@@ -677,6 +714,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.unfinished != null) {
       live.barrier.afterAttempt(request, outcome, saved);
     }
+    if (request.callLog != null && request.isSavedWork()) {
+      CallLogs.afterAttempt(request, outcome, saved);
+    }
     if (!saved.posted().isEmpty()) {
       activation.outbox().append(saved);
     }
@@ -696,10 +736,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private KeyRecord.Builder recordOf(Request request, Reply.Builder reply) {
-    return CallRecords.complete(KeyRecord.newBuilder(), request)
+    return CallRecords.complete(KeyRecord.newBuilder().setStatus(reply.getStatus()), request)
         .setKey(request.call.getKey())
         .setFingerprint(Fingerprints.of(request.call))
-        .setStatus(reply.getStatus())
         .setValue(reply.getValue())
         .setRecordedMillis(tenancy.shared.context().loop().wallMillis());
   }

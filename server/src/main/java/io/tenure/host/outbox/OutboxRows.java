@@ -24,6 +24,7 @@ import java.util.List;
  * f3 sender    ChannelPosition: the last message from it that has had its turn
  * f4 key       see KeptAnswers
  * f5           see UnfinishedTurns
+ * f6           see CallLogs
  * </pre>
  *
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.

@@ -4,10 +4,13 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Lets a turn wait for other objects without holding a thread. When the turn makes a call whose
@@ -15,10 +18,13 @@ import java.util.List;
  * turn again from the start. That run must make the same calls in the same order, so it is also
  * given the same readings of the clock.
  *
+ * <p>In a <em>rehearsal</em> the run is not cut short. Its further calls are only noted, and return
+ * zero or null. That shows the host which calls would follow, and the run is then thrown away.
+ *
  * <p>One run uses it at a time, and between runs only the host does.
  */
 public final class CallJournal {
-  private static final int MAX_CALLS = 100;
+  public static final int MAX_CALLS = 100;
 
   /** Code that waits for the clock reads it without end. */
   public static final int MAX_CLOCK_READINGS = 256;
@@ -45,6 +51,11 @@ public final class CallJournal {
   private int fatalCall = -1;
   private ObjectCall wanted;
 
+  /** Null unless this is a rehearsal. */
+  private List<ObjectCall> rehearsed;
+
+  private boolean hasInventedResult;
+
   /** To be called before each further run. */
   public void rewind() {
     nextCall = 0;
@@ -52,6 +63,41 @@ public final class CallJournal {
     wanted = null;
     failures.clear();
     fatalCall = -1;
+    hasInventedResult = false;
+    if (rehearsed != null) {
+      rehearsed.clear();
+    }
+  }
+
+  public void beginRehearsal() {
+    rehearsed = new ArrayList<>();
+  }
+
+  public boolean isRehearsal() {
+    return rehearsed != null;
+  }
+
+  /** Whether the rehearsal's code was given a result, which the real call might not have given. */
+  public boolean hasInventedResult() {
+    return hasInventedResult;
+  }
+
+  /** Returns all the calls of the rehearsal, beginning with those that have been answered. */
+  public List<ObjectCall> endRehearsal() {
+    List<ObjectCall> calls =
+        Stream.concat(answered.stream().map(Answered::call), rehearsed.stream()).toList();
+    rehearsed = null;
+    return calls;
+  }
+
+  /** What a call returns in a rehearsal. */
+  Object inventResult(Class<?> type) {
+    Class<?> unboxed = MethodType.methodType(type).unwrap().returnType();
+    if (unboxed == void.class) {
+      return null;
+    }
+    hasInventedResult = true;
+    return Array.get(Array.newInstance(unboxed, 1), 0);
   }
 
   /** The call at which the last run was cut short, or null. */
@@ -107,6 +153,11 @@ public final class CallJournal {
     return kept;
   }
 
+  /** The next run reads the clock afresh from where the last one was cut short. */
+  public void dropUnusedClockReadings() {
+    clockReadings.subList(nextReading, clockReadings.size()).clear();
+  }
+
   /** Notes what the call that was just answered is about to throw at the object's code. */
   <T extends Throwable> T failedWith(T failure) {
     failures.add(new Thrown(failure, nextCall - 1));
@@ -141,7 +192,10 @@ public final class CallJournal {
                     .formatted(answered.get(nextCall).call)));
   }
 
-  /** Throws {@link TurnState.NotLoaded} if the call has yet to be made. */
+  /**
+   * Throws {@link TurnState.NotLoaded} if the call has yet to be made. In a rehearsal it returns
+   * null then.
+   */
   public CallAnswer answerTo(ObjectCall call) {
     if (nextCall < answered.size()) {
       Answered earlier = answered.get(nextCall++);
@@ -154,17 +208,22 @@ public final class CallJournal {
       return earlier.answer;
     }
     long resultBytes = answered.stream().mapToLong(Answered::resultBytes).sum();
-    if (answered.size() == MAX_CALLS || resultBytes > Limits.RESULT_BYTES) {
+    int calls = answered.size() + (isRehearsal() ? rehearsed.size() : 0);
+    if (calls == MAX_CALLS || resultBytes > Limits.RESULT_BYTES) {
       throw new Violation(
           "a turn may make %d calls, with %d MiB of results"
               .formatted(MAX_CALLS, Limits.RESULT_BYTES >> 20));
+    }
+    if (isRehearsal()) {
+      rehearsed.add(call);
+      return null;
     }
     wanted = wanted != null ? wanted : call;
     throw new TurnState.NotLoaded();
   }
 
   public Instant now(InstantSource clock) {
-    if (nextReading == MAX_CLOCK_READINGS) {
+    if (nextReading == (isRehearsal() ? clockReadings.size() : MAX_CLOCK_READINGS)) {
       return clock.instant();
     }
     if (nextReading == clockReadings.size()) {

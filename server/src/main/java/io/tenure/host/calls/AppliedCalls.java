@@ -1,0 +1,118 @@
+package io.tenure.host.calls;
+
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.wire.CallLog;
+import io.tenure.wire.LoggedCall;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * The calls that any attempt at a turn has made, and that may have changed another object. A call
+ * counts from before it is sent until its callee says that it has changed nothing.
+ */
+final class AppliedCalls {
+  private final Map<Long, LoggedCall> byId = new LinkedHashMap<>(0);
+
+  /** The calls that have changed nothing. To repeat one is not to make a new call. */
+  private final SequencedMap<Long, LoggedCall> harmless = new LinkedHashMap<>(0);
+
+  AppliedCalls(CallLog earlier) {
+    earlier.getAppliedList().forEach(call -> byId.put(call.getId(), call));
+    earlier.getHarmlessList().forEach(call -> harmless.put(call.getId(), call));
+  }
+
+  boolean isEmpty() {
+    return byId.isEmpty();
+  }
+
+  boolean has(long id) {
+    return byId.containsKey(id);
+  }
+
+  /** Whether such a call has been made before, with any arguments and to any effect. */
+  boolean wasMade(long id) {
+    return has(id) || harmless.containsKey(id);
+  }
+
+  /** Whether it was made with these arguments. */
+  boolean isRepeat(CallId call) {
+    LoggedCall before = byId.getOrDefault(call.id(), harmless.get(call.id()));
+    return before != null && before.getFingerprint() == call.fingerprint();
+  }
+
+  /** A call that is here already keeps its place and its fingerprint. */
+  void add(CallId call, boolean hasOvertaken) {
+    byId.putIfAbsent(call.id(), call.logged().setHasOvertaken(hasOvertaken).build());
+    setOptional(call.id(), false);
+  }
+
+  /** The callee has taken these arguments, so any others that were sent never arrived. */
+  void confirm(CallId call) {
+    add(call, false);
+    byId.compute(call.id(), (_, it) -> it.toBuilder().setFingerprint(call.fingerprint()).build());
+  }
+
+  void provedHarmless(CallId call) {
+    if (byId.remove(call.id()) != null) {
+      harmless.putLast(call.id(), call.logged().build());
+    }
+    if (harmless.size() > CallJournal.MAX_CALLS) {
+      harmless.pollFirstEntry();
+    }
+  }
+
+  void setOptional(long id, boolean isOptional) {
+    byId.computeIfPresent(id, (_, it) -> it.toBuilder().setIsOptional(isOptional).build());
+  }
+
+  /** Whether a run with these calls has repeated them all, the optional ones too. */
+  boolean areAllIn(List<Long> run) {
+    return run.containsAll(byId.keySet());
+  }
+
+  /** The ids of those that a run with these calls has yet to repeat. */
+  List<Long> leftOutBy(List<Long> run) {
+    return byId.keySet().stream().filter(id -> isLeftOut(id, run)).toList();
+  }
+
+  private boolean isLeftOut(long id, List<Long> run) {
+    return !run.contains(id) && !byId.get(id).getIsOptional();
+  }
+
+  /** The same, without those that the run has passed over to repeat a later one. */
+  List<Long> aheadOf(List<Long> run) {
+    List<Long> ahead = new ArrayList<>();
+    for (long id : byId.keySet()) {
+      if (isLeftOut(id, run)) {
+        ahead.add(id);
+      } else if (run.contains(id) && !byId.get(id).getHasOvertaken()) {
+        ahead.clear();
+      }
+    }
+    return ahead;
+  }
+
+  /**
+   * Whether a run that has left out some call may be wrong because of that. It may have made
+   * another call in its place, or rely on one whose effect the missing call has undone.
+   */
+  boolean conflictsWith(List<Long> run) {
+    List<Long> missedCallees = leftOutBy(run).stream().map(id -> byId.get(id).getCallee()).toList();
+    return run.stream()
+        .filter(this::has)
+        .map(byId::get)
+        .anyMatch(it -> it.getHasOvertaken() || missedCallees.contains(it.getCallee()));
+  }
+
+  /** From now on, the calls of this run are the ones to repeat. */
+  void keepOnly(List<Long> run) {
+    byId.keySet().retainAll(run);
+  }
+
+  CallLog.Builder toLog() {
+    return CallLog.newBuilder().addAllApplied(byId.values()).addAllHarmless(harmless.values());
+  }
+}
