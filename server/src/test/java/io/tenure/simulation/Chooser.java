@@ -11,6 +11,7 @@ import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.api.Undelivered;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,11 @@ public final class Chooser extends DurableObject {
         chargeTo(isInTime() ? "first" : "second");
       }
       case "read" -> chargeTo(rate() == 0 ? "first" : "second");
+      case "read with a map" -> {
+        Map<String, Long> wishes = new LinkedHashMap<>();
+        shuffledSet().forEach(it -> wishes.put(it, 1L));
+        chargeTo(at("rates").call(Chooser::valueFor, wishes) == 0 ? "first" : "second");
+      }
       case "rate" -> at("first").call(Chooser::take, rate());
       case "state" -> chargeTo(value.get() == 0 ? "first" : "second");
       case "state, using the result" -> {
@@ -257,6 +263,11 @@ public final class Chooser extends DurableObject {
 
   @ReadOnly
   public long value() {
+    return value.get();
+  }
+
+  @ReadOnly
+  public long valueFor(Map<String, Long> wishes) {
     return value.get();
   }
 

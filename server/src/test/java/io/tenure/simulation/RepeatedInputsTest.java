@@ -325,6 +325,15 @@ class RepeatedInputsTest {
     assertFinishedWithCharges(1, 0);
   }
 
+  @Test
+  void nextOwnerListsAMapInAnotherOrder_itIsTheSameRead() {
+    beginAndLoseTheAnswerOf("first", "alarm", "read with a map");
+    setValue("rates", 1);
+    failOver("alarm");
+
+    assertFinishedWithCharges(1, 0);
+  }
+
   /** It cannot be fixed: see journal/alarm-forgets-what-it-read.md. */
   @Test
   void freshInputsWouldLeadToAnotherCall_theTurnKeepsFailingAndMakesNone() {

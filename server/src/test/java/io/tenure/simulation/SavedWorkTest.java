@@ -70,7 +70,8 @@ class SavedWorkTest {
     assertThat(billing.bill("one", "key").code()).isEqualTo(Code.TIMEOUT);
     billing.mendNetwork();
 
-    assertThat(billing.bill("another", "key").code()).isEqualTo(Code.OBJECT_FAILED);
+    assertThat(billing.bill("another", "key").code()).isEqualTo(Code.KEY_REUSED);
+    assertThat(billing.bill("one", "key").code()).isEqualTo(Code.OK);
     assertThat(billing.notesOf("account")).containsExactly("one");
   }
 

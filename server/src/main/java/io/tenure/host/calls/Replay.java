@@ -175,7 +175,8 @@ final class Replay {
   boolean runsAgainAfter(Outcome outcome, boolean hasTimedOutCall) {
     if (journal.isRehearsal()) {
       endRehearsal(outcome);
-      return !(outcome instanceof Outcome.Harmed);
+      // Even one that had to be stopped earns no strike, since an invented result may be to blame.
+      return true;
     }
     boolean isFinal = outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected;
     boolean hasFailed = isFinal || outcome instanceof Outcome.Unavailable;

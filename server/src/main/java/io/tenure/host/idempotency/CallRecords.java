@@ -36,6 +36,14 @@ public final class CallRecords {
     return first.getIsUnfinished() || (mayBeReplaced && isLater(request, first));
   }
 
+  /** Whether a client uses the key of a half-done turn for another call. */
+  static boolean isHeldByAnotherCall(Request request, KeyRecord first) {
+    return !request.call.hasOrigin()
+        && first.getStatus() == Status.CALLEE_TIMED_OUT
+        && first.getMayHaveChangedOthers()
+        && !Fingerprints.match(first, request.call);
+  }
+
   /** Whether the record must take this call's number before its answer is repeated. */
   public static boolean needsRenumbering(Request request, KeyRecord first) {
     return isFailure(first) && request.call.getOrigin().getIsSavedWork() && isLater(request, first);

@@ -97,6 +97,9 @@ public final class KeyCheck {
     if (!seen.hasRecord()) {
       return seen.getExpired();
     }
+    if (CallRecords.isHeldByAnotherCall(request, seen.getRecord())) {
+      return true;
+    }
     if (CallRecords.givesWayTo(request, seen.getRecord())) {
       return false;
     }
