@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.host.Messaging;
 import io.tenure.host.Request;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.object.Activation;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.runtime.ObjectType;
@@ -42,6 +43,11 @@ public final class UnfinishedTurns {
     }
   }
 
+  static boolean isOf(String callKey, TurnState state) {
+    UnfinishedTurn row = read(state);
+    return row != null && row.getCallKey().equals(callKey);
+  }
+
   static void write(TurnState state, UnfinishedTurn row) {
     state.put(KEY, row.toByteString());
   }
@@ -52,12 +58,10 @@ public final class UnfinishedTurns {
 
   /** The row for a turn that is about to call another object. */
   static UnfinishedTurn of(Request request) {
-    UnfinishedTurn.Builder row =
-        UnfinishedTurn.newBuilder()
-            .setCallKey(request.savedWorkKey())
-            .putAllReads(request.waitingTurn.reads.results());
+    UnfinishedTurn.Builder row = UnfinishedTurn.newBuilder().setCallKey(request.savedWorkKey());
     if (request.unfinished != null) {
       row.setObstacleMillis(request.unfinished.getObstacleMillis());
+      row.putAllReads(request.unfinished.getReadsMap());
     }
     if (request.call.hasOrigin()) {
       row.setCall(essenceOf(request.call, request.call.getObject()));
@@ -71,7 +75,12 @@ public final class UnfinishedTurns {
   static boolean isAttemptAt(UnfinishedTurn row, Request request) {
     return request.isSavedWork()
         && row.getCallKey().equals(request.savedWorkKey())
-        && (!row.hasCall() || row.getCall().getArguments().equals(request.call.getArguments()));
+        && (!row.hasCall() || haveSameArguments(row.getCall(), request.call));
+  }
+
+  private static boolean haveSameArguments(Call first, Call later) {
+    return first.getArguments().equals(later.getArguments())
+        || Fingerprints.isUnorderedOf(later, first.getOrigin().getUnorderedFingerprint());
   }
 
   /** An attempt that the host makes of its own accord. Null if this host cannot run the turn. */
