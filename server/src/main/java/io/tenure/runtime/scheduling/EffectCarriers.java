@@ -54,6 +54,7 @@ public final class EffectCarriers implements EffectThreads {
         Thread.sleep(PATIENCE);
         int carriers = scheduler.getParallelism();
         int busy = scheduler.getMountedVirtualThreadCount();
+        wakeCarriers(Math.min(carriers - busy, scheduler.getQueuedVirtualThreadCount()));
         if (busy >= carriers && carriers < MOST_CARRIERS && isStarved()) {
           hasAddedCarriers = true;
           scheduler.setParallelism(Math.min(2 * carriers, MOST_CARRIERS));
@@ -64,6 +65,16 @@ public final class EffectCarriers implements EffectThreads {
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * The JVM wakes a free carrier only when a virtual thread becomes ready. Those that were queued
+   * before there were enough carriers would otherwise wait for one of the busy ones.
+   */
+  private static void wakeCarriers(long count) {
+    for (long i = 0; i < count; i++) {
+      Thread.startVirtualThread(() -> {});
     }
   }
 
