@@ -24,3 +24,4 @@ An object whose alarms are held back commits once a second, where it used to bac
 ## Tests
 
 `WriteBarrierTest.otherAlarmsAreHeldBack…` fails without the fix. `checks/defects/alarm-counts-attempts-that-never-ran.js` showed the bug, and now passes.
+A second tester held back 40 alarms on each of 12 objects through the loss of a node, and each rang once, as its first attempt. Those that fell due at different moments of the wait did not keep their order, which the documents do not promise.

@@ -36,3 +36,4 @@ Ten more bytes in each call. A lane's first call to a host whose clock is over 1
 An independent review read the fix for calls that it drops wrongly, found none, and added two cases for a first call and a delayed one. Those now set the new field, and pass. `LateCallTest` runs the first with real edges, also with wrong clocks, and fails without the fix.
 An independent review found that two of its three cases never sent their call to a host. All three now do, and demand the 504. It found no way for a wrong clock to have calls refused for good.
 `DeadlineTest.aDelayedCallArrivesJustInTime…` fails without the cutoff. `LateCallTest.theHostsClocksAreAlmostTenSecondsAhead_…` fails if a call that is cut off is refused instead of turned back.
+A second tester made the wall clocks jump by 9 to 60 s several times a second, with pauses and overload, and once with a node of d105f5d5. Of 26,000 writes none applied twice, out of its socket's order, or after `applied: "no"`.

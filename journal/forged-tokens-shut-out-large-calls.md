@@ -23,3 +23,4 @@ If over a thousand new tokens and handshakes of one address wait on one loop, as
 ## Tests
 
 `CryptoFloodTest.forgersFillTheirShare…` and `aRequestWaitsForTheCheck…` each need one half of the fix. `checks/defects/forged-tokens-shut-out-large-calls.js` showed the bug, and now passes with a longest wait of 0.9 s.
+A second tester forged from 1,500 connections with ever new addresses, and the known client waited at most 2.7 s. But a connection that has once shown an expired token is refused with the forgers, which `checks/defects/expired-token-shuts-out-its-connection.js` shows.

@@ -23,3 +23,4 @@ None for a socket whose token has a legal size.
 ## Tests
 
 `CryptoFloodTest.aLargeTokenWaitsForItsCheck…` fails without the fix. `checks/defects/reader-kills-an-edge-with-large-auth-frames.js` showed the bug three times in three, and now passes.
+A second tester put the 4 MB into another member of the frame, beside a token of 3 kB, and the node lived. The same tester found that an `auth` frame overtakes calls that wait for admission, which `checks/defects/auth-frame-overtakes-waiting-calls.js` shows.

@@ -20,3 +20,4 @@ None.
 ## Tests
 
 `ReadersSocketTest.itAskedForARegion…` and `aWriterJoinsAtTheSameMoment_…` fail without the fix. A third case has the region that does not exist. The script exits with 0.
+A second tester had one of three readers with different homes write first, on 402 names while nodes were paused, and each object lived where its writer had asked. But a writer whose socket is refused makes a room of readers create the object in the region of their edge, which `checks/defects/refused-socket-creates-an-object.js` shows.

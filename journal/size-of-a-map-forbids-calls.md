@@ -22,3 +22,4 @@ None.
 ## Tests
 
 `CallAfterReadingTest` fails without the fix. `checks/defects/size-of-a-map-forbids-calls.js` showed the bug, and now passes.
+A second tester passed `size()` to two callees from an alarm that was retried through the loss of a node, and every count was right. But the stored count still puts a deleted or unwritten object in the listing, which `checks/defects/size-of-a-map-revives-an-object.js` shows.
