@@ -19,4 +19,4 @@ A few empty virtual threads, four times a second, while any are queued.
 
 ## Tests
 
-`EffectCarriersTest.effectsComeFromManyThreads…` failed without the fix, after a minute.
+`EffectCarriersTest` now starts its effects from many threads, and then failed without the fix. They keep their carriers in a native sleep, since spinning at a low priority took up to a minute on a busy machine.
