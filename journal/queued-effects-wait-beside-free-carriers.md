@@ -4,18 +4,19 @@ We found it when `DetourTest` failed once in a developer's run. Its proxies had 
 
 ## Cause
 
-A watchdog [adds carriers](busy-effects-stop-all-others.md) when computing effects have taken them all. But the JVM wakes a carrier only when a virtual thread becomes ready, and it has a queue for each thread that starts some.
+A watchdog [adds carriers](busy-effects-stop-all-others.md) when computing effects have taken them all. But the JVM wakes a carrier only when a virtual thread enters an empty queue, and it has a queue for each thread that starts some.
 So one queue was served, and the others waited until a computation ended or further threads came. The watchdog saw free carriers, and did nothing more.
 The JVM's own pollers of sockets are virtual threads too, so effects that waited for the network could stall with them.
 
 ## Fix
 
-While virtual threads are queued and carriers are free, the watchdog starts as many empty ones, each of which wakes a carrier.
+While virtual threads are queued and carriers are free, the watchdog has up to 16 new threads each start an empty one. Those mostly land in empty queues, and wake a carrier.
+A first version started them from the watchdog's own thread, whose queue was stuck too, and the test still failed.
 `EffectCarriersTest` now runs alone, since it takes all carriers on purpose.
 
 ## Cost
 
-A few empty virtual threads, four times a second, while any are queued.
+Up to 16 short threads, four times a second, while any are queued.
 
 ## Tests
 

@@ -17,6 +17,7 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 public final class EffectCarriers implements EffectThreads {
   private static final Duration PATIENCE = Duration.ofMillis(250);
   private static final int MOST_CARRIERS = 1024;
+  private static final int MOST_WAKE_UPS = 16;
   private static final int NICENESS = 19;
 
   /** The scheduler of virtual threads is the whole JVM's. */
@@ -69,12 +70,14 @@ public final class EffectCarriers implements EffectThreads {
   }
 
   /**
-   * The JVM wakes a free carrier only when a virtual thread becomes ready. Those that were queued
-   * before there were enough carriers would otherwise wait for one of the busy ones.
+   * The JVM wakes a free carrier only when a virtual thread enters a queue that is empty. Those
+   * that were queued before there were enough carriers would otherwise wait for one of the busy
+   * ones. A new thread is given a queue at random, while the watchdog's own may be among the stuck
+   * ones.
    */
   private static void wakeCarriers(long count) {
-    for (long i = 0; i < count; i++) {
-      Thread.startVirtualThread(() -> {});
+    for (long i = 0; i < Math.min(count, MOST_WAKE_UPS); i++) {
+      Thread.ofPlatform().daemon().start(() -> Thread.startVirtualThread(() -> {}));
     }
   }
 
