@@ -10,11 +10,9 @@ In [the check from outside](../checks/outside/RUNS.md) with security on, at 2158
 
 ## Fix
 
-At an edge that asks for tokens, the operator is a caller like any other, with a subject that no token can have. So an operator's retry is also refused, and not applied, when tokens were turned on or off in between.
+A bare key that an operator has used does not count against a caller.
 
-## Cost
-
-During a rolling upgrade from d105f5d5 with tokens on, an operator's `DELETE` that a new edge took is applied again if it is retried through an old edge. In the other direction the retry gets `key_expired`.
+The first fix gave an operator's keys a scope of their own, which [doubled a `DELETE` in a rolling upgrade](upgrade-doubles-an-operators-delete.md). That entry describes what replaced it, and the cost.
 
 ## Tests
 

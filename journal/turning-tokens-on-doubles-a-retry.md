@@ -27,7 +27,7 @@ checking it, and takes that caller's form of the key as the rival. A forged toke
 ## Cost
 
 With tokens, each keyed call stores a second, small record. With or without them, the edge computes one more hash, and a key that has to be looked up takes two questions, side by side.
-A key that was used without tokens, or by an operator, is refused for every caller of that object. A caller who guesses a key can learn that it was used, though not its result.
+A key that was used without tokens is refused for every caller of that object. A caller who guesses a key can learn that it was used, though not its result.
 
 `Call` has two new fields, which older nodes ignore, so the protection begins once all edges and hosts are upgraded. Calls that d105f5d5 took with tokens have no marker.
 

@@ -86,7 +86,7 @@ public record Invocation(
     return new Invocation(object, Methods.END_QUARANTINE, ByteString.EMPTY, false, key, "", false);
   }
 
-  /** The same call, with its key counted as this caller's. */
+  /** The same call, made by this caller. */
   public Invocation by(CallerInfo who) {
     return new Invocation(
         object, method, arguments, fromQuery, key, home, quorum, who, span, strings);

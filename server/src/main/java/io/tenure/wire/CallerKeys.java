@@ -21,29 +21,39 @@ import java.util.UUID;
  * <p>Version d105f5d5 left no markers. But a retry usually still has its token, and then the rival
  * is that caller's own key. The token need not be checked, since it can only get its call refused.
  *
+ * <p>An operator's key is always bare, as it was in d105f5d5, so it has no rival. Nor is it a
+ * caller's rival, and the record's fingerprint shows whose it is. An opaque key outlasts its
+ * record, so an operator's leaves a marker of its own.
+ *
  * <p>Results are stored under these keys, so every edge and every version must agree on them.
  */
 public final class CallerKeys {
-  /**
-   * Whose keys an operator's are at an edge that asks for tokens. A bare key would be every
-   * caller's rival. No token can have so long a subject.
-   */
-  public static final CallerInfo OPERATOR =
-      CallerInfo.newBuilder().setSubject("operator".repeat(33)).build();
+  /** No token can have so long a subject. */
+  private static final String OPERATOR = "operator".repeat(33);
 
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(CallerKeys::newDigest);
 
   private CallerKeys() {}
 
-  /** Gives a call the keys for its client's key. The subject is empty if there are no tokens. */
+  /**
+   * Gives a call, which has its method, the keys for its client's key. The subject is empty if
+   * there are no tokens.
+   */
   public static void assign(Call.Builder call, CallerInfo caller, String key) {
-    if (caller.getSubject().isEmpty()) {
+    if (Methods.isOperators(call.getMethod())) {
+      call.setKey(key).setMarkerKey(operatorsMarker(key));
+    } else if (caller.getSubject().isEmpty()) {
       // With no token at all, this is the marker.
       call.setKey(key).setRivalKey(scoped(caller.getUnverifiedSubject(), key));
     } else {
       call.setKey(scoped(caller.getSubject(), key)).setRivalKey(key).setMarkerKey(scoped("", key));
     }
+  }
+
+  /** Empty for a UUIDv7, which is refused to everybody once its time has passed. */
+  public static String operatorsMarker(String key) {
+    return Keys.timeOf(key) == Keys.NO_TIME ? scoped(OPERATOR, key) : "";
   }
 
   /** A UUIDv7 keeps its time, by which keys expire, and its other 74 bits come from the hash. */

@@ -18,7 +18,6 @@ import io.tenure.testkit.Keys;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
-import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +44,7 @@ class RetriedKeysTest {
   private static final CallerInfo NOBODY = CallerInfo.getDefaultInstance();
   private static final CallerInfo ANN = CallerInfo.newBuilder().setSubject("ann").build();
   private static final CallerInfo BOB = CallerInfo.newBuilder().setSubject("bob").build();
+  private static final CallerInfo OPERATOR = CallerInfo.newBuilder().setSubject("root").build();
   private static final CallerInfo ANN_READING = ANN.toBuilder().setReadOnly(true).build();
 
   enum Pause {
@@ -173,12 +174,68 @@ class RetriedKeysTest {
   @ParameterizedTest
   @EnumSource(Pause.class)
   void operatorHasUsedAKey_itIsStillNewToACaller(Pause pause) {
-    assertThat(call(CallerKeys.OPERATOR, X, Methods.DELETE, "key").code()).isEqualTo(Code.OK);
+    assertThat(call(OPERATOR, X, Methods.DELETE, "key").code()).isEqualTo(Code.OK);
     pass(pause);
 
     assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.OK);
-    call(CallerKeys.OPERATOR, X, Methods.DELETE, "key");
+    call(OPERATOR, X, Methods.DELETE, "key");
     call(NOBODY, X, Methods.DELETE, "key");
+    assertThat(totalOf(X)).isOne();
+  }
+
+  /** An old edge sends an operator's key bare, and an old host knows no rivals or markers. */
+  enum Way {
+    NEW,
+    OLD_EDGE,
+    OLD_HOST
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NEW,OLD_EDGE",
+    "OLD_EDGE,NEW",
+    "NEW,OLD_HOST",
+    "OLD_HOST,NEW",
+    "OLD_HOST,OLD_EDGE",
+    "OLD_EDGE,OLD_HOST"
+  })
+  void operatorRetriesWhileBothVersionsRun_itGetsTheFirstResult(Way first, Way second) {
+    for (String method : List.of(Methods.DELETE, Methods.END_QUARANTINE)) {
+      for (boolean isTimed : List.of(true, false)) {
+        String object = X + method.length() + isTimed;
+        String key = newKey(isTimed);
+        call(ANN, object, "add", "before");
+        assertThat(operate(first, object, method, key).code()).isEqualTo(Code.OK);
+        assertThat(call(ANN, object, "add", key).code()).isEqualTo(Code.OK);
+        long total = totalOf(object);
+
+        assertThat(operate(second, object, method, key).code()).isEqualTo(Code.OK);
+        assertThat(totalOf(object)).isEqualTo(total);
+      }
+    }
+  }
+
+  private Result operate(Way way, String object, String method, String key) {
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            way != Way.NEW && message instanceof Call call && call.getMethod().equals(method)
+                ? call.toBuilder()
+                    .setKey(way == Way.OLD_EDGE ? key : call.getKey())
+                    .clearRivalKey()
+                    .clearMarkerKey()
+                    .build()
+                : message;
+    return call(OPERATOR, object, method, key);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Pause.class)
+  void operatorReusesTheKeyOfACallWithoutAToken_aRetryWithATokenIsStillRefused(Pause pause) {
+    call(NOBODY, X, "add", "key");
+    assertThat(call(OPERATOR, X, Methods.DELETE, "key").code()).isNotEqualTo(Code.OK);
+    pass(pause);
+
+    assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.KEY_EXPIRED);
     assertThat(totalOf(X)).isOne();
   }
 

@@ -18,7 +18,6 @@ import io.tenure.security.tokens.Scopes.Access;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.security.tokens.UnverifiedTokens;
 import io.tenure.wire.CallerInfo;
-import io.tenure.wire.CallerKeys;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
@@ -61,11 +60,6 @@ public final class AccessControl {
     this.rates = rate == ClientLimits.UNLIMITED ? null : new RateLimiter(rate, System::nanoTime);
     int most = limits.socketsPerCaller();
     this.sockets = most == ClientLimits.UNLIMITED ? null : new Quota(most);
-  }
-
-  /** Whom an operator's idempotency keys belong to. */
-  CallerInfo operator() {
-    return tokens == null ? CallerInfo.getDefaultInstance() : CallerKeys.OPERATOR;
   }
 
   boolean asksForTokens() {
@@ -182,7 +176,7 @@ public final class AccessControl {
         .orElseThrow(() -> new Refusal(Code.FORBIDDEN, "the token has no scope for this object"));
   }
 
-  /** See {@link CallerKeys}. */
+  /** See {@link io.tenure.wire.CallerKeys}. */
   private static CallerInfo unverified(String token) {
     String subject = UnverifiedTokens.subjectOf(token);
     return subject.isEmpty()

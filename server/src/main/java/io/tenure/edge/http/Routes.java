@@ -168,7 +168,7 @@ final class Routes {
       allow(request, DELETE);
       String key = Inputs.key(request.headers().get(KEY));
       var end = Invocation.endQuarantine(Inputs.object(segments[0], segments[1]), key);
-      edge().call(client.share, end.by(access.operator()), client::answer);
+      edge().call(client.share, end, client::answer);
       return;
     } else if (segments.length == 3 && segments[2].equals("move")) {
       allow(request, POST);
@@ -182,8 +182,7 @@ final class Routes {
     String object = Inputs.object(segments[0], segments[1]);
     if (request.method().equals(DELETE)) {
       String key = Inputs.key(request.headers().get(KEY));
-      edge()
-          .call(client.share, Invocation.delete(object, key).by(access.operator()), client::answer);
+      edge().call(client.share, Invocation.delete(object, key), client::answer);
     } else {
       answer(client, edge().inspector().object(object));
     }

@@ -6,7 +6,6 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
-import io.tenure.wire.Methods;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -49,7 +48,8 @@ public abstract class PendingCall {
   public Call.Builder toCall(int shard, Priority priority) {
     long nowNanos = calls.nanoTime();
     Call.Builder call = Call.newBuilder().setSentNanos(nowNanos).setClockId(calls.clockId);
-    if (!invocation.caller().getSubject().isEmpty() && !Methods.isOperators(invocation.method())) {
+    call.setMethod(invocation.method());
+    if (!invocation.caller().getSubject().isEmpty()) {
       call.setCaller(invocation.caller());
     }
     if (isEdgeKey || key.isEmpty()) {
@@ -60,7 +60,6 @@ public abstract class PendingCall {
     CallSpans.attempt(invocation, call, shard);
     return call.setObject(invocation.object())
         .setShard(shard)
-        .setMethod(invocation.method())
         .setArguments(invocation.arguments())
         .setFromQuery(invocation.fromQuery())
         .addAllStringArguments(invocation.strings())

@@ -3,6 +3,7 @@ package io.tenure.host.idempotency;
 import io.tenure.runtime.Arguments;
 import io.tenure.wire.Call;
 import io.tenure.wire.Hashes;
+import io.tenure.wire.Methods;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -14,7 +15,16 @@ import tools.jackson.core.JsonToken;
 public final class Fingerprints {
   private static final long EMPTY_OBJECT = 1;
 
+  private static final long DELETE = of(Call.newBuilder().setMethod(Methods.DELETE).build());
+  private static final long END_QUARANTINE =
+      of(Call.newBuilder().setMethod(Methods.END_QUARANTINE).build());
+
   private Fingerprints() {}
+
+  /** Whether it is that of an operator's request, which has no arguments. */
+  static boolean isOperators(long fingerprint) {
+    return fingerprint == DELETE || fingerprint == END_QUARANTINE;
+  }
 
   public static long of(Call call) {
     long method = Hashes.of(call.getMethod());

@@ -64,9 +64,13 @@ public final class KeyCheck {
       return null;
     }
     request.followsCallingAttempt |= rival.getRecord().getMayHaveChangedOthers();
-    boolean wasUsed =
-        rival.hasRecord() ? !Keys.leavesKeyFree(rival.getRecord().getStatus()) : rival.getExpired();
+    boolean wasUsed = rival.hasRecord() ? isUsedByAClient(rival.getRecord()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;
+  }
+
+  private static boolean isUsedByAClient(KeyRecord record) {
+    return !Keys.leavesKeyFree(record.getStatus())
+        && !Fingerprints.isOperators(record.getFingerprint());
   }
 
   private FoundKey check(

@@ -24,6 +24,7 @@ import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
 import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Commit;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.Events;
@@ -330,7 +331,24 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           request,
           request.call.getRivalKey(),
           isWanted,
-          found -> request.foundRival = KeyLookup.withoutResult(found));
+          found -> noteRival(request, isWanted, found));
+    }
+  }
+
+  /** A rival whose record has expired does not count if it was an operator's: see CallerKeys. */
+  private void noteRival(Request request, BooleanSupplier isWanted, FoundKey rival) {
+    String marker =
+        rival.getExpired() ? CallerKeys.operatorsMarker(request.call.getRivalKey()) : "";
+    if (marker.isEmpty()) {
+      request.foundRival = KeyLookup.withoutResult(rival);
+    } else {
+      find(
+          request,
+          marker,
+          isWanted,
+          found ->
+              request.foundRival =
+                  found.hasRecord() || found.getExpired() ? FoundKey.getDefaultInstance() : rival);
     }
   }
 
