@@ -24,7 +24,7 @@ A host's key can still write whatever it likes under a lease in the right shard,
 Only with certificates. The first claim of a name that was never written takes a second entry in the shard's log, so its first call waits for about one more round trip between regions. The host's own question to the directory is gone.
 A shard's leader reads each claimed lease before it logs the claim, and answers no heir early about an object that was never written.
 
-`ClaimResult` has the new field `has_no_home`. A host of d105f5d5 ignores it, and goes on claiming until the name has a home. Old and new nodes can run side by side, but the check holds only where a new store leads.
+`ClaimResult` has the new field `has_no_home`. A host of d105f5d5 ignores it, and goes on claiming until the name has a home. Old and new nodes can run side by side, but the check holds only where a new store leads. At first, old stores [dropped the shard's question](upgraded-store-creates-no-names.md).
 
 ## Tests
 

@@ -153,7 +153,9 @@ class WrongShardTest {
     cluster.network.loses =
         it ->
             it instanceof Question question
-                && (question.hasConfirmHome() || question.hasCreateHome());
+                && (question.hasConfirmHome()
+                    || question.hasConfirmMap()
+                    || question.hasCreateHome());
     bench.send("tape/x", "append", Map.of("mark", 2, "padBytes", 0, "refuse", false), "", _ -> {});
     bench.world.runFor(30_000);
     Counter claims = cluster.meters.counter("tenure.host.claims");
@@ -165,6 +167,31 @@ class WrongShardTest {
     cluster.network.loses = _ -> false;
     append("tape/x");
     assertIsUnchanged("tape/x");
+  }
+
+  /** These are the questions that d105f5d5 lets only an edge or a host put to the directory. */
+  @Test
+  void theDirectoryHasTheRulesOfTheOlderVersion_newNamesAreMovedAndWritten() {
+    List<String> stores = cluster.stores.stream().map(SimNode::id).toList();
+    List<Message> dropped = new ArrayList<>();
+    cluster.network.loses = dropped::contains;
+    cluster.network.forger =
+        (from, _, message) -> {
+          if (stores.contains(from.node())
+              && message instanceof Question it
+              && (it.hasFindHome() || it.hasConfirmHome() || it.hasCreateHome())) {
+            dropped.add(message);
+          }
+          return message;
+        };
+    List<Result> moves = new ArrayList<>();
+
+    cluster.laneOf(cluster.edges.getFirst()).move("tape/moved", "c", moves::add);
+    bench.world.runFor(5000);
+
+    assertThat(moves).extracting(Result::code).containsExactly(Code.OK);
+    assertIsUnchanged(writtenObject(/* isGenerated= */ false));
+    assertThat(dropped).isEmpty();
   }
 
   /** For a second, every host gives this answer to every call. */

@@ -129,7 +129,7 @@ public final class MessageRules {
 
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));
-    allow(Question.KindCase.CONFIRM_HOME, ANY_NODE);
+    allow(Question.KindCase.CONFIRM_HOME, EDGE.or(HOST));
     allow(Question.KindCase.CREATE_HOME, EDGE.or(HOST));
 
     // Questions to a shard.

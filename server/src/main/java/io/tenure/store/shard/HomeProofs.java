@@ -95,6 +95,16 @@ final class HomeProofs {
     answers.clear();
   }
 
+  /**
+   * How a shard asks a partition for a name's home. Version d105f5d5 drops {@code confirm_home}
+   * from a store's certificate. A partition of any version gives {@code confirm_map} that answer.
+   */
+  static Question.Builder questionAbout(String object) {
+    return Question.newBuilder()
+        .setObject(object)
+        .setConfirmMap(Question.Plain.getDefaultInstance());
+  }
+
   private void ask(String object) {
     int partition = groups.partitionOf(object);
     Set<String> asked = askedByPartition.computeIfAbsent(partition, _ -> new HashSet<>());
@@ -103,7 +113,7 @@ final class HomeProofs {
     }
     peers.ask(
         partition,
-        Question.newBuilder().setObject(object).setConfirmHome(Question.Plain.getDefaultInstance()),
+        questionAbout(object),
         answer -> {
           asked.remove(object);
           // The directory has a generated name only once it has been moved.

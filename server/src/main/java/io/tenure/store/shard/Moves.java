@@ -105,13 +105,9 @@ final class Moves {
     if (ledger.lease(object).getSequence() > 0 || groups.generatedHome(object) == shard()) {
       propose(request);
     } else if (unproved.size() < MOST_OUTGOING && unproved.add(object)) {
-      Question.Builder question =
-          Question.newBuilder()
-              .setObject(object)
-              .setConfirmHome(Question.Plain.getDefaultInstance());
       peers.ask(
           groups.partitionOf(object),
-          question,
+          HomeProofs.questionAbout(object),
           answer -> {
             unproved.remove(object);
             if (answer.getHome() == shard() && mayBegin(request.getRequest())) {
