@@ -28,6 +28,6 @@ A host whose map does not have a new shard yet turns its calls away, and the edg
 
 An independent review found that the fuzzing can set every field, since it goes by the descriptors, but tries no large sizes. It found [unbounded sizes](peer-fills-a-node-through-its-links.md) and [a wrong shard](edge-key-names-the-wrong-shard.md).
 
-`ForgedReplyTest` now gives the HTTP layer every refusal with malformed values. Nothing threw, but a `MOVED` that named no shard left the edge a hint by which it could not reach the object. The edge now ignores that. One that names the wrong shard still keeps the object from that edge until the hint is dropped or the edge restarts, which is open.
+`ForgedReplyTest` now gives the HTTP layer every refusal with malformed values. Nothing threw, but a `MOVED` that named no shard left the edge a hint by which it could not reach the object. The edge now ignores that. One that names [the wrong shard](host-key-writes-in-the-wrong-shard.md), and a redirect to [a holder that is no node](host-key-keeps-objects-from-an-edge.md), were mended later.
 
 An independent review met a seed in which a message with an empty method reached a turn, which threw outside the object's code. Such a message is now refused with `unknown_method`, as `MessagesTest.forgedMessageNamesNoMethod...` shows.

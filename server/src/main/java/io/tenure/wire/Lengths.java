@@ -14,7 +14,14 @@ public final class Lengths {
   /** A map's key has up to 4 KiB, and follows its field's name. */
   private static final int LONGEST_STATE_KEY_BYTES = 8 << 10;
 
+  private static final int LONGEST_NODE_ID_CHARS = 63;
+
   private Lengths() {}
+
+  /** No node's id is empty. */
+  public static boolean fitsNodeId(String id) {
+    return !id.isEmpty() && id.length() <= LONGEST_NODE_ID_CHARS;
+  }
 
   /** For an object's "type/name", a method or an idempotency key. */
   public static boolean fits(String text) {

@@ -194,6 +194,31 @@ class WrongShardTest {
     assertThat(dropped).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 100_000})
+  void inARedirect_aHolderThatIsNoNodeIsNotWaitedFor(int length) {
+    append("tape/x");
+    cluster.splitEdgesInto(1);
+    Reply.Builder lie = Reply.newBuilder().setStatus(Status.REDIRECT).setHome(HOME);
+    List<Address> misled = new ArrayList<>();
+    cluster.network.forger =
+        (_, to, message) ->
+            message instanceof Reply reply && misled.isEmpty() && misled.add(to)
+                ? lie.setId(reply.getId())
+                    .setHolder("n".repeat(length))
+                    .setTenancy(1L << 40)
+                    .setEpoch(1L << 60)
+                    .build()
+                : message;
+    List<Result> results = new ArrayList<>();
+
+    bench.send("tape/x", "read", Map.of(), "", results::add);
+    bench.world.runFor(2000);
+
+    assertThat(misled).hasSize(1);
+    assertThat(results).extracting(Result::code).containsExactly(Code.OK);
+  }
+
   /** For a second, every host gives this answer to every call. */
   private void misleadEdges(Reply.Builder lie) {
     long endNanos = bench.world.nowNanos() + 1_000_000_000;

@@ -103,8 +103,10 @@ public final class Hosts {
     return peerOf(host).pulse().isStopping();
   }
 
+  /** A host that this node's map lacks has left, has joined unheard of, or was made up. */
   boolean isCutOff(String host) {
-    return peerOf(host).pulse().downForNanos(context.nanoTime()) > CUT_OFF_NANOS;
+    return context.layout().node(host).isEmpty()
+        || peerOf(host).pulse().downForNanos(context.nanoTime()) > CUT_OFF_NANOS;
   }
 
   /**
@@ -219,7 +221,7 @@ public final class Hosts {
         peer.all().forEach(sent -> troubleAt(sent.route().shard()));
         boolean isCutOff = isCutOff(entry.getKey());
         lose(peer.all(), sent -> isCutOff || sent.route().tenancy() == 0);
-        if (isCutOff && context.layout().node(entry.getKey()).isEmpty()) {
+        if (context.layout().node(entry.getKey()).isEmpty()) {
           // It has left the cluster.
           peers.remove(entry.getKey());
         }

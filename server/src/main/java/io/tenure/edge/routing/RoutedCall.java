@@ -6,6 +6,7 @@ import io.tenure.edge.Result;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Lengths;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -299,7 +300,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   private void turnedAway(Hint route, Reply reply) {
     router.hints.evict(object(), route);
-    if (reply.getStatus() == Status.REDIRECT) {
+    if (reply.getStatus() == Status.REDIRECT && Lengths.fitsNodeId(reply.getHolder())) {
       router.redirects.increment();
       var holder =
           new Hint(shard, reply.getHolder().intern(), reply.getTenancy(), reply.getEpoch());
