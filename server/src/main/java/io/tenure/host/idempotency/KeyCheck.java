@@ -63,7 +63,7 @@ public final class KeyCheck {
     if (rival == null) {
       return null;
     }
-    request.followsCallingAttempt |= rival.getRecord().getMayHaveChangedOthers();
+    CallRecords.takeOver(request, rival.getRecord());
     boolean wasUsed = rival.hasRecord() ? isUsedByAClient(rival.getRecord()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;
   }
@@ -100,6 +100,9 @@ public final class KeyCheck {
   public static boolean isAnswerTo(Request request, FoundKey seen) {
     if (!seen.hasRecord()) {
       return seen.getExpired();
+    }
+    if (CallRecords.isHeldByAnotherCall(request, seen.getRecord())) {
+      return true;
     }
     if (CallRecords.givesWayTo(request, seen.getRecord())) {
       return false;

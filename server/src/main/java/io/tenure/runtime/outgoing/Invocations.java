@@ -157,15 +157,20 @@ public final class Invocations {
       GuardedState state, ObjectRef<?> callee, Invocation invocation, Duration timeout) {
     // What this turn has written may yet be rolled back, so no other object may store news of it.
     boolean mayWrite = state.isWritable() && !state.hasWritten();
+    ByteString arguments = argumentsOf(invocation);
     var call =
         new ObjectCall(
             nameOf(callee),
             checked(invocation.method()),
-            argumentsOf(invocation),
+            arguments,
+            MarkedSets.encode(invocation.arguments(), arguments),
             mayWrite,
             timeout);
     CallJournal journal = state.callJournal();
     return switch (state.answerTo(call)) {
+      case null ->
+          journal.inventResult(
+              JsonMapping.VALUES.constructType(invocation.resultType()).getRawClass());
       case CallAnswer.Returned(var json) -> decode(json, invocation.resultType(), call);
       case CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data)) ->
           throw journal.failedWith(
