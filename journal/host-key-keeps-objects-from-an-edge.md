@@ -22,3 +22,4 @@ An edge whose map does not have a new host yet contests that host's objects, as 
 ## Tests
 
 `WrongShardTest.inARedirect_aHolderThatIsNoNodeIsNotWaitedFor` fails without the fix. The script and its control exit with 0.
+The map in `LaneTest` gave a shard hosts that were not among its nodes, which no real map does. It now has those nodes, and the assertions are unchanged.

@@ -252,6 +252,9 @@ class LaneTest {
     var layout =
         new Layout(
             ClusterMap.newBuilder()
+                .addNodes(NodeInfo.newBuilder().setId("one"))
+                .addNodes(NodeInfo.newBuilder().setId("two"))
+                .addNodes(NodeInfo.newBuilder().setId("three"))
                 .addGroups(Group.newBuilder().setId(1).setKind(Group.Kind.PARTITION))
                 .addGroups(
                     Group.newBuilder()
