@@ -62,12 +62,23 @@ public final class ElectionTimer {
   public boolean takeTurn(int ownRank, long nowNanos) {
     boolean due =
         quietNanos(nowNanos) >= timeoutNanos + ownRank * perRankNanos
-            && nowNanos - askedAtNanos >= askEveryNanos
+            && nowNanos - askedAtNanos >= pauseNanos(ownRank, nowNanos)
             && mayStand(nowNanos);
     if (due) {
       askedAtNanos = nowNanos;
     }
     return due;
+  }
+
+  /**
+   * The last rank is that of {@linkplain JointConsensus partial voters}. Two that have missed the
+   * end of their change raise each other's terms as they ask, and so depose each leader that calls
+   * them. They ask ever more rarely, until one election is enough to overtake them.
+   */
+  private long pauseNanos(int ownRank, long nowNanos) {
+    return ownRank < LAST_RANK
+        ? askEveryNanos
+        : Math.clamp(quietNanos(nowNanos) / 4, askEveryNanos, 4 * timeoutNanos);
   }
 
   /** Whether a pre-vote granted to this replica still counts. */

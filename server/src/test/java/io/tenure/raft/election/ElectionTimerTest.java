@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.Timeouts;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The leader's last word came at 0 ms. Replica b has rank 1, and c rank 2. */
@@ -30,6 +31,20 @@ class ElectionTimerTest {
     assertThat(b.takeTurn(1, at(450))).isTrue();
     assertThat(c.takeTurn(2, at(549))).isFalse();
     assertThat(c.takeTurn(2, at(550))).isTrue();
+  }
+
+  /** Each time that it asks, it may raise another's term, which a leader then has to overtake. */
+  @Test
+  void partialVoterHearsOfNoLeaderForLong_itAsksOftenAtFirstAndThenEveryFourSeconds() {
+    assertThat(timesAskedByAPartialVoter(0, 3000)).isGreaterThan(1);
+    assertThat(timesAskedByAPartialVoter(3000, 20_000)).isGreaterThan(5);
+    assertThat(timesAskedByAPartialVoter(20_000, 60_000)).isEqualTo(10);
+  }
+
+  private long timesAskedByAPartialVoter(int fromMillis, int toMillis) {
+    return IntStream.range(fromMillis, toMillis)
+        .filter(millis -> b.takeTurn(ElectionTimer.LAST_RANK, at(millis)))
+        .count();
   }
 
   @Test
