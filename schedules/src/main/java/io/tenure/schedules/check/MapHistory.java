@@ -1,5 +1,6 @@
 package io.tenure.schedules.check;
 
+import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
@@ -8,8 +9,10 @@ import io.tenure.schedules.trace.Trace;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The newest cluster map that any coordinator has applied, and the trace of how it changed. */
@@ -17,6 +20,7 @@ public final class MapHistory {
   private final Cluster cluster;
   private final Trace trace;
   private final Consumer<Group> beginsAgain;
+  private final Set<Integer> everFounded = new HashSet<>();
   private ClusterMap map = ClusterMap.getDefaultInstance();
 
   MapHistory(Cluster cluster, Trace trace, Consumer<Group> beginsAgain) {
@@ -83,6 +87,9 @@ public final class MapHistory {
       if (isRenewedBeforeUse(before, group)) {
         beginsAgain.accept(before);
       }
+      if (group.getFounded()) {
+        everFounded.add(group.getId());
+      }
     }
     map = next;
   }
@@ -91,10 +98,10 @@ public final class MapHistory {
    * No edge or host uses a group before the map calls it founded, so until then the planner may
    * retire all its replicas at once. A founded group that fared so would be held to its history.
    */
-  private static boolean isRenewedBeforeUse(Group before, Group group) {
+  private boolean isRenewedBeforeUse(Group before, Group group) {
     return before.getMembersCount() > 0
-        && before.getKind() != Group.Kind.MAP
-        && !before.getFounded()
+        && !everFounded.contains(before.getId())
+        && new Layout(map).isUnused(before)
         && ReplicaNumbers.of(group).values().stream()
             .allMatch(number -> number > before.getLastReplicaNumber());
   }
