@@ -128,10 +128,10 @@ public final class LiveObject {
     lastBatch = batch;
     if (commit.getDeletesObject()) {
       discardInstance();
-      cache = cache.cleared(Turn.DELETABLE_KEYS, batch);
+      cache.clear(Turn.DELETABLE_KEYS, batch);
     }
     for (int i = 0; i < commit.getClearsCount(); i++) {
-      cache = cache.cleared(commit.getClears(i), batch);
+      cache.clear(commit.getClears(i), batch);
     }
     for (int i = 0; i < commit.getWritesCount(); i++) {
       cache.write(commit.getWrites(i), batch);

@@ -21,11 +21,12 @@ import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * One attempt at one call. Its writes and events stay here until the activation commits them, so
@@ -45,7 +46,7 @@ public final class Turn implements TurnState {
   /** The object's own, or once the turn has cleared something, a copy without that. */
   private StateCache cache;
 
-  private List<KeyRange> clears = List.of();
+  private Set<KeyRange> clears = Set.of();
   private List<SocketOutput> socketOutputs = List.of();
   private List<Outgoing> posted = List.of();
   private long postedBytes;
@@ -156,17 +157,24 @@ public final class Turn implements TurnState {
     KeyRange keys = KeyRange.newBuilder().setFrom(from).setTo(to).build();
     writes.subMap(from.toByteArray(), to.toByteArray()).clear();
     if (!deletesObject && !clears.contains(keys)) {
-      cache = cache.cleared(keys, 0);
-      clears = Stream.concat(clears.stream(), Stream.of(keys)).toList();
+      clearInOwnCache(keys);
+      clears = clears.isEmpty() ? new LinkedHashSet<>() : clears;
+      clears.add(keys);
     }
   }
 
   @Override
   public void deleteObject() {
     writes.clear();
-    cache = cache.cleared(DELETABLE_KEYS, 0);
-    clears = List.of();
+    clearInOwnCache(DELETABLE_KEYS);
+    clears = Set.of();
     deletesObject = true;
+  }
+
+  private void clearInOwnCache(KeyRange keys) {
+    boolean isCopy = deletesObject || !clears.isEmpty();
+    cache = isCopy ? cache : cache.copy();
+    cache.clear(keys, 0);
   }
 
   @Override

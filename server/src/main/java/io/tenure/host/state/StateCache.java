@@ -154,19 +154,31 @@ public final class StateCache {
     return copy(each -> each.lastBatch > lastAppliedBatch);
   }
 
-  /** A new cache that knows these keys to be absent, as of the commit in this batch. */
-  public StateCache cleared(KeyRange keys, long batch) {
+  public StateCache copy() {
+    return copy(_ -> true);
+  }
+
+  /** Notes these keys as absent, as of the commit in this batch. It visits no other stretches. */
+  public void clear(KeyRange keys, long batch) {
     byte[] from = border(keys.getFrom());
     byte[] to = border(keys.getTo());
-    var copy = new StateCache();
-    copy.turn = turn;
-    ranges().stream()
-        .flatMap(
-            each -> Stream.of(each.copyWithin(LOWEST_KEY, from), each.copyWithin(to, END_OF_KEYS)))
-        .filter(Objects::nonNull)
-        .forEach(copy::add);
-    copy.add(used(new CachedRange(from, to))).lastBatch = batch;
-    return copy;
+    for (CachedRange stretch : overlapping(from, to)) {
+      remove(stretch);
+      Stream.of(stretch.copyWithin(LOWEST_KEY, from), stretch.copyWithin(to, END_OF_KEYS))
+          .filter(Objects::nonNull)
+          .forEach(this::add);
+    }
+    add(used(new CachedRange(from, to))).lastBatch = batch;
+  }
+
+  private List<CachedRange> overlapping(byte[] from, byte[] to) {
+    List<CachedRange> found =
+        new ArrayList<>(later == null ? List.of() : later.subMap(from, false, to, false).values());
+    CachedRange atStart = stretchAt(from);
+    if (atStart != null) {
+      found.add(atStart);
+    }
+    return found;
   }
 
   private StateCache copy(Predicate<CachedRange> keep) {
@@ -214,6 +226,16 @@ public final class StateCache {
       bytes += LATER_STRETCH_BYTES;
     }
     return stretch;
+  }
+
+  private void remove(CachedRange stretch) {
+    bytes -= stretch.bytes();
+    if (stretch.from.length == 0) {
+      first = null;
+    } else {
+      later.remove(stretch.from);
+      bytes -= LATER_STRETCH_BYTES;
+    }
   }
 
   /** Most objects are known from end to end, and can share those two keys. */

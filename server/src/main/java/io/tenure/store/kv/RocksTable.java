@@ -118,8 +118,13 @@ public final class RocksTable implements Table, AutoCloseable {
   @Override
   public void deleteRangeIn(byte[] series, byte[] from, byte[] to) {
     requireUnreserved(series);
-    if (Arrays.compareUnsigned(from, to) < 0) {
-      staged.add(buffer -> buffer.deleteRangeIn(series, from, to));
+    if (Arrays.compareUnsigned(from, to) >= 0) {
+      return;
+    }
+    if (!staged.isEmpty() && staged.getLast() instanceof RangeDeletion last && last.isIn(series)) {
+      last.add(from, to);
+    } else {
+      staged.add(new RangeDeletion(series, from, to));
     }
   }
 

@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,11 +44,15 @@ final class WriteBuffer {
   private static final int BYTES_PER_CHAIN = 64;
   private static final int FIRST_BYTES = 4 << 10;
 
-  /** Each further range in a series, and each read of it, is compared with all of these. */
+  /** Each read of a series is compared with all of its deleted ranges. */
   private static final int MOST_RANGES_IN_SERIES = 1 << 10;
 
   @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
   record Range(byte[] from, byte[] to) {
+    static final Comparator<Range> ORDER =
+        Comparator.comparing(Range::from, Arrays::compareUnsigned)
+            .thenComparing(Range::to, Arrays::compareUnsigned);
+
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(key, from) >= 0 && Arrays.compareUnsigned(key, to) < 0;
     }
@@ -120,19 +126,37 @@ final class WriteBuffer {
     }
   }
 
-  void deleteRangeIn(byte[] series, byte[] from, byte[] to) {
+  /** The ranges must be in order, and must not overlap. */
+  void deleteRangesIn(byte[] series, List<Range> deleted) {
     List<Range> ranges =
         deletedInSeries.computeIfAbsent(
             UnsafeByteOperations.unsafeWrap(series), _ -> new ArrayList<>(1));
     // An object may clear the same map in every turn.
-    ranges.removeIf(range -> Arrays.equals(range.from(), from) && Arrays.equals(range.to(), to));
-    ranges.add(new Range(from, to));
+    ranges.removeIf(range -> Collections.binarySearch(deleted, range, Range.ORDER) >= 0);
+    ranges.addAll(deleted);
     hasManyRanges |= ranges.size() >= MOST_RANGES_IN_SERIES;
     for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
-      if (isWithin(row, series, from, to)) {
+      if (isWithinAny(row, series, deleted)) {
         rows.put(row + KIND, DELETION);
       }
     }
+  }
+
+  /** It halves the ranges until only the one that could hold the row is left. */
+  private boolean isWithinAny(int row, byte[] series, List<Range> ordered) {
+    if (!isInSeries(row, series)) {
+      return false;
+    }
+    int low = 0;
+    for (int end = ordered.size(); end - low > 1; ) {
+      int middle = (low + end) >>> 1;
+      if (compare(row, series.length, ordered.get(middle).from()) >= 0) {
+        low = middle;
+      } else {
+        end = middle;
+      }
+    }
+    return isWithin(row, series, ordered.get(low).from(), ordered.get(low).to());
   }
 
   /** Returns null if this buffer says nothing about the row. */
@@ -179,11 +203,15 @@ final class WriteBuffer {
   }
 
   private boolean isWithin(int row, byte[] series, byte[] from, byte[] to) {
-    int start = row + KEY;
-    return keyEnd(row) - start >= series.length
-        && Arrays.equals(rows.array(), start, start + series.length, series, 0, series.length)
+    return isInSeries(row, series)
         && compare(row, series.length, from) >= 0
         && compare(row, series.length, to) < 0;
+  }
+
+  private boolean isInSeries(int row, byte[] series) {
+    int start = row + KEY;
+    return keyEnd(row) - start >= series.length
+        && Arrays.equals(rows.array(), start, start + series.length, series, 0, series.length);
   }
 
   /**

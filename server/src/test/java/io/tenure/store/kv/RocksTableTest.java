@@ -60,6 +60,19 @@ class RocksTableTest {
   }
 
   @Test
+  void rangesOfASeriesAreDeletedTogether_exactlyTheirRowsGo_inWhateverOrderTheyOverlap() {
+    "efghijkl".chars().forEach(c -> table.putIn(SERIES, new byte[] {(byte) c}, bytes("old")));
+    for (String range : List.of("jk", "cf", "bd", "de", "hi", "hi")) {
+      table.deleteRangeIn(SERIES, bytes(range.substring(0, 1)), bytes(range.substring(1)));
+    }
+    table.putIn(SERIES, bytes("d"), bytes("new"));
+    table.deleteRangeIn(SERIES, bytes("l"), bytes("m"));
+    table.commit(2);
+
+    assertThat(keys("a", "z", false, 99)).containsExactly("a", "d", "f", "g", "i", "k");
+  }
+
+  @Test
   void scanning_includesFrom_excludesTo_andStopsWhenAsked() {
     assertThat(keys("b", "d", false, 9)).containsExactly("b", "c");
     assertThat(keys("b", "d", true, 9)).containsExactly("c", "b");

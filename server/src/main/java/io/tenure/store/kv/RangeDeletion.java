@@ -1,0 +1,40 @@
+package io.tenure.store.kv;
+
+import io.tenure.store.kv.WriteBuffer.Range;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Ranges of one series that are deleted together, so that its rows are visited only once. */
+final class RangeDeletion implements Consumer<WriteBuffer> {
+  private final byte[] series;
+  private final List<Range> ranges = new ArrayList<>(1);
+
+  RangeDeletion(byte[] series, byte[] from, byte[] to) {
+    this.series = series;
+    add(from, to);
+  }
+
+  boolean isIn(byte[] otherSeries) {
+    return Arrays.equals(series, otherSeries);
+  }
+
+  void add(byte[] from, byte[] to) {
+    ranges.add(new Range(from, to));
+  }
+
+  @Override
+  public void accept(WriteBuffer buffer) {
+    ranges.sort(Range.ORDER);
+    List<Range> disjoint = new ArrayList<>();
+    for (Range range : ranges) {
+      if (disjoint.isEmpty() || !disjoint.getLast().contains(range.from())) {
+        disjoint.add(range);
+      } else if (Arrays.compareUnsigned(range.to(), disjoint.getLast().to()) > 0) {
+        disjoint.add(new Range(disjoint.removeLast().from(), range.to()));
+      }
+    }
+    buffer.deleteRangesIn(series, disjoint);
+  }
+}
