@@ -51,6 +51,9 @@ public final class Request {
   /** The room that is set aside for {@link #found}, or null. */
   public Limiter.Permit lookupPermit;
 
+  /** Its plan's row has been asked for together with those of other calls. */
+  public boolean isLoadedAhead;
+
   public long queuedNanos;
 
   /** It is to be dropped as if its deadline had passed. */

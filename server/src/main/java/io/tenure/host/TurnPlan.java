@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.object.Turn;
 import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.runtime.Arguments;
@@ -17,6 +18,11 @@ public interface TurnPlan {
    * returns a reply, and only then may it write. It returns null to have the object's code run.
    */
   Reply.Builder prepare(Turn turn);
+
+  /** The key that {@link #prepare} will read, if that can be loaded ahead. Otherwise null. */
+  default ByteString rowKey() {
+    return null;
+  }
 
   /**
    * Adds its records once the code has ended for good, and may change the reply. If the code

@@ -124,6 +124,10 @@ final class CallQueue {
     return List.copyOf(waiting);
   }
 
+  List<Request> firstFew(int most) {
+    return waiting.stream().limit(most).toList();
+  }
+
   void forEach(Consumer<Request> action) {
     waiting.forEach(action);
   }

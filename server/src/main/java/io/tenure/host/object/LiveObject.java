@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
 import io.tenure.host.calls.WriteBarrier;
 import io.tenure.host.idempotency.KeyCheck;
@@ -136,6 +137,10 @@ public final class LiveObject {
     for (int i = 0; i < commit.getWritesCount(); i++) {
       cache.write(commit.getWrites(i), batch);
     }
+  }
+
+  boolean isCached(ByteString key) {
+    return cache.stretchAt(key.toByteArray()) != null;
   }
 
   public void loaded(Page page) {

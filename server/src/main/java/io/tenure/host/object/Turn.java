@@ -34,7 +34,7 @@ import java.util.TreeMap;
  */
 public final class Turn implements TurnState {
   /** A miss fetches its neighbours too, since a turn that reads one key often reads the next. */
-  private static final int LEAST_TO_LOAD = 32;
+  static final int LEAST_TO_LOAD = 32;
 
   static final KeyRange DELETABLE_KEYS = KeyRange.newBuilder().setTo(StateKeys.LASTING).build();
 

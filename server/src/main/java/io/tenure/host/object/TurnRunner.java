@@ -415,7 +415,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       reply = request.plan.prepare(turn);
     } catch (TurnState.NotLoaded _) {
       busy = true;
-      load(turn);
+      if (!new MessageRows(activation, live, this::resume).startLoading(waiting)) {
+        load(turn);
+      }
       return;
     }
     if (reply != null) {
@@ -429,6 +431,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else {
       run(request);
     }
+  }
+
+  private void resume() {
+    busy = false;
+    activation.advance();
   }
 
   /** Returns whether there is an alarm to run the object's code for. */

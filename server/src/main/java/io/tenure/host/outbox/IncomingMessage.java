@@ -2,6 +2,7 @@ package io.tenure.host.outbox;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
 import io.tenure.host.TurnPlan;
@@ -63,6 +64,11 @@ public final class IncomingMessage implements TurnPlan {
       advance(turn, mistake);
     }
     return mistake;
+  }
+
+  @Override
+  public ByteString rowKey() {
+    return OutboxRows.keyOfReceivedFrom(sender);
   }
 
   @Override

@@ -93,11 +93,15 @@ public record OutboxRows(TurnState state) {
   }
 
   ChannelPosition receivedFrom(String sender) {
-    return parse(ChannelPosition.parser(), state.get(key(RECEIVED, sender)));
+    return parse(ChannelPosition.parser(), state.get(keyOfReceivedFrom(sender)));
   }
 
   void putReceivedFrom(String sender, ChannelPosition position) {
-    state.put(key(RECEIVED, sender), position.toByteString());
+    state.put(keyOfReceivedFrom(sender), position.toByteString());
+  }
+
+  static ByteString keyOfReceivedFrom(String sender) {
+    return key(RECEIVED, sender);
   }
 
   private static ByteString itemKey(long number) {

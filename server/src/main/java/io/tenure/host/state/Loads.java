@@ -69,6 +69,15 @@ public final class Loads {
         });
   }
 
+  /** Asks once for a page that may come back empty. Returns false if there is no room for it. */
+  public boolean tryToAskAhead(String object, Load load, Consumer<Page> then) {
+    Limiter.Permit permit = ended ? null : tryToReadAhead(load.getMostBytes());
+    if (permit != null) {
+      send(Question.newBuilder().setObject(object).setLoad(load), permit, then);
+    }
+    return permit != null;
+  }
+
   public void end() {
     ended = true;
     List.copyOf(loadsOut).forEach(Limiter.Permit::release);

@@ -1,0 +1,32 @@
+# Waiting messages loaded their rows one at a time, and starved clients' writes
+
+It was found by the check from outside.
+
+## How it showed
+
+In a rolling restart (`--pin --seed 2 --layout apart --secure --key-window 40`, fault `rolling:210`), the busiest object moved to a host that had just started. Three writes to it waited for 10.3 to 10.7 s. Nothing was lost or doubled.
+The object ran about one turn for each pass of the slow loop, and most of those turns were messages.
+
+## Cause
+
+A message needs the receiver's row about its sender, and a new activation has none of those in memory. Each miss stopped the whole object for a round trip to the store.
+Those waits counted as the object's pace, so edges held clients back, while messages kept coming.
+The simulation confirmed the waits. With 600 senders and loads of 200 ms, a client's write ran out of time.
+
+## Fix
+
+When a message misses its row, the host asks at once for the rows of all messages among the next 128 calls (`MessageRows`).
+No turn runs until the last page has come, as with any load, so a late page cannot bring back an old row.
+Each message is included only once. If its row is large, has been trimmed since, or finds no room, it loads that row by itself as before.
+
+## Cost
+
+An object may have 128 reads of 2 KiB out at once, and some of their pages overlap. They count toward the host's budget for reading ahead.
+
+## What is open
+
+A cold host that is short of cores is still slow, and a refused write still gains nothing by its wait. The run that showed the bug needs ten cores, and has not been repeated with this fix.
+
+## Tests
+
+`ManySendersTest` fails without the fix. With it, the longest write takes 1.9 s of simulated time.
