@@ -81,6 +81,10 @@ final class Holdings {
     return limiter.isHalfFull();
   }
 
+  boolean hasRoomFor(long itemBytes) {
+    return limiter.hasRoomFor(itemBytes);
+  }
+
   long shedCount() {
     return shedCount;
   }

@@ -25,7 +25,9 @@ import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.tenure.edge.Client;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One HTTP/2 connection. Each stream is served as an HTTP/1.1 connection with one request would be,
@@ -57,6 +59,11 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
    */
   private final ArrayDeque<Client> freeShares = new ArrayDeque<>();
 
+  private final Set<Holding> streamHoldings = new LinkedHashSet<>();
+
+  /** A stream whose answer had not left when the last read ended, or null. */
+  private Holding unread;
+
   private int bells;
   private boolean wasIdleAtLastBell;
   private int openStreams;
@@ -78,6 +85,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     }
     pipeline.remove(ConnectionTimeouts.Guard.class);
     var connection = new Http2Connection(routes, holding, timeouts);
+    holding.throttle.watchAnswers(connection::leavesAnswersUnread);
     Http2Settings settings =
         new Http2Settings()
             .maxConcurrentStreams(MOST_STREAMS)
@@ -131,6 +139,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     var own = new Holding(routes.holdings, STREAM_BYTES);
     var requests = new HttpConnection(routes, () -> routes, own, share);
     openStreams++;
+    streamHoldings.add(own);
     stream.pipeline().addLast(own, new Http2StreamCodec(), new BodyAggregator(), requests);
     stream.closeFuture().addListener(_ -> ended(requests, (Http2StreamChannel) stream));
     timeouts.watch(stream);
@@ -138,12 +147,30 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
 
   /** However full the node is, a connection may have one request, as over HTTP/1.1. */
   private boolean hasRoomForStream() {
-    return abandonedCalls < MOST_ABANDONED_CALLS
-        && (openStreams == 0 || routes.holdings.makeRoomFor(STREAM_BYTES));
+    return abandonedCalls < MOST_ABANDONED_CALLS && (openStreams == 0 || hasRoomForFurtherStream());
+  }
+
+  /** The room that dawdlers can be made to give up is kept for clients that read their answers. */
+  private boolean hasRoomForFurtherStream() {
+    return leavesAnswersUnread()
+        ? routes.holdings.hasRoomFor(STREAM_BYTES)
+        : routes.holdings.makeRoomFor(STREAM_BYTES);
+  }
+
+  private boolean leavesAnswersUnread() {
+    return unread != null && unread.hasUnsentBytes();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (!leavesAnswersUnread()) {
+      unread = streamHoldings.stream().filter(Holding::hasUnsentBytes).findFirst().orElse(null);
+    }
   }
 
   private void ended(HttpConnection requests, Http2StreamChannel stream) {
     Channel connection = stream.parent();
+    streamHoldings.remove(requests.holding);
     if (requests.holding.hasUnsentBytes() && connection.isActive()) {
       resetIfOpen(connection, stream.stream());
     }

@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.util.function.BooleanSupplier;
 
 /**
  * Backpressure for one connection's input. It decides when the socket is read, and when the decoder
@@ -26,6 +27,7 @@ final class ReadThrottle extends ChannelDuplexHandler {
 
   private BacklogQueue queue;
   private ChannelHandlerContext context;
+  private BooleanSupplier hasUnreadAnswers = () -> false;
   private boolean isWanted = true;
   private boolean hasBacklog;
   private int steps;
@@ -77,6 +79,15 @@ final class ReadThrottle extends ChannelDuplexHandler {
   private void endTurn() {
     steps = 0;
     hasBegunRequest = false;
+  }
+
+  /** For HTTP/2, which has to go on decoding while its answers wait for a window. */
+  void watchAnswers(BooleanSupplier areUnread) {
+    hasUnreadAnswers = areUnread;
+  }
+
+  boolean leavesAnswersUnread() {
+    return hasUnreadAnswers.getAsBoolean();
   }
 
   boolean isWanted() {

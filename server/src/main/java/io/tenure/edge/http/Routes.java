@@ -68,7 +68,7 @@ final class Routes {
     this.access = node.httpSecurity().access();
     this.lane = lane;
     this.loop = loop;
-    this.holdings = new Holdings(budgets.connections(), System::nanoTime);
+    this.holdings = new Holdings(budgets.connections(), () -> loop.ticker().nanoTime());
     this.yjsLoads = new YjsLoadQueue(loop, holdings);
     this.flusher = new Flusher(loop);
     this.crypto = new CryptoQueue(loop);

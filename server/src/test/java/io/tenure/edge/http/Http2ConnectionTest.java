@@ -2,14 +2,18 @@ package io.tenure.edge.http;
 
 import static io.tenure.edge.http.RawClient.bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class Http2ConnectionTest {
@@ -19,10 +23,12 @@ class Http2ConnectionTest {
   private static final int SETTINGS = 4;
   private static final int PING = 6;
   private static final int GOAWAY = 7;
+  private static final int WINDOW_UPDATE = 8;
   private static final int CONTINUATION = 9;
   private static final int UNKNOWN = 99;
   private static final int END_STREAM = 1;
   private static final int END_HEADERS = 4;
+  private static final String PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
   private static final String REFUSED = bytes(0, 0, 0, 7);
   private static final String CANCEL = bytes(0, 0, 0, 8);
   private static final String NO_WINDOW = bytes(0, 4, 0, 0, 0, 0);
@@ -42,6 +48,55 @@ class Http2ConnectionTest {
 
     assertThat(heard(HEADERS)).hasSizeBetween(50, 100);
     assertThat(heard(RESET)).hasSizeGreaterThan(150).allMatch(it -> it.payload().equals(REFUSED));
+  }
+
+  @Test
+  void manyConnectionsLeaveTheirAnswersUnread_oneThatReadsDoesNotWaitForAllOfThem() {
+    connect(100 << 20, "");
+    client.send(frame(WINDOW_UPDATE, 0, 0, bytes(1, 0, 0, 0)));
+    List<RawClient> writers = new ArrayList<>();
+    List<RawClient> all = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      all.add(connectStranger());
+    }
+    all.add(client);
+    // The queue is served on the loop of the first to join it, so it now waits for this test.
+    var first = new ReadThrottle(client.routes.holdings.backlogs);
+    var loop = new EmbeddedChannel(first);
+    loop.freezeTime();
+    client.routes.holdings.backlogs.add(first, loop.eventLoop());
+    all.forEach(each -> each.sendOnly(requests(1, 256)));
+    for (RawClient each : all) {
+      each.channel
+          .pipeline()
+          .addFirst(
+              new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void flush(ChannelHandlerContext context) {
+                  writers.add(each);
+                  context.flush();
+                }
+              });
+    }
+
+    loop.runPendingTasks();
+
+    assertThat(writers.subList(0, writers.lastIndexOf(client)).stream().distinct())
+        .hasSizeLessThan(10);
+    assertThat(heard(DATA)).hasSize(256);
+  }
+
+  @Test
+  void unreadAnswersHaveFilledTheBudget_theirRoomGoesToAConnectionThatReads() {
+    connect(400_000, "");
+    RawClient stranger = connectStranger();
+    IntStream.range(0, 100).forEach(i -> stranger.sendOnly(requests(1 + 2 * i, 1)));
+    client.channel.advanceTimeBy(3, SECONDS);
+    IntStream.range(100, 200).forEach(i -> stranger.send(requests(1 + 2 * i, 1)));
+
+    client.send(add(1) + add(3) + add(5));
+
+    assertThat(heard(DATA)).extracting(Frame::payload).containsExactly("1", "2", "3");
   }
 
   @Test
@@ -171,7 +226,23 @@ class Http2ConnectionTest {
 
   private void connect(long budgetBytes, String settings) {
     client = new RawClient(node, budgetBytes);
-    client.send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0, settings));
+    client.send(PREFACE + frame(SETTINGS, 0, 0, settings));
+  }
+
+  private RawClient connectStranger() {
+    var stranger = new RawClient(client);
+    stranger.send(PREFACE + frame(SETTINGS, 0, 0, NO_WINDOW));
+    return stranger;
+  }
+
+  /** The node answers these by itself, at once. */
+  private static String requests(int firstStream, int count) {
+    var frames = new StringBuilder();
+    for (int i = 0; i < count; i++) {
+      frames.append(
+          frame(HEADERS, END_HEADERS | END_STREAM, firstStream + 2 * i, head("GET", "/")));
+    }
+    return frames.toString();
   }
 
   private List<Frame> heard(int type) {

@@ -29,6 +29,17 @@ final class RawClient {
     var budgets =
         new Budgets(usual.queued(), usual.calls(), usual.events(), usual.fetches(), connections);
     routes = new Routes(node, node.lane, channel.eventLoop(), budgets);
+    install();
+  }
+
+  /** A further connection, which shares the other's budget and its line for decoding. */
+  RawClient(RawClient other) {
+    node = other.node;
+    routes = other.routes;
+    install();
+  }
+
+  private void install() {
     HttpServer.install(channel, routes, () -> routes);
     new PortGuard(HttpSecurity.OPEN).protect(channel, routes);
     channel
