@@ -26,9 +26,18 @@ After each read, a connection looks at its open streams, which are 256 at most.
 
 ## What is open
 
-The attack still costs the edge much time, and honest writes waited for up to 7.2 s on the same four cores. A stranger that reads its answers shares the first line with honest clients, as before.
+The attack still costs the node much time. In one of six attacks, on four cores that three nodes shared with the load and the attacker, the attacked node lost a shard's leadership and its tenancy.
+A socket's calls to one room of that node then got 504, and 29 writes waited for up to 11.9 s. Why the node's other roles stalled is not known, so no deterministic test shows it.
+
+A stranger that reads its answers shares the first line with honest clients, as before.
 
 ## Tests
 
 In `Http2ConnectionTest`, the two cases on connections that leave their answers unread fail without the fix.
-`node checks/outside/run.js --further --rate 60 --objects 200 --faults unread-http2:103,unread-http2:104,unread-http2:105,long-urls:103` kept every promise, with longest waits of 5.1, 5.0 and 7.2 s.
+`node checks/outside/run.js --further --rate 60 --objects 200 --faults unread-http2:103,unread-http2:104,unread-http2:105,long-urls:103` ran three times on the same four cores:
+
+| Code | Longest wait in each attack, in s | Broken promises |
+|---|---|---|
+| Without the fix | 15.6, 6.3, 8.9 | 9, 17, 25 |
+| With it | 5.1, 5.0, 7.2 | None |
+| With it | 5.2, 2.6, 11.9 | 9, as [above](#what-is-open) |
