@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
 import io.tenure.host.calls.WriteBarrier;
 import io.tenure.host.idempotency.KeyCheck;
@@ -128,14 +129,18 @@ public final class LiveObject {
     lastBatch = batch;
     if (commit.getDeletesObject()) {
       discardInstance();
-      cache = cache.cleared(Turn.DELETABLE_KEYS, batch);
+      cache.clear(Turn.DELETABLE_KEYS, batch);
     }
     for (int i = 0; i < commit.getClearsCount(); i++) {
-      cache = cache.cleared(commit.getClears(i), batch);
+      cache.clear(commit.getClears(i), batch);
     }
     for (int i = 0; i < commit.getWritesCount(); i++) {
       cache.write(commit.getWrites(i), batch);
     }
+  }
+
+  boolean isCached(ByteString key) {
+    return cache.stretchAt(key.toByteArray()) != null;
   }
 
   public void loaded(Page page) {
