@@ -25,7 +25,7 @@ Its log is still sound in those last two cases, and a peer that is behind may ha
 
 - The replica notes where its log ended (`FormerLog`). It no longer counts as emptied once some voter's log is as high, so two such replicas beside one that is up to date need no operator.
 - While the group waits for an emptied quorum, the replica sends a peer the entries that it lacks. The peer takes them like a late append, and acknowledges nothing (`LentEntries`).
-- If the two were the only voters, the third then has the log but no vote. It stands as a partial voter, and passes the log back (`EmptiedPair`). The model found this case.
+- If the two were the only voters, the third then has the log but no vote. It stands as a partial voter, and passes the log back (`ForgetfulPair`). The model found this case.
 
 ## What remains impossible
 

@@ -27,8 +27,9 @@
 #define NOTHING_LOST 1 /* every leader has every committed entry */
 #define TWO_REGIONS 2  /* no two voters of one set are in the same region */
 #define NONE_RETIRED 4 /* the map lists every voter */
+#define COPY_COUNTS 8  /* without moves, no gate waits for a former log that a member has in full */
 #ifndef PROMISES
-#define PROMISES (NOTHING_LOST | TWO_REGIONS | NONE_RETIRED)
+#define PROMISES (NOTHING_LOST | TWO_REGIONS | NONE_RETIRED | COPY_COUNTS)
 #endif
 #define promise(which, kept) assert(!(PROMISES & which) || (kept))
 
@@ -227,7 +228,12 @@ proctype Group() {
 #define hasLostLog(r) (isEmpty(r) && (former[r] == 0 || former[r] > held))
 #endif
 
-#define isEmptiedPair(n) (count(voters[n]) == 2 && oldVoters[n] == 0 && (voters[n] & ~those(isEmpty)) == 0)
+#ifdef THIRD_COUNTS_ONLY_BESIDE_EMPTY_DISKS
+#define isForgetfulPair(n) (count(voters[n]) == 2 && oldVoters[n] == 0 && (voters[n] & ~those(isEmpty)) == 0)
+#else
+#define isForgetfulPair(n) (count(voters[n]) == 2 && oldVoters[n] == 0 && (voters[n] & witnesses) == 0)
+#endif
+#define hasAllEntries(r) (length[r] == last)
 
 /* FormerLog.lendTo */
 #define lendTo(peer) d_step { \
@@ -320,11 +326,11 @@ proctype Replica(byte r) {
 #ifdef FORMER_LOGS
   :: lendTo(0) :: lendTo(3) :: lendTo(C)
 #endif
-  /* EmptiedPair: the third stands as a partial voter, for which it needs both, and passes its log on. */
+  /* ForgetfulPair: the third stands as a partial voter, for which it needs both, and passes its log on. */
   :: d_step {
-       has(admitted, r) && floor[r] == 0 && has(members, r) && isEmptiedPair(length[r]) ->
+       has(admitted, r) && floor[r] == 0 && has(members, r) && isForgetfulPair(length[r]) ->
        for (i : 0 .. REPLICAS - 1) {
-         chosen = (has(admitted, i) && floor[i] <= length[r] -> chosen | only(i) : chosen)
+         chosen = (has(admitted, i) && length[i] < length[r] && floor[i] <= length[r] -> chosen | only(i) : chosen)
        }
        if
        :: isQuorum(chosen, length[r]) ->
@@ -345,7 +351,7 @@ proctype Replica(byte r) {
            if :: has(chosen, i) && length[i] > highest -> highest = length[i] :: else fi
          }
          /* ProbeRound.highestAmongVoters */
-         holders = chosen & (voters[highest] | oldVoters[highest] | (isEmptiedPair(highest) -> members : 0));
+         holders = chosen & (voters[highest] | oldVoters[highest] | (isForgetfulPair(highest) -> members : 0));
          held = length[r];
          for (i : 0 .. REPLICAS - 1) { held = (has(holders, i) && length[i] > held -> length[i] : held) }
          emptied = those(hasLostLog);
@@ -355,7 +361,11 @@ proctype Replica(byte r) {
             printf("%d hears from %x, and is let in\n", r, chosen);
             floor[r] = (held > length[r] -> held : 0);
             admitted = admitted | only(r)
-         :: else
+         :: else ->
+#ifdef NO_MOVES
+            promise(COPY_COUNTS, !hasHeardAll(r) || (members & those(hasAllEntries)) == 0 || !canLend(members));
+#endif
+            skip
          fi;
          sure = 0; emptied = 0; holders = 0; held = 0; clearScratch
        }

@@ -2,8 +2,8 @@ package io.tenure.raft;
 
 import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.CommittedEntries.Mark;
-import io.tenure.raft.election.EmptiedPair;
 import io.tenure.raft.election.Farewell;
+import io.tenure.raft.election.ForgetfulPair;
 import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
 import io.tenure.raft.election.OrderlyStop;
@@ -49,7 +49,7 @@ final class RunningReplica {
   private final CommitMarkFile commitMarks;
   private final CommittedEntries committed;
   private final LoneSurvivor loneSurvivor;
-  private final EmptiedPair emptiedPair;
+  private final ForgetfulPair forgetfulPair;
   private final OrderlyStop orderlyStop;
   private final Replay replay = new Replay();
   private Voter voter;
@@ -92,7 +92,7 @@ final class RunningReplica {
     context.incarnations().begin(System.currentTimeMillis());
     this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
     this.loneSurvivor = new LoneSurvivor(context.self());
-    this.emptiedPair = new EmptiedPair(context.self());
+    this.forgetfulPair = new ForgetfulPair(context.self());
     this.orderlyStop = new OrderlyStop(context.self());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
   }
@@ -283,7 +283,7 @@ final class RunningReplica {
   private List<ReplicaId> probesOfTheThird() {
     return engine.raft.knowsLeader()
         ? List.of()
-        : emptiedPair.pairIn(standing(), placement.get().wantedVoters());
+        : forgetfulPair.pairIn(standing(), placement.get().wantedVoters());
   }
 
   private List<ReplicaId> probesBeforeStopping() {
@@ -382,8 +382,8 @@ final class RunningReplica {
       engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
     }
     List<ReplicaId> wanted = placement.get().wantedVoters();
-    List<ReplicaId> pair = emptiedPair.pairIn(standing(), wanted);
-    if (emptiedPair.heard(peer, testimony, pair) && gate.mayStand()) {
+    List<ReplicaId> pair = forgetfulPair.pairIn(standing(), wanted);
+    if (forgetfulPair.heard(peer, testimony, standing().log(), pair) && gate.mayStand()) {
       engine.raft.overrideVoters(wanted, pair);
     }
     orderlyStop.heard(peer);

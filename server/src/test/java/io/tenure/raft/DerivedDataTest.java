@@ -213,6 +213,24 @@ class DerivedDataTest extends GroupTestBase {
   }
 
   @Test
+  void sharedFilesOfOneOfTwoVotersAreDamaged_andTheOtherHasAnOldDisk_theThirdPassesTheLogBack()
+      throws IOException {
+    restartBAndKeepItsDisk();
+    cutAllLogs();
+    group.stop("c");
+    group.node("b").stopLeading();
+    await().until(group.node("b")::areReadyToStop);
+    group.write("a", 3);
+    stopHolders();
+    group.rollBack("b");
+    destroyTableFiles("a");
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
   void sharedFilesOfOneHolderAreDamaged_andTheOtherHasAnOldDisk_theLogThatWasSetAsideIsUsed()
       throws IOException {
     cutAllLogs();
@@ -350,6 +368,15 @@ class DerivedDataTest extends GroupTestBase {
 
     group.awaitWaitingFor("c", "which started empty");
     group.assertNobodyLeads("a", "b", "c");
+  }
+
+  private void restartBAndKeepItsDisk() throws IOException {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+    group.stop("b");
+    group.backUp("b");
+    group.start("b");
+    await().until(() -> group.status("b").admitted());
   }
 
   private void cutAllLogs() {

@@ -105,15 +105,15 @@ final class ProbeRound {
   /**
    * Only voters' copies count toward a commit. A learner may hold entries that every voter has
    * lost, and it can neither pass them on nor stand, so a floor that it set could never be reached.
-   * The third member of an {@link EmptiedPair} can stand, and counts as a voter here.
+   * The third member of a {@link ForgetfulPair} can stand, and counts as a voter here.
    */
   Position highestAmongVoters() {
     List<ReplicaId> voters = voters().toList();
-    boolean isEmptiedPair =
+    boolean isForgetfulPair =
         voters.size() == 2
             && members.containsAll(voters)
-            && voters.stream().allMatch(voter -> says(voter, it -> it.memory() == Memory.EMPTIED));
-    return (isEmptiedPair ? members : voters)
+            && voters.stream().allMatch(voter -> says(voter, it -> it.memory() != Memory.COMPLETE));
+    return (isForgetfulPair ? members : voters)
         .stream()
             .filter(this::hasHeard)
             .map(voter -> heard.get(voter).standing().log())

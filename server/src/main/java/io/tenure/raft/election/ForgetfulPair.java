@@ -1,6 +1,7 @@
 package io.tenure.raft.election;
 
 import io.tenure.raft.ReplicaId;
+import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony.Memory;
 import java.util.HashSet;
@@ -8,18 +9,19 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The way out for a group whose {@link TwoVoters} have both been emptied, while the third member
- * has the log. Their gates then take its log for their floor, and only it can supply that.
+ * The way out for a group whose {@link TwoVoters} may both have forgotten entries, while the third
+ * member has a higher log. Neither is a witness then, and their disks may be old or empty. Their
+ * gates then take its log for their floor, and only it can supply that.
  *
  * <p>So it stands as if the group were already gaining it. That makes it a partial voter, in the
  * sense of {@link JointConsensus}: it needs the votes of both, commits nothing, and steps down once
  * it has passed its log on. It does no I/O and reads no clock.
  */
-public final class EmptiedPair {
+public final class ForgetfulPair {
   private final ReplicaId self;
-  private final Set<ReplicaId> emptied = new HashSet<>();
+  private final Set<ReplicaId> behind = new HashSet<>();
 
-  public EmptiedPair(ReplicaId self) {
+  public ForgetfulPair(ReplicaId self) {
     this.self = self;
   }
 
@@ -31,13 +33,13 @@ public final class EmptiedPair {
   }
 
   /** Notes an answer to a probe. Returns whether it is time to stand beside that pair. */
-  public boolean heard(ReplicaId peer, Testimony testimony, List<ReplicaId> pair) {
-    emptied.retainAll(pair);
-    if (testimony.memory() == Memory.EMPTIED) {
-      emptied.add(peer);
+  public boolean heard(ReplicaId peer, Testimony testimony, Position ownLog, List<ReplicaId> pair) {
+    behind.retainAll(pair);
+    if (testimony.memory() != Memory.COMPLETE && testimony.standing().log().isBelow(ownLog)) {
+      behind.add(peer);
     } else {
-      emptied.remove(peer);
+      behind.remove(peer);
     }
-    return !pair.isEmpty() && emptied.containsAll(pair);
+    return !pair.isEmpty() && behind.containsAll(pair);
   }
 }
