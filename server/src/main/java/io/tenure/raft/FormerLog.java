@@ -124,7 +124,10 @@ final class FormerLog implements AutoCloseable {
 
   /** Returns the index of the last entry that it has sent. */
   private long sendAfter(long index, ReplicaId peer, Position end) throws IOException {
-    var previous = new Position(log.termAt(index), index);
+    // The term of the entry just before this log is not known. But if the peer has one there that
+    // is of the first entry's term, one leader wrote both, and so the two logs meet.
+    boolean isJustBefore = index > 0 && index == log.firstIndex() - 1;
+    var previous = new Position(log.termAt(isJustBefore ? index + 1 : index), index);
     if (previous.term() == 0 || log.termAt(end.index()) != end.term()) {
       return index;
     }

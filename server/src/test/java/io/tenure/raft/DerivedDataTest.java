@@ -352,6 +352,30 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
   }
 
+  @Test
+  void sharedFilesAreDamaged_andTheLogBeginsJustAfterTheThirdsEnds_theyStillMeet()
+      throws IOException {
+    cutAllLogs();
+    // This fills a file of the log, so that the next entry begins another.
+    String line = "x".repeat(9 << 10);
+    group.notebook("a").propose(line);
+    group.saved.add(line);
+    group.awaitAllSavedOn("a", "b", "c");
+    group.stop("c");
+    group.write("a", 1);
+    stopHolders();
+    List<Path> segments = files("a", "log", ".log").stream().sorted().toList();
+    for (Path earlier : segments.subList(0, segments.size() - 1)) {
+      Files.delete(earlier);
+    }
+    destroyTableFiles("a");
+    group.wipe("b");
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
   /**
    * No disk has the entries in between any more: see journal/damaged-tables-discard-sound-logs.md.
    */

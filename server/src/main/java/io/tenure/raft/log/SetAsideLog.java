@@ -57,7 +57,10 @@ public final class SetAsideLog implements Closeable {
     return entry == null ? 0 : entry.getId().getTerm();
   }
 
-  /** The entries that follow one that the log holds, until they have passed so many bytes. */
+  /**
+   * The entries after this index, the first of which it must hold, until they have passed so many
+   * bytes.
+   */
   public ByteString recordsAfter(long index, int enoughBytes) throws IOException {
     ByteString records = ByteString.EMPTY;
     for (long next = index + 1; next <= lastIndex() && records.size() < enoughBytes; next++) {
