@@ -1,11 +1,15 @@
 package io.tenure.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Remembers whether a replica has lost its log, where the log alone would mislead after a restart.
@@ -13,16 +17,37 @@ import java.nio.file.Path;
  * <p>One that started with an empty log counts as emptied until it has caught up, or it would pass
  * for one that had merely fallen behind. And one that was let in to a group with no entries has
  * lost nothing, though its log is empty until the first entry arrives.
+ *
+ * <p>The marker goes a moment after the replica has acknowledged the entries up to its floor. So it
+ * names that floor, and a restart in that moment does not make the replica count as emptied again.
  */
 final class RefillMarker {
+  /** The line's end shows that the note is whole. */
+  private static final Pattern FLOOR = Pattern.compile("(\\d{1,18}) (\\d{1,18})\n");
+
   private final Flag refilling;
   private final Flag founding;
   private boolean isEmptied;
+  private Position notedFloor = Position.EMPTY;
 
   RefillMarker(Path replicaFolder, Position logAtStart) {
     refilling = new Flag(replicaFolder.resolve("meta").resolve("refilling"));
     founding = new Flag(replicaFolder.resolve("meta").resolve("founding"));
-    isEmptied = refilling.isSet || (logAtStart.equals(Position.EMPTY) && !founding.isSet);
+    isEmptied =
+        (refilling.isSet && !hasReachedNotedFloor(logAtStart))
+            || (logAtStart.equals(Position.EMPTY) && !founding.isSet);
+  }
+
+  private boolean hasReachedNotedFloor(Position log) {
+    try {
+      Matcher note = FLOOR.matcher(Files.readString(refilling.file, ISO_8859_1));
+      return note.matches()
+          && log.compareTo(
+                  new Position(Long.parseLong(note.group(1)), Long.parseLong(note.group(2))))
+              >= 0;
+    } catch (IOException e) {
+      throw DiskException.of(e);
+    }
   }
 
   boolean isEmptied() {
@@ -45,7 +70,19 @@ final class RefillMarker {
     refilling.set(isEmptied);
   }
 
-  /** An empty file, which is there or not. */
+  /** Call this after {@link #update}, with the floor that the gate has set. */
+  void noteFloor(Position floor) {
+    if (isEmptied && !floor.equals(notedFloor)) {
+      try {
+        Folders.sync(Files.writeString(refilling.file, floor.term() + " " + floor.index() + "\n"));
+      } catch (IOException e) {
+        throw DiskException.of(e);
+      }
+      notedFloor = floor;
+    }
+  }
+
+  /** A file that is there or not. */
   private static final class Flag {
     private final Path file;
     private boolean isSet;

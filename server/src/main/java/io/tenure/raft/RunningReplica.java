@@ -426,6 +426,7 @@ final class RunningReplica {
     if (gate.isAdmitted()) {
       refillMarker.update(
           gate.mayStand() || gate.wasOpenedByOperator(), standing().log(), committedIndex());
+      refillMarker.noteFloor(gate.floor());
     }
     if (voter != null && engine.term() < gate.fencedTerm()) {
       engine.raft.stepDown(gate.fencedTerm(), "an operator has given entries up");

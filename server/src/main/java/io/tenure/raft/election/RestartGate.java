@@ -212,6 +212,11 @@ public final class RestartGate {
     return highestTerm;
   }
 
+  /** What the log of an admitted replica has yet to reach. Empty once it has. */
+  public Position floor() {
+    return floor;
+  }
+
   /** Whether Raft may consider this request for a vote or a pre-vote. */
   public boolean mayVote(long term, Position candidate) {
     return admitted && term > highestTerm && !candidate.isBelow(floor);
