@@ -13,6 +13,7 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallLog;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.Keys;
@@ -59,6 +60,9 @@ public final class Request {
   /** It was given up because its method is overloaded. */
   public boolean isRefused;
 
+  /** Whether the object's code has run for it. The thread that runs that code sets this. */
+  public boolean hasRunCode;
+
   /** Null unless this is a turn for an alarm. */
   public AlarmAttempt alarm;
 
@@ -70,6 +74,9 @@ public final class Request {
 
   /** The stored row of its turn, or null if there is none. */
   public UnfinishedTurn unfinished;
+
+  /** The stored log of its turn's calls, or null if there is none. */
+  public CallLog callLog;
 
   /** An earlier attempt under its key may have changed another object by calling it. */
   public boolean followsCallingAttempt;

@@ -78,6 +78,10 @@ public final class AlarmAttempt {
     return alarm.arguments();
   }
 
+  public String name() {
+    return alarm.name();
+  }
+
   /** Empty if the alarm's turn has never called another object. */
   public String callKey() {
     return alarm.callKey();
@@ -91,6 +95,20 @@ public final class AlarmAttempt {
   /** Comes before the object's code, which may set the same alarm again. */
   public void removeIn(TurnState turn) {
     table.without(alarm.name()).writeTo(turn);
+  }
+
+  /**
+   * Takes the place of a turn that the host would not run. The other alarms that are due would fare
+   * alike, except one that has begun its calls, since the refusal may be for its sake.
+   */
+  public void holdBackIn(TurnState turn) {
+    if (onlyCallKey == null) {
+      long now = nowMillis.getAsLong();
+      table
+          .withHeldBack(
+              it -> it.equals(alarm) || (it.nextMillis() <= now && it.callKey().isEmpty()), now)
+          .writeTo(turn);
+    }
   }
 
   /** Takes the place of the writes of a turn that failed. */
