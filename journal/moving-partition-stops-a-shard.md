@@ -13,7 +13,6 @@ Giving c its vote back needs both of the two voters.
 ## Fix
 
 Only an orderly stop is fixed. If one of two voters is asked to stop while the third answers, its process waits until the third votes again (`OrderlyStop`), for up to 8 s.
-If the third returns only after the stop, [the survivor goes on with it](stop-during-a-short-pause-stops-every-shard.md), provided that neither has restarted.
 
 ## What remains impossible
 

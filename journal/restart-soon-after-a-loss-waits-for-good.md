@@ -25,8 +25,8 @@ A shorter `--shrink-after` narrows the window. It cannot close it, since the cra
 
 ## Cost
 
-Availability. A stop takes 2 to 3 s longer while a voter is silent, and waits for the voters until at most 8 s after the signal. If the silent replica returned before the stopped one, the group
-at first waited for the stopped one. That has [since been fixed](stop-during-a-short-pause-stops-every-shard.md). A leader now probes a voter after one second of silence.
+Availability. A stop takes 2 to 3 s longer while a voter is silent, and waits for the voters until at most 8 s after the signal. If the silent replica returns before the stopped one, the group
+[waits for the stopped one](moving-partition-stops-a-shard.md), where it used to go on if the third had only been cut off. A leader now probes a voter after one second of silence.
 
 `Probe` has a new field. An older leader ignores it, and the stop then waits out its limit.
 

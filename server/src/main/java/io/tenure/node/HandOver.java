@@ -41,7 +41,6 @@ final class HandOver {
     await(replicas.map(ReplicaRoles::stopLeading), "groups", elapsed().plus(STORE_LIMIT));
     await(replicas.map(it -> it::areReadyToStop), "votes", VOTERS_LIMIT);
     await(clientsHaveGone, "clients", edgeNotice.plus(EDGE_LIMIT));
-    replicas.ifPresent(ReplicaRoles::sayFarewell);
     LockSupport.parkNanos(LINGER.toNanos());
     log.info("Stopped");
   }

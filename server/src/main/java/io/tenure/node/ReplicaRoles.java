@@ -195,10 +195,6 @@ final class ReplicaRoles {
     return replicas.areReadyToStop();
   }
 
-  void sayFarewell() {
-    replicas.sayFarewell();
-  }
-
   List<Integer> vouch() {
     return replicas.vouch();
   }

@@ -122,10 +122,6 @@ final class Replica {
     return wasHeldBack;
   }
 
-  void sayFarewell() {
-    loop.execute(() -> whileRunning(() -> member.sayFarewell()));
-  }
-
   CompletableFuture<Void> stop() {
     loop.execute(
         () -> {

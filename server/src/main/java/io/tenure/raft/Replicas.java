@@ -149,11 +149,6 @@ public final class Replicas implements Receiver, AutoCloseable {
     return replicas.values().stream().allMatch(Replica::isReadyToStop);
   }
 
-  /** The last step of an orderly stop. The replicas answer no probe afterwards. */
-  public void sayFarewell() {
-    replicas.values().forEach(Replica::sayFarewell);
-  }
-
   /** In the order of the groups, and at most a quarter of a second old. */
   public List<ReplicaStatus> status() {
     return replicas.values().stream().map(Replica::status).toList();

@@ -2,7 +2,6 @@ package io.tenure.raft;
 
 import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.CommittedEntries.Mark;
-import io.tenure.raft.election.Farewell;
 import io.tenure.raft.election.ForgetfulPair;
 import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
@@ -55,10 +54,6 @@ final class RunningReplica {
   private Voter voter;
   private LeaderDuties leadership;
   private long probedNanos;
-  private boolean hasSaidFarewell;
-
-  /** Null unless the other of two voters has stopped in order. */
-  private Farewell partnersFarewell;
 
   /** How much was committed before this start. Damage may have cut the log shorter than that. */
   private long markedIndex;
@@ -106,9 +101,8 @@ final class RunningReplica {
     if (!heeds(sender, message)) {
       return;
     }
-    dropLapsedFarewell();
     switch (message.getContentCase()) {
-      case PROBE -> probed(sender, message);
+      case PROBE -> answer(sender, message.getProbe());
       case ANSWER -> heard(sender, message);
       case CALL -> {
         Responder responder = new Responder(context, engine.latch, peer, message.getCall().getId());
@@ -153,7 +147,6 @@ final class RunningReplica {
     updateGate();
     if (voter != null) {
       voter.tick();
-      goOnAfterFarewell();
     }
     if (!replay.isOver() && gate.mayStand()) {
       replay.observe(engine.raft.lastApplied(), standing().log().index(), now);
@@ -196,39 +189,6 @@ final class RunningReplica {
                 !engine.raft.settledVoters().isEmpty(),
                 placement.get().wantedVoters(),
                 context.loop().nanoTime()));
-  }
-
-  /** The process is about to end. See {@link Farewell}. */
-  void sayFarewell() {
-    if (gate.mayStand() && !hasSaidFarewell) {
-      hasSaidFarewell = true;
-      Probe farewell = Probe.newBuilder().setIsFarewell(true).build();
-      placement.get().wantedVoters().stream()
-          .filter(peer -> !peer.equals(context.self()))
-          .forEach(peer -> context.send(peer.node(), RaftMessage.newBuilder().setProbe(farewell)));
-    }
-  }
-
-  private boolean holds(Farewell farewell) {
-    Placement map = placement.get();
-    // An old map could name a third member that has been retired.
-    return heardRevision <= map.revision()
-        && farewell.holdsFor(
-            context.self(), standing(), map.wantedVoters(), context.incarnations().newest());
-  }
-
-  private void dropLapsedFarewell() {
-    if (partnersFarewell != null && !holds(partnersFarewell)) {
-      partnersFarewell = null;
-      engine.raft.withdrawOverride();
-    }
-  }
-
-  private void goOnAfterFarewell() {
-    dropLapsedFarewell();
-    if (partnersFarewell != null) {
-      standAmong(partnersFarewell.three(), "since its partner has stopped");
-    }
   }
 
   ReplicaStatus status() {
@@ -292,9 +252,13 @@ final class RunningReplica {
         : List.of();
   }
 
-  private void standAmong(List<ReplicaId> voters, String why) {
+  private void standAmong(List<ReplicaId> voters) {
     if (gate.mayStand() && engine.raft.overrideVoters(voters, List.of())) {
-      LOG.warn("Group {}: {}, {} stands among {}", context.group(), why, context.self(), voters);
+      LOG.warn(
+          "Group {}: at an operator's word, {} stands among {}",
+          context.group(),
+          context.self(),
+          voters);
     }
   }
 
@@ -320,17 +284,6 @@ final class RunningReplica {
         probe.setTwoVotersAtIndex(engine.raft.lastApplied());
       }
       context.send(peer, RaftMessage.newBuilder().setProbe(probe));
-    }
-  }
-
-  private void probed(ReplicaId peer, RaftMessage message) {
-    if (message.getProbe().getIsFarewell()) {
-      Farewell farewell = Farewell.in(message, peer, standing(), placement.get().wantedVoters());
-      if (holds(farewell)) {
-        partnersFarewell = farewell;
-      }
-    } else if (!hasSaidFarewell) {
-      answer(peer, message.getProbe());
     }
   }
 
@@ -387,9 +340,7 @@ final class RunningReplica {
       engine.raft.overrideVoters(wanted, pair);
     }
     orderlyStop.heard(peer);
-    loneSurvivor
-        .heard(peer, answer.getAdmitted())
-        .ifPresent(three -> standAmong(three, "at an operator's word"));
+    loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {
       leadership.heard(peer, answer, context.loop().nanoTime());
     }

@@ -16,8 +16,7 @@ import java.util.Set;
  * <p>If one of three voters is silent, the {@link RestartGate} would not let this replica in again,
  * so the leader first goes on with {@link TwoVoters}. And if there are two voters and the third
  * member is back, that one first gets its vote, so that the group can do without this replica. A
- * replica that is stopping says so in its probes. Neither change helps if two are stopping. If the
- * third returns only after the stop, a {@link Farewell} lets the group go on.
+ * replica that is stopping says so in its probes. Neither change helps if two are stopping.
  *
  * <p>Only availability depends on this, never safety. It does no I/O and reads no clock.
  */

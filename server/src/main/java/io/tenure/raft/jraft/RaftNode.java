@@ -306,19 +306,6 @@ public final class RaftNode {
     }
   }
 
-  /** Goes by the log's voters again. Votes that it has asked for so far no longer count. */
-  public void withdrawOverride() {
-    lock.lock();
-    try {
-      Internals.set(node, "conf", newestVoters());
-      if (isCandidate()) {
-        stepDown(savedTerm.getAsLong(), "it may no longer stand among those voters");
-      }
-    } finally {
-      lock.unlock();
-    }
-  }
-
   /**
    * Newcomers catch up first; then old and new voters decide jointly; then the new alone. The joint
    * stage must not be skipped when only one voter comes or goes, as older versions of JRaft did.
