@@ -12,7 +12,7 @@ Among three voters, a restarted replica must hear from both peers. The group [dr
 
 ## Fix
 
-A replica whose process is asked to stop says so in its probes, and the process waits until the voters are the members that answer (`OrderlyStop`). While exactly one of the other two is stopping, a leader drops a voter after 2 s of silence.
+A replica whose process is asked to stop says so in its probes, and the process waits until the voters are the members that answer (`OrderlyStop`). While exactly one of the other two is stopping, a leader drops a voter that had been silent for 7 s when the stop began. At first 2 s were enough, which [stopped groups during a short pause](stop-during-a-short-pause-stops-every-shard.md).
 That needs no new rule for safety: `models/moves.pml` already lets a leader drop any voter at any time.
 
 ## What remains impossible

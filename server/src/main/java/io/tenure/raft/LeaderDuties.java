@@ -34,8 +34,14 @@ final class LeaderDuties {
   /** A new leader that needs longer than this to apply its log looks for a peer that is done. */
   private static final long REPLAY_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A voter is dropped after so much silence if another is stopping. See {@link OrderlyStop}. */
-  private static final long SHRINK_BEFORE_STOP_NANOS = Duration.ofSeconds(2).toNanos();
+  /** A voter that has been silent for so long is probed, and so are the others. */
+  private static final long MISSED_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * A voter is dropped if it had been silent for so long when another began to stop. One that has
+   * only paused must keep its vote, since the group is about to need it. See {@link OrderlyStop}.
+   */
+  private static final long SHRINK_BEFORE_STOP_NANOS = Duration.ofSeconds(7).toNanos();
 
   private final Engine engine;
   private final ReplicaId self;
@@ -54,6 +60,9 @@ final class LeaderDuties {
   private long idleUntilNanos;
   private long stuckSinceNanos;
   private long confirmedRevision;
+
+  /** The last time at which no voter was known to be stopping. */
+  private long beforeStopNanos;
 
   /** A leader with an old map could undo a move, or add a newcomer that has been retired. */
   private boolean isMapOutdated;
@@ -75,6 +84,7 @@ final class LeaderDuties {
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
+    beforeStopNanos = nowNanos;
   }
 
   long term() {
@@ -111,6 +121,9 @@ final class LeaderDuties {
     checkQuorum.tick(nowNanos);
     peers.tick(engine.raft.lastApplied(), nowNanos);
     silence.tick(peersAmong(own.voters()), nowNanos);
+    if (own.voters().stream().noneMatch(it -> orderlyStop.isStopping(it, nowNanos))) {
+      beforeStopNanos = nowNanos;
+    }
     // Read before the voters, or a change that ended in between would be missing from both.
     List<ReplicaId> aim = changingTo;
     List<ReplicaId> voters = engine.raft.settledVoters();
@@ -144,7 +157,7 @@ final class LeaderDuties {
     }
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
     boolean missesAVoter =
-        !silence.silentFor(Math.min(shrinkAfterNanos, SHRINK_BEFORE_STOP_NANOS) / 2).isEmpty();
+        !silence.silentFor(Math.min(shrinkAfterNanos / 2, MISSED_AFTER_NANOS)).isEmpty();
     if (stuck
         || isReplaying
         || !asMapped
@@ -249,11 +262,11 @@ final class LeaderDuties {
         .filter(_ -> !isMapOutdated);
   }
 
-  /** The two voters to go on with, if one of them is about to restart and the third is silent. */
+  /** The two voters to go on with, if one of them is about to restart and the third seems lost. */
   private Optional<List<ReplicaId>> survivorsBeforeStop(
       Placement placement, List<ReplicaId> voters, long nowNanos) {
-    return TwoVoters.survivors(
-            voters, silence.silentFor(SHRINK_BEFORE_STOP_NANOS), placement.wantedVoters())
+    long silentNanos = SHRINK_BEFORE_STOP_NANOS + (nowNanos - beforeStopNanos);
+    return TwoVoters.survivors(voters, silence.silentFor(silentNanos), placement.wantedVoters())
         .filter(two -> two.stream().filter(it -> orderlyStop.isStopping(it, nowNanos)).count() == 1)
         .filter(two -> peers.isWitness(peersAmong(two).getFirst(), nowNanos))
         .filter(_ -> !isMapOutdated);

@@ -199,6 +199,7 @@ class DerivedDataTest extends GroupTestBase {
       throws IOException {
     cutAllLogs();
     group.stop("c");
+    group.outlastAPause();
     group.node("b").stopLeading();
     await().until(group.node("b")::areReadyToStop);
     group.write("a", 3);
@@ -218,6 +219,7 @@ class DerivedDataTest extends GroupTestBase {
     restartBAndKeepItsDisk();
     cutAllLogs();
     group.stop("c");
+    group.outlastAPause();
     group.node("b").stopLeading();
     await().until(group.node("b")::areReadyToStop);
     group.write("a", 3);

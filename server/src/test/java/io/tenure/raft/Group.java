@@ -245,6 +245,11 @@ final class Group implements AutoCloseable {
     await().untilAsserted(() -> assertThat(status(node).waitingFor()).contains(words));
   }
 
+  /** Lets so much time pass that a stop takes a silent replica for lost, and not for paused. */
+  void outlastAPause() {
+    await().pollDelay(Duration.ofSeconds(10)).until(() -> true);
+  }
+
   /** Without the gate, two replicas elect a leader in little over a second. */
   void assertNobodyLeads(String... names) {
     await()

@@ -1,9 +1,12 @@
 package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica is asked to stop, long before its group would shrink by itself. The leader is a. */
@@ -13,6 +16,7 @@ class OrderlyStopTest extends GroupTestBase {
   void theThirdIsSilent_theGroupShrinksFirst_andTheReplicaComesBackAlone(String restarted) {
     group.stop("c");
     group.write("a", 3);
+    group.outlastAPause();
 
     stopInOrder(restarted);
     group.start(restarted);
@@ -24,6 +28,7 @@ class OrderlyStopTest extends GroupTestBase {
   @Test
   void theThirdHasJustReturned_itGetsItsVoteFirst_andTheGroupGoesOn() {
     group.network.isolate("c");
+    group.outlastAPause();
     stopInOrder("b");
     group.start("b");
     group.write(group.awaitLeader("a"), 3);
@@ -34,6 +39,45 @@ class OrderlyStopTest extends GroupTestBase {
 
     group.write(group.awaitLeader("a"), 1);
     group.awaitAllSavedOn("a", "c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, b", "b, a"})
+  void theThirdHasOnlyPaused_itKeepsItsVote_andTheGroupGoesOn(String stopped, String survivor) {
+    group.network.isolate("c");
+    stopInOrder(stopped);
+
+    group.network.rejoin("c");
+
+    group.write(group.awaitLeader(survivor, "c"), 1);
+    group.awaitAllSavedOn(survivor, "c");
+  }
+
+  /** Expected to fail: see journal/stop-during-a-short-pause-stops-every-shard.md. */
+  @Test
+  void theThirdReturnsFromALongPauseAfterTheStop_theGroupGoesOn_expectedToFail() {
+    group.network.isolate("c");
+    group.outlastAPause();
+    stopInOrder("b");
+
+    group.network.rejoin("c");
+
+    group.awaitWaitingFor("a", "The only other voter, b, is silent");
+    assertThatThrownBy(() -> assertThat(group.leads("a") || group.leads("c")).isTrue())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/stop-during-a-short-pause-stops-every-shard.md. */
+  @Test
+  void theThirdHasOnlyJustBeenLost_theReplicaComesBackAlone_expectedToFail() {
+    group.stop("c");
+    stopInOrder("b");
+
+    group.start("b");
+
+    group.awaitWaitingFor("b", "Waiting to hear from c,");
+    assertThatThrownBy(() -> assertThat(group.status("b").admitted()).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -14,9 +14,10 @@ import java.util.Set;
  * answer.
  *
  * <p>If one of three voters is silent, the {@link RestartGate} would not let this replica in again,
- * so the leader first goes on with {@link TwoVoters}. And if there are two voters and the third
- * member is back, that one first gets its vote, so that the group can do without this replica. A
- * replica that is stopping says so in its probes. Neither change helps if two are stopping.
+ * so the leader first goes on with {@link TwoVoters}, unless that silence is so short that it may
+ * be a pause. And if there are two voters and the third member is back, that one first gets its
+ * vote, so that the group can do without this replica. A replica that is stopping says so in its
+ * probes. Neither change helps if two are stopping.
  *
  * <p>Only availability depends on this, never safety. It does no I/O and reads no clock.
  */
@@ -25,6 +26,9 @@ public final class OrderlyStop {
 
   /** A peer that has not answered so many probes is not waited for. */
   private static final int PATIENCE_PROBES = 4;
+
+  /** A leader that has not begun to drop a silent voter after so many probes is not going to. */
+  private static final int SHRINK_PATIENCE_PROBES = 12;
 
   private final ReplicaId self;
   private final Map<ReplicaId, Long> noticeNanos = new HashMap<>();
@@ -74,7 +78,8 @@ public final class OrderlyStop {
       return true;
     }
     if (TwoVoters.pairIn(own).isEmpty()) {
-      return TwoVoters.survivors(voters, silentAmong(voters), wanted).isEmpty();
+      return probes > SHRINK_PATIENCE_PROBES
+          || TwoVoters.survivors(voters, silentAmong(voters), wanted).isEmpty();
     }
     boolean mayGrow = silentAmong(wanted).isEmpty() && TwoVoters.mayChange(voters, wanted);
     // The third may be farther away than the partner, or have to be dialled first.
