@@ -37,3 +37,5 @@ A connection that passes a bound is closed, and its messages are sent again. An 
 
 `PeerQuotasTest`, `ForgedPresenceTest`, and the new cases in `MailboxTest`, `ForgedCallTest` and `ForgedBatchTest`, fail without the fix. `KeyMakerTest` has the forged time. The script exits 1 without the fix, and 0 with it.
 An independent review found that [honest code could pass the bound on ranges](clearing-many-maps-costs-a-host-its-tenancy.md).
+
+A second tester had 12 objects at once write 60,000 tiny map entries a turn, which the decoded size counts most heavily. Every write applied once and survived a crash, and the slowest took as long as with d105f5d5.

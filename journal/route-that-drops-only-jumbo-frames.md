@@ -30,3 +30,5 @@ Java's own sockets lack the option, so it needs Netty's epoll. A leg has the lim
 `PaddingTest.theNetworkAllowsLargerPackets_neitherEndSendsOneThatAHelloWouldNotFill` fails without the fix, and `aProxyDialsANodeAndSetsNoLimit_…` without the limit on the listening port.
 With an MTU of 9,000 bytes and a region whose links dropped packets of over 3,100, the load of `checks/defects/leader-that-cannot-replicate-stays.js` saw a longest wait of 0.1 s. That was not run without the fix.
 An independent review read the fix against smaller MTUs, TLS and older nodes, and found nothing.
+
+A second tester read the limit on accepted links, and sent large writes over loopback with it, but tried no route that drops packets. Nothing was found.

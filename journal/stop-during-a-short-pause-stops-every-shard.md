@@ -53,3 +53,6 @@ The group still waits for the stopped replica, or for an operator, in these case
 
 `checks/defects/stop-during-a-short-pause-stops-every-shard.js` failed before, and passes. So does `FarewellTest.theThirdReturnsAfterTheStop_…`, for a leader's stop and a follower's.
 The other cases of `FarewellTest` show the rules about probes, later starts and withdrawing.
+
+A second tester ran about 50 random episodes around a farewell, with pauses, cuts, drains and old, empty or damaged disks, and those lost nothing. Two aimed cases broke it:
+`checks/defects/two-empty-disks-after-a-farewell-lose-writes.js` lost an acknowledged write, and `checks/defects/last-vote-of-a-stopping-voter-strands-its-restart.js` left groups waiting for a lost region.

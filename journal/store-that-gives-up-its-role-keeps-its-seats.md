@@ -25,3 +25,5 @@ None. Such a node's edge still passes `/readyz/edge`.
 
 `ShrunkGroupsTest.theThirdRunsWithoutTheStoreRole…` fails without the fix, and `ReadinessTest` has the second rule.
 `checks/defects/store-that-gives-up-its-role-keeps-its-seats.js` showed the bug, and now passes. It first waited for the very `/readyz` that was wrong. It now waits for `/readyz/edge`, and demands that `/readyz` fails.
+
+A second tester ran the script, also with the roles edge, host and coordinator, and drained stores at random while groups had two voters. Nothing was found. The script's new wait is at least as strict as the old: it is shorter, every later demand is unchanged, and the demand on `/readyz` is new.

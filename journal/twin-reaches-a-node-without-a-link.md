@@ -28,3 +28,5 @@ gives up rule 4, on which the safety of nodes of d105f5d5 rests, and needs a mod
 ## Tests
 
 `SecondAddressTest`, with real sockets. Its case of a running process fails without the fix. The others show that a restart gets in when the old address is dead or frozen.
+
+A second tester restarted nodes at new, swapped and rotated addresses, started twins of four kinds of node, and replaced frozen ones from another address. The right process survived each time. That cluster had six nodes, so no link had been closed as unused.
