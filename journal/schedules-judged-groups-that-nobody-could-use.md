@@ -1,6 +1,6 @@
 # The schedules reported lost writes in groups that nobody could have used
 
-A run of seeds 1 to 300 at dd5394fe found it. Seeds 142 and 288 failed with `lost-write`, and 184 with `no-progress`. All three were errors of the checks.
+A run of seeds 1 to 300 at dd5394fe found it. Seeds 142 and 288 failed with `lost-write`, and 184 with `no-progress`. The first two were errors of the checks.
 
 ## How it showed, and the cause
 
@@ -8,18 +8,16 @@ A run of seeds 1 to 300 at dd5394fe found it. Seeds 142 and 288 failed with `los
 Edges, listings and restores use a shard only once the map calls it founded, so it held nothing. But the schedules' load runs inside every leader, and the checks held the new replicas against the old ones' history.
 
 **Seed 184.** A newcomer lost power half a second after it was let in, before its disk said that it had caught up. Another voter's disk was then emptied. A quorum had started empty, as far as any node could tell, so P6 lets the group wait for an operator.
-The checks allowed a replica 2 s to note its refill when its disk was copied, but not when its process ended.
+We first excused that in the checks. Then [the replica was mended](refilled-replica-still-counts-as-emptied.md), and the check is as strict as it was.
 
 ## Fix
 
 If the map retires all replicas of a group that it has never called founded, the group gets a new history. Its old replicas are still held against the old one, but need make no progress. A founded group is never excused.
 
-The 2 s now count when a process ends, too. That only decides whether progress is demanded without `vouch`. No check of safety uses it.
-
 ## Cost
 
-The schedules no longer demand progress if one voter's disk is emptied and another's process ends within 2 s of its first catching up.
+None.
 
 ## Tests
 
-With only these changes, the three seeds pass at dd5394fe, and the traces of 142 and 288 show the same groups beginning again.
+With only this change, seeds 142 and 288 pass at dd5394fe, and their traces show the same groups beginning again.

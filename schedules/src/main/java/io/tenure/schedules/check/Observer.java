@@ -177,14 +177,6 @@ public final class Observer {
       trace.count(RarePath.CRASH_IN_JOINT_CONFIGURATION);
     }
     groups.values().forEach(group -> group.processEnded(node));
-    // One that has only just caught up may not have noted that, and then still counts as emptied.
-    long latestNanos = Clock.nowNanos() - TIME_TO_NOTE_A_REFILL.toNanos();
-    for (GroupHistory group : groups.values()) {
-      group
-          .filledNanos
-          .entrySet()
-          .removeIf(it -> it.getKey().getIp().equals(node.id()) && it.getValue() > latestNanos);
-    }
     replicas.values().removeIf(replica -> replica.node.equals(node));
     byLog.values().removeIf(replica -> replica.node.equals(node));
   }
