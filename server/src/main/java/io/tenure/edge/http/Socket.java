@@ -354,7 +354,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
       case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
       case TextWebSocketFrame _ when seat.isWaiting() && waitUnparsed(frame.content()) -> {}
-      case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()));
+      case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()), session.caller());
       case PingWebSocketFrame _ -> {
         if (channel.isWritable()) {
           writer.pong(ByteBufUtil.getBytes(frame.content()));
@@ -383,6 +383,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     private final String id;
     private final byte[] text;
 
+    /** An "auth" frame that comes later does not wait, and must not apply to this call. */
+    private final CallerInfo caller = session.caller();
+
     UnparsedCall(String id, byte[] text) {
       this.id = id;
       this.text = text;
@@ -395,7 +398,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
     @Override
     public void proceed() {
-      receive(text);
+      receive(text, caller);
       countUnanswered(-1);
     }
 
@@ -406,7 +409,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     }
   }
 
-  void receive(byte[] text) {
+  /** The caller is the one that the socket spoke for when the frame arrived. */
+  void receive(byte[] text, CallerInfo caller) {
     var frame = new CallFrame();
     try {
       frame.read(text);
@@ -422,7 +426,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     } else if (frame.isPing()) {
       write(Frames.pong());
     } else if (frame.presence == null) {
-      call(frame);
+      call(frame, caller);
     } else if (wantsViews) {
       seat.present(frame.presence);
     } else {
@@ -460,14 +464,14 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     readIfAllowed();
   }
 
-  private void call(CallFrame frame) {
+  private void call(CallFrame frame, CallerInfo caller) {
     countUnanswered(1);
     String id = frame.id;
     seat.call(
         frame.method,
         frame.arguments,
         frame.key,
-        session.caller(),
+        caller,
         frame.traceparent,
         result -> {
           answer(id, result);

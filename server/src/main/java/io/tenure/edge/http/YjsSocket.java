@@ -11,6 +11,7 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.edge.View;
+import io.tenure.wire.CallerInfo;
 import io.tenure.yjs.Awareness;
 import io.tenure.yjs.MalformedException;
 import io.tenure.yjs.Messages;
@@ -101,7 +102,7 @@ final class YjsSocket extends Socket {
   }
 
   @Override
-  void receive(byte[] text) {
+  void receive(byte[] text, CallerInfo caller) {
     close(Code.BAD_REQUEST, "frames are binary here");
   }
 
