@@ -195,6 +195,32 @@ class ReadersSocketTest {
   }
 
   @Test
+  void aWriterIsRefusedForItsRegion_nothingIsStoredAndTheReaderIsStillServed() {
+    SimSocket reader = open(NAME, READER);
+
+    join("nowhere", WRITER);
+    reader.seat.call("read", ByteString.EMPTY, "", READER, results::add);
+    bench.world.runFor(3000);
+
+    assertThat(stored).isEmpty();
+    assertThat(results).map(Result::code).containsExactly(Code.OK);
+    join("a", WRITER);
+    bench.world.runFor(3000);
+    assertThat(bench.cluster.regionOf(NAME)).isEqualTo("a");
+  }
+
+  @Test
+  void aWriterLeavesBeforeItsJoinIsSent_nothingIsStored() {
+    join("", READER);
+    bench.world.runFor(1);
+
+    join("a", WRITER).seat.leave();
+    bench.world.runFor(3000);
+
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
   void itLeaves_theDirectoryIsNoLongerAsked() {
     open(NAME, READER).seat.leave();
     bench.world.runFor(1000);

@@ -55,7 +55,10 @@ public final class Room implements Hosts.Listener {
 
   private boolean closed;
 
-  /** The name is in use, or somebody here may write. This never changes back. */
+  /**
+   * The name is in use, or a member has made a call that may write. This never changes back, so a
+   * socket that is still joining does not count: it may yet be refused, or leave.
+   */
   private boolean needsOwner;
 
   private boolean wasFoundUnused;
@@ -91,7 +94,6 @@ public final class Room implements Hosts.Listener {
     long id = SocketIds.create(router.context.address(), router.context.random().nextLong());
     var seat = new RoomMember(this, id, subscriber, home, after);
     joining.add(seat);
-    needsOwner |= !subscriber.caller().getReadOnly();
     // Not within this call, so that the caller has its seat before it hears anything.
     router.context.loop().execute(this::proceed);
     return seat;
@@ -143,7 +145,7 @@ public final class Room implements Hosts.Listener {
       return firstWritersHome;
     }
     return joiners.stream()
-        .filter(seat -> !seat.subscriber.caller().getReadOnly())
+        .filter(RoomMember::mayWrite)
         .findFirst()
         .or(() -> joiners.stream().findFirst())
         .map(seat -> seat.home)
@@ -156,13 +158,14 @@ public final class Room implements Hosts.Listener {
     List<RoomMember> joiners = List.copyOf(joining);
     joiners.forEach(joiner -> joiner.subscriber.countReferences(1));
     String home = homeFor(joiners);
+    boolean mayCreate = needsOwner || joiners.stream().anyMatch(RoomMember::mayWrite);
     Subscribe subscribe =
         subscription != null
             ? null
             : Subscribe.newBuilder().setReplaces(lastSubscriptionId).build();
     new RoutedCall(
             router,
-            needsOwner ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
+            mayCreate ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
             subscribe,
             (result, reply, shard) -> {
               joiners.forEach(joiner -> joiner.subscriber.countReferences(-1));

@@ -51,6 +51,10 @@ public final class RoomMember {
     return SocketIds.format(id);
   }
 
+  boolean mayWrite() {
+    return !subscriber.caller().getReadOnly();
+  }
+
   /** Replaces the JSON that views show for it. */
   public void present(ByteString data) {
     room.edgePresence.update(this, data);
