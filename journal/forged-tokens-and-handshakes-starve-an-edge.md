@@ -14,7 +14,7 @@ That work needs no credential, costs up to milliseconds, and had no queue of its
 ## Fix
 
 Handshakes, and tokens that the edge does not remember, wait in their loop's `CryptoQueue`, which runs in slices of 1 to 20 ms. That includes a socket's `auth` frame.
-Open connections with known tokens are served between the slices. Addresses take turns, and all connections that have shown a bad token share one turn. A connection that closes leaves the queue.
+Open connections with known tokens are served between the slices. Addresses take turns, and all connections that have shown a bad token share one turn, [within which their addresses take turns](expired-token-shuts-out-its-connection.md). A connection that closes leaves the queue.
 
 A new client still waits behind the new connections of its own address. Behind a proxy that is everybody's, so there the proxy has to limit them.
 

@@ -9,6 +9,7 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalServerChannel;
 import java.io.ByteArrayOutputStream;
+import java.net.SocketAddress;
 
 /** A connection with no network, whose every buffer is accounted for. */
 public final class Wire {
@@ -17,15 +18,26 @@ public final class Wire {
 
   private static final int BYTES_HELD_ANYWAY = 64 << 10;
 
-  /** Netty's HTTP/2 takes a channel for a server's only if a server channel is its parent. */
-  public final EmbeddedChannel channel =
-      new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false);
+  public final EmbeddedChannel channel;
 
   private final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(false, true);
   private final ByteArrayOutputStream received = new ByteArrayOutputStream();
   private long sentBytes;
 
   public Wire() {
+    this(null);
+  }
+
+  /** The peer's address is null if it does not matter. */
+  public Wire(SocketAddress peer) {
+    // Netty's HTTP/2 takes a channel for a server's only if a server channel is its parent.
+    channel =
+        new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false) {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return peer == null ? super.remoteAddress0() : peer;
+          }
+        };
     channel.config().setAllocator(buffers);
     // How much a connection gets done in one turn must not depend on the machine.
     channel.freezeTime();

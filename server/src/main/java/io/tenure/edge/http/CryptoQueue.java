@@ -20,6 +20,7 @@ import java.util.SequencedSet;
  * it already knows in between.
  *
  * <p>Addresses take turns, round robin. All connections that have shown a bad token share one turn.
+ * Their addresses take turns within it, because an honest client's token can be bad too.
  */
 final class CryptoQueue {
   private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
@@ -31,7 +32,11 @@ final class CryptoQueue {
   private static final AttributeKey<Boolean> SHOWED_BAD_TOKEN = AttributeKey.valueOf("bad token");
 
   private final EventExecutor loop;
-  private final SequencedMap<Object, SequencedSet<Job>> waiting = new LinkedHashMap<>();
+
+  /** The jobs by their turn, and then by their address. No inner map or set is empty. */
+  private final SequencedMap<Object, SequencedMap<Object, SequencedSet<Job>>> waiting =
+      new LinkedHashMap<>();
+
   private boolean isScheduled;
 
   CryptoQueue(EventExecutor loop) {
@@ -53,13 +58,14 @@ final class CryptoQueue {
     return isFree;
   }
 
-  /** Whether the channel's source has used up its share of the queue. Each may have one job. */
+  /** Whether the channel's address has used up its share of the queue. Each may have one job. */
   boolean isFullFor(Channel channel) {
-    SequencedSet<Job> jobs = waiting.get(sourceOf(channel));
-    return jobs != null && jobs.size() >= SHARED_JOBS / waiting.size();
+    var sharers = waiting.get(turnOf(channel));
+    SequencedSet<Job> jobs = sharers == null ? null : sharers.get(AccessControl.addressOf(channel));
+    return jobs != null && jobs.size() >= SHARED_JOBS / waiting.size() / sharers.size();
   }
 
-  private static Object sourceOf(Channel channel) {
+  private static Object turnOf(Channel channel) {
     return connectionOf(channel).hasAttr(SHOWED_BAD_TOKEN)
         ? SHOWED_BAD_TOKEN
         : AccessControl.addressOf(channel);
@@ -67,9 +73,11 @@ final class CryptoQueue {
 
   /** Runs the work in its turn, unless the channel has closed by then. */
   void add(Channel channel, Runnable work) {
-    Object source = sourceOf(channel);
-    var job = new Job(channel, source, work);
-    waiting.computeIfAbsent(source, _ -> new LinkedHashSet<>()).add(job);
+    var job = new Job(channel, work);
+    waiting
+        .computeIfAbsent(job.turn, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(job.address, _ -> new LinkedHashSet<>())
+        .add(job);
     channel.closeFuture().addListener(job);
     scheduleSlice();
   }
@@ -90,9 +98,7 @@ final class CryptoQueue {
         nowNanos + Math.clamp(nowNanos - scheduledNanos, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
     try {
       while (!waiting.isEmpty() && untilNanos - loop.ticker().nanoTime() > 0) {
-        var first = waiting.firstEntry();
-        waiting.putLast(first.getKey(), first.getValue());
-        first.getValue().getFirst().run();
+        rotate(rotate(waiting)).getFirst().run();
       }
     } finally {
       isScheduled = false;
@@ -102,14 +108,23 @@ final class CryptoQueue {
     }
   }
 
+  /** Moves the first entry to the end, and returns its value. */
+  private static <V> V rotate(SequencedMap<Object, V> map) {
+    var first = map.firstEntry();
+    map.putLast(first.getKey(), first.getValue());
+    return first.getValue();
+  }
+
   private final class Job implements ChannelFutureListener {
     private final Channel channel;
-    private final Object source;
+    private final Object turn;
+    private final Object address;
     private final Runnable work;
 
-    Job(Channel channel, Object source, Runnable work) {
+    Job(Channel channel, Runnable work) {
       this.channel = channel;
-      this.source = source;
+      this.turn = turnOf(channel);
+      this.address = AccessControl.addressOf(channel);
       this.work = work;
     }
 
@@ -126,9 +141,13 @@ final class CryptoQueue {
     }
 
     private void leaveQueue() {
-      SequencedSet<Job> jobs = waiting.get(source);
+      var sharers = waiting.get(turn);
+      SequencedSet<Job> jobs = sharers == null ? null : sharers.get(address);
       if (jobs != null && jobs.remove(this) && jobs.isEmpty()) {
-        waiting.remove(source);
+        sharers.remove(address);
+        if (sharers.isEmpty()) {
+          waiting.remove(turn);
+        }
       }
     }
   }

@@ -20,6 +20,7 @@ import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Role;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,6 +150,37 @@ class CryptoFloodTest {
   }
 
   @Test
+  void forgersFillTheirShareOfTheQueue_anotherAddressThatShowedABadTokenIsSoonServed()
+      throws Exception {
+    Wire honest = connect(new Wire(new InetSocketAddress("192.0.2.1", 1)));
+    honest.send(request(forged));
+    List<Wire> strangers = Stream.generate(this::connect).limit(CryptoQueue.SHARED_JOBS).toList();
+    strangers.forEach(stranger -> CryptoQueue.noteBadToken(stranger.channel));
+    strangers.forEach(stranger -> stranger.send(request(forged)));
+
+    honest.send(request(tokenOf("bob")));
+    runSlices(2);
+
+    assertThat(heardBy(honest)).containsSubsequence("HTTP/1.1 401", "HTTP/1.1 200");
+  }
+
+  @Test
+  void forgersHaveManyAddresses_theyStillShareOneTurn() throws Exception {
+    assertThat(routes.crypto.tryNow()).isTrue();
+    for (int i = 0; i < STRANGERS; i++) {
+      Wire stranger = connect(new Wire(new InetSocketAddress("192.0.2." + i, 1)));
+      CryptoQueue.noteBadToken(stranger.channel);
+      stranger.send(request(forged));
+    }
+
+    Wire honest = connect();
+    honest.send(request(tokenOf("bob")));
+    runSlices(2);
+
+    assertThat(heardBy(honest)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void aRequestWaitsForTheCheckOfItsToken_itIsNotSparedAsOneThatIsBeingServed() {
     Wire stranger = connect();
     assertThat(routes.crypto.tryNow()).isTrue();
@@ -195,7 +227,10 @@ class CryptoFloodTest {
   }
 
   private Wire connect() {
-    var wire = new Wire();
+    return connect(new Wire());
+  }
+
+  private Wire connect(Wire wire) {
     HttpServer.install(wire.channel, routes, () -> routes);
     wire.channel
         .pipeline()
