@@ -33,6 +33,10 @@ class StateTest {
     public void play() {
       script.accept(this);
     }
+
+    void delete() {
+      deleteObject();
+    }
   }
 
   private final ObjectType type = TestObject.typeOf(Store.class);
@@ -123,6 +127,30 @@ class StateTest {
     state.entries.tailMap(StateKeys.LAZY).clear();
 
     turn(s -> assertThat(s.map.size()).as("kept, since the entries are hidden").isEqualTo(3));
+  }
+
+  @Test
+  void sizeOfAMapInAnObjectThatDoesNotExist_storesNothing() {
+    turn(s -> assertThat(s.map.size()).isZero());
+    assertThat(state.entries).isEmpty();
+
+    turn(s -> s.map.put("a", 1));
+    turn(
+        s -> {
+          s.delete();
+          assertThat(s.map.size()).isZero();
+        });
+    assertThat(state.entries).isEmpty();
+  }
+
+  @Test
+  void sizeOfAnEmptyMap_isKeptOnceTheObjectExists() {
+    turn(s -> s.map.put("a", (int) s.map.size()));
+    turn(s -> assertThat(s.neighbour.size()).isZero());
+    turn(s -> s.neighbour.put("a", 1));
+    state.entries.tailMap(StateKeys.LAZY).clear();
+
+    turn(s -> assertThat(List.of(s.map.size(), s.neighbour.size())).containsOnly(1L));
   }
 
   @Test

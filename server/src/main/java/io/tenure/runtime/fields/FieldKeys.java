@@ -34,6 +34,11 @@ final class FieldKeys {
   static final int MAP_ENTRY = 0x40;
   static final int LOG_ENTRY = 0x80;
 
+  /** Every field that has been written has a key from the first of these up to the second. */
+  static final ByteString HEADS_START = bytes(0x01);
+
+  static final ByteString HEADS_END = bytes(MAP_FINGERPRINT);
+
   private static final ByteString ZERO = ByteString.copyFrom(new byte[1]);
 
   private FieldKeys() {}

@@ -10,6 +10,7 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,9 @@ public final class GuardedState implements TurnState {
   private long postedBytes;
   private Set<ByteString> cleared = Set.of();
   private Throwable fault;
+
+  /** Derived values that are stored only if the turn goes on to store something else. */
+  private Map<ByteString, ByteString> deferred = Map.of();
 
   public GuardedState(TurnState state) {
     this.state = state;
@@ -57,6 +61,9 @@ public final class GuardedState implements TurnState {
 
   @Override
   public ByteString get(ByteString key) {
+    if (!deferred.isEmpty() && deferred.containsKey(key)) {
+      return deferred.get(key);
+    }
     try {
       return state.get(key);
     } catch (Error e) {
@@ -76,6 +83,11 @@ public final class GuardedState implements TurnState {
 
   @Override
   public void put(ByteString key, ByteString value) {
+    if (!deferred.isEmpty()) {
+      Map<ByteString, ByteString> due = deferred;
+      deferred = Map.of();
+      due.forEach(this::put);
+    }
     admitWrite(key.size() + value.size());
     try {
       state.put(key, value);
@@ -89,6 +101,12 @@ public final class GuardedState implements TurnState {
     boolean hadWritten = hasWritten;
     put(key, value);
     hasWritten = hadWritten;
+  }
+
+  /** For an object that may not exist. Any stored key would bring it into being. */
+  void deferDerived(ByteString key, ByteString value) {
+    deferred = deferred.isEmpty() ? new LinkedHashMap<>() : deferred;
+    deferred.put(key, value);
   }
 
   @Override

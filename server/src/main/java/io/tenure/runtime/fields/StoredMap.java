@@ -102,9 +102,19 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     }
     long count = state.range(prefix, end(), Integer.MAX_VALUE, /* downwards= */ false).size();
     if (state.isWritable()) {
-      state.putDerived(headKey, bytesOf(count));
+      if (count > 0 || objectHasFields()) {
+        state.putDerived(headKey, bytesOf(count));
+      } else {
+        state.deferDerived(headKey, bytesOf(count));
+      }
     }
     return count;
+  }
+
+  private boolean objectHasFields() {
+    return !state()
+        .range(FieldKeys.HEADS_START, FieldKeys.HEADS_END, 1, /* downwards= */ false)
+        .isEmpty();
   }
 
   @Override
