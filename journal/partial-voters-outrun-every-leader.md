@@ -14,13 +14,15 @@ So their terms rose faster than the leader's, which gains one with each election
 
 ## Fix
 
-A partial voter waits between its pre-votes for a quarter of the time that it has been without a leader, and at most 4 s. One election then overtakes both.
+A partial voter that finds no leader rests for 4 s in every 12. While either rests, neither term rises, and one election overtakes both.
 They cannot simply refuse each other, since one may need the other's vote, and the move to the term is needed for safety. Only timing has changed.
+
+At first we let them ask ever more rarely instead. Schedule 25 then had no leader for 23 s: by our reading, two that had restarted together kept asking at the same moment, and each held back for the other.
 
 ## Cost
 
-If only a partial voter can be elected, and the group has long been without a leader, that can take up to 4 s longer.
+If only a partial voter can be elected, and the group has been without a leader for 8 s, that can take up to 4 s longer.
 
 ## Tests
 
-`ElectionTimerTest.partialVoterHearsOfNoLeader…` fails without the fix. No test stages the whole sequence.
+`ElectionTimerTest.partialVoterHearsOfNoLeader…` fails without the fix, and `twoPartialVoters…` with its first version. No test stages the whole sequence.

@@ -14,7 +14,9 @@ The entries that c took included the one that left it out, so its log no longer 
 ## Fix
 
 The third member's log now counts whenever neither of the two voters is a witness, whatever has happened to their disks (`ProbeRound.highestAmongVoters`). If that log is higher than both of theirs,
-the third stands as a partial voter and passes it on (`ForgetfulPair`). It still needs the votes of both. This only ever raises a floor, and so takes nothing from the gate.
+the third stands as a partial voter and passes it on (`ForgetfulPair`). It still needs the votes of both.
+
+The first version [let that log hide the proof that both voters had forgotten](third-that-is-behind-opens-two-forgetful-voters.md).
 
 ## Cost
 

@@ -62,7 +62,8 @@ public final class ElectionTimer {
   public boolean takeTurn(int ownRank, long nowNanos) {
     boolean due =
         quietNanos(nowNanos) >= timeoutNanos + ownRank * perRankNanos
-            && nowNanos - askedAtNanos >= pauseNanos(ownRank, nowNanos)
+            && nowNanos - askedAtNanos >= askEveryNanos
+            && !isResting(ownRank, nowNanos)
             && mayStand(nowNanos);
     if (due) {
       askedAtNanos = nowNanos;
@@ -73,12 +74,11 @@ public final class ElectionTimer {
   /**
    * The last rank is that of {@linkplain JointConsensus partial voters}. Two that have missed the
    * end of their change raise each other's terms as they ask, and so depose each leader that calls
-   * them. They ask ever more rarely, until one election is enough to overtake them.
+   * them. So each rests for a third of the time, which is long enough for an election to overtake
+   * them.
    */
-  private long pauseNanos(int ownRank, long nowNanos) {
-    return ownRank < LAST_RANK
-        ? askEveryNanos
-        : Math.clamp(quietNanos(nowNanos) / 4, askEveryNanos, 4 * timeoutNanos);
+  private boolean isResting(int ownRank, long nowNanos) {
+    return ownRank == LAST_RANK && quietNanos(nowNanos) / (4 * timeoutNanos) % 3 == 2;
   }
 
   /** Whether a pre-vote granted to this replica still counts. */

@@ -108,16 +108,46 @@ final class ProbeRound {
    * The third member of a {@link ForgetfulPair} can stand, and counts as a voter here.
    */
   Position highestAmongVoters() {
-    List<ReplicaId> voters = voters().toList();
-    boolean isForgetfulPair =
-        voters.size() == 2
-            && members.containsAll(voters)
-            && voters.stream().allMatch(voter -> says(voter, it -> it.memory() != Memory.COMPLETE));
-    return (isForgetfulPair ? members : voters)
-        .stream()
-            .filter(this::hasHeard)
-            .map(voter -> heard.get(voter).standing().log())
-            .reduce(own.standing().log(), (one, other) -> one.isBelow(other) ? other : one);
+    return highestAmong(isPairThat(it -> it.memory() != Memory.COMPLETE) ? members : voterList());
+  }
+
+  /**
+   * How far the voters' own disks reach, with the logs that they have set aside. An entry that was
+   * committed beyond that shows that they have all forgotten. The third member's log is no remedy,
+   * because commits have not waited for it. If both are emptied, {@link #emptiedQuorum} decides.
+   */
+  long lastIndexOfVoters() {
+    long highest = highestAmongVoters().index();
+    if (!isPairThat(it -> it.memory() != Memory.COMPLETE)
+        || isPairThat(it -> it.memory() == Memory.EMPTIED)) {
+      return highest;
+    }
+    long reached =
+        voters()
+            .map(voter -> voter.equals(self) ? own : heard.get(voter))
+            .flatMap(it -> Stream.concat(Stream.of(it.standing().log()), it.formerLog().stream()))
+            .mapToLong(Position::index)
+            .max()
+            .orElseThrow();
+    return Math.min(highest, reached);
+  }
+
+  private boolean isPairThat(Predicate<Testimony> what) {
+    List<ReplicaId> voters = voterList();
+    return voters.size() == 2
+        && members.containsAll(voters)
+        && voters.stream().allMatch(voter -> says(voter, what));
+  }
+
+  private Position highestAmong(List<ReplicaId> replicas) {
+    return replicas.stream()
+        .filter(this::hasHeard)
+        .map(replica -> heard.get(replica).standing().log())
+        .reduce(own.standing().log(), (one, other) -> one.isBelow(other) ? other : one);
+  }
+
+  private List<ReplicaId> voterList() {
+    return voters().toList();
   }
 
   /** Its own wins a tie, so that among empty logs it goes by its own map. */

@@ -361,7 +361,7 @@ public final class RestartGate {
       return Obstacle.NONE;
     } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum(members()).isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
-    } else if (round.highestAmongVoters().index < committedIndex) {
+    } else if (round.lastIndexOfVoters() < committedIndex) {
       return Obstacle.COMMITTED_ENTRIES_MISSING;
     }
     return members().filter(round::hasHeard).allMatch(round::isMapConfirmedAfterHearing)

@@ -35,10 +35,24 @@ class ElectionTimerTest {
 
   /** Each time that it asks, it may raise another's term, which a leader then has to overtake. */
   @Test
-  void partialVoterHearsOfNoLeaderForLong_itAsksOftenAtFirstAndThenEveryFourSeconds() {
-    assertThat(timesAskedByAPartialVoter(0, 3000)).isGreaterThan(1);
-    assertThat(timesAskedByAPartialVoter(3000, 20_000)).isGreaterThan(5);
-    assertThat(timesAskedByAPartialVoter(20_000, 60_000)).isEqualTo(10);
+  void partialVoterHearsOfNoLeaderForLong_itRestsForFourSecondsInTwelve() {
+    assertThat(timesAskedByAPartialVoter(0, 8000)).isEqualTo(30);
+    assertThat(timesAskedByAPartialVoter(8000, 12_000)).isZero();
+    assertThat(timesAskedByAPartialVoter(12_000, 20_000)).isEqualTo(40);
+    assertThat(timesAskedByAPartialVoter(20_000, 24_000)).isZero();
+  }
+
+  @Test
+  void twoPartialVotersAlwaysAskAtOnceAndGrantEachOther_oneMaySoonStand() {
+    boolean mayStand = false;
+    for (int millis = 12_000; millis < 14_000; millis++) {
+      if (b.takeTurn(ElectionTimer.LAST_RANK, at(millis))) {
+        b.granted(ElectionTimer.LAST_RANK, ElectionTimer.LAST_RANK, at(millis));
+        mayStand |= b.mayStand(at(millis));
+      }
+    }
+
+    assertThat(mayStand).isTrue();
   }
 
   private long timesAskedByAPartialVoter(int fromMillis, int toMillis) {

@@ -329,6 +329,16 @@ class RestartGateTest {
   }
 
   @Test
+  void theThirdKnowsOfCommitsThatNeitherOfTwoVotersHas_itsLogIsNoRemedy() {
+    gate = start("b", FOUNDED, standing(2, 2, 10, "ab", ""));
+    hear("c", new Testimony(standing(2, 2, 20, "ab", ""), Memory.UNPROVEN, 20, Map.of()));
+    hear("a", EMPTY);
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitingFor().orElseThrow()).contains("up to index 20 were committed");
+  }
+
+  @Test
   void theHolderOfACommittedFloorComesBackOld_theFloorStays() {
     hear("a", new Testimony(standing(2, 2, 20, "abc", ""), Memory.COMPLETE, 20, Map.of()));
     hear("c", standing(2, 2, 10, "abc", ""));
