@@ -13,7 +13,7 @@ The answers to a turn's reads were dropped when its own code threw, because it m
 ## Fix
 
 The answers are now in [the turn's log](call-chosen-by-the-clock-applies-twice.md), and stay there for as long as a call that followed them may have been applied. Every attempt runs with them first.
-If that run fails, the turn runs again with fresh reads, and then with a fresh clock too. Such a run counts only if it repeats every applied call with the same arguments, and it sends no new call that writes until it has.
+If that run fails, the turn runs again with fresh reads, and then with a fresh clock too. Such a run is dropped if it would make a call in the place of an applied one. It may [add calls](alarm-never-sees-that-it-may-go-on.md), or [give up](alarm-cannot-give-up.md).
 
 ## What cannot be fixed
 

@@ -28,7 +28,7 @@ A client's call has it in its key's record. `models/replay.pml` checks the main 
 
 An object's code cannot generate names, so those are no input.
 
-A call with other arguments gets `key_reused` from its callee, as before. A new call is held back while an earlier one has yet to be repeated, and the turn is *rehearsed*: it runs once with zero or null for all further results, and that run is thrown away.
+A call with other arguments gets `key_reused` from its callee, as before. A new call is held back while an earlier one has yet to be repeated, and the turn is *rehearsed*: it runs with [invented results](invented-result-refuses-a-sound-turn.md), and that run is thrown away.
 If the earlier call does not follow, the new one gets `key_reused`. Without the rehearsal, a turn that merely calls the members of a set in another order, or has one more subscriber to tell, would be refused too.
 
 The callee still keeps its copy of the readings, for first attempts that ran on an older host.
@@ -41,7 +41,7 @@ A client gets `applied: "unknown"`, and a message comes back. An alarm or a hook
 ## Cost
 
 - Speed: a turn waits for one commit before each call that writes, where it waited only before the first. That commit holds the whole log. A repeat of a call needs none. An alarm, a hook or a message may read one more row.
-- Availability: an alarm or a hook whose state has changed, so that it calls another object in place of one that may have been changed, now gets `key_reused` in every attempt until it catches that.
+- Availability: an alarm or a hook whose state has changed, so that it calls another object in place of one that may have been changed, now gets `key_reused`, unless [an attempt has thrown since](alarm-cannot-give-up.md).
 - Format: the rows under `f6` and a field of key records are new. An alarm that is cleared while it is half done leaves its row until another of its name makes a call.
   The reads that an older host has put into the row `f5` are still used. An older host that takes over from a newer one sees no log, and reads afresh.
 

@@ -18,7 +18,7 @@ A timeout or a cycle is in no record that a further attempt is given, although t
 Such failures are now in [the turn's log](call-chosen-by-the-clock-applies-twice.md) from its next call that writes, and a further attempt is given them again.
 
 A turn that throws such a failure still has to get over it, so it insists, as it does on a rejection. But if it has since called an object that it had changed before, that call may have undone something.
-It then insists only if a rehearsal shows that it makes the same call after a success too, as it does in `finally`. If it has thrown something else than the failure, all its later calls must follow in the rehearsal.
+It then insists only if a rehearsal shows that it makes the same call after a success too, as it does in `finally`. If it has thrown something else than the failure, the rehearsal [must not show](one-timeout-stops-an-alarm-for-good.md) that any of its later calls is left out.
 
 ## Cost
 

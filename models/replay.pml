@@ -4,10 +4,11 @@
  * The turn reads an input, which may change at any time, and books with the object that the input
  * names. If that call times out, it cancels the booking. Then it may throw. Its owner may be lost at
  * any time, and a call that has timed out may have been applied or not. After a run has thrown,
- * another may follow with a fresh input.
+ * another may follow with a fresh input. A further attempt may also go another way by itself, as to
+ * give up. The rehearsal is taken to show the truth.
  */
 
-#define ONE_CALLEE  1  /* at most one of the two objects is ever booked */
+#define ONE_CALLEE  1  /* at most one of the two objects is booked, unless the code chose so after a throw */
 #define TRUE_BELIEF 2  /* the turn commits "booked" only if it has not cancelled */
 #ifndef PROMISES
 #define PROMISES 3
@@ -19,7 +20,7 @@ bool isBooked[2], isCancelled[2];
 
 /* ---- The log, which is durable ---- */
 
-bool hasCall, hasTimeout;
+bool hasCall, hasTimeout, precedesThrow;
 bit loggedInput;
 
 active proctype clock() {
@@ -34,6 +35,20 @@ active proctype turn() {
 
 attempt:
   isFresh = false;
+  if
+  :: hasCall -> printf("the turn goes another way\n");
+     if
+#ifndef CUT_SHORT_MAY_STRAY
+     :: !precedesThrow -> printf("its call is refused\n"); goto failed
+     :: else ->
+#else
+     :: true ->
+#endif
+        isBooked[1 - loggedInput] = true;
+        promise(ONE_CALLEE, precedesThrow || !isBooked[loggedInput]); goto done
+     fi
+  :: true
+  fi;
 again:
 #ifdef INPUT_NOT_LOGGED
   seen = input;
@@ -85,7 +100,11 @@ thrown:
   if
   :: isFresh = true; goto again
   :: goto attempt
+  :: skip
   fi;
+failed:
+  precedesThrow = true;
+  goto attempt;
 done:
   skip
 }

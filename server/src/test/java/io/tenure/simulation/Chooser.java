@@ -114,6 +114,7 @@ public final class Chooser extends DurableObject {
       case "one more" ->
           (value.get() == 0 ? List.of("first") : List.of("second", "first"))
               .forEach(this::chargeTo);
+      case "any" -> chargeTo(shuffledSet().iterator().next());
       case "each" -> shuffledSet().forEach(this::chargeTo);
       case "each that is open" ->
           shuffledSet().stream().filter(it -> at(it).call(Chooser::isOpen)).forEach(this::chargeTo);

@@ -345,8 +345,17 @@ class RepeatedInputsTest {
 
   @ParameterizedTest
   @FieldSource("RETRIED_TURNS")
-  void writeMakesTheTurnChooseAnotherCallee_thatCallIsRefused(String turn) {
+  void writeMakesATurnThatHasThrownChooseAnotherCallee_thatCallIsMade(String turn) {
     throwUntil(turn, "state", () -> setValue("payer", 1));
+
+    assertFinishedWithCharges(1, 1);
+  }
+
+  @ParameterizedTest
+  @FieldSource("RETRIED_TURNS")
+  void nextOwnerChoosesAnotherCallee_thatCallIsRefused(String turn) {
+    beginAndLoseTheAnswerOf("first", turn, "any");
+    failOver(turn);
 
     assertToldOfOtherCall();
   }

@@ -68,6 +68,16 @@ final class AppliedCalls {
     byId.computeIfPresent(id, (_, it) -> it.toBuilder().setIsOptional(isOptional).build());
   }
 
+  /** The attempt has ended by throwing, and whoever throws knows that the calls stay done. */
+  void attemptHasThrown() {
+    byId.replaceAll((_, it) -> it.toBuilder().setPrecedesThrow(true).build());
+  }
+
+  /** Those of the ids after which no attempt has thrown, so that the code cannot know of them. */
+  List<Long> cutShortAmong(List<Long> ids) {
+    return ids.stream().filter(id -> !byId.get(id).getPrecedesThrow()).toList();
+  }
+
   /** Whether a run with these calls has repeated them all, the optional ones too. */
   boolean areAllIn(List<Long> run) {
     return run.containsAll(byId.keySet());
@@ -100,11 +110,15 @@ final class AppliedCalls {
    * another call in its place, or rely on one whose effect the missing call has undone.
    */
   boolean conflictsWith(List<Long> run) {
-    List<Long> missedCallees = leftOutBy(run).stream().map(id -> byId.get(id).getCallee()).toList();
+    List<Long> missedCallees = calleesMissedBy(run);
     return run.stream()
         .filter(this::has)
         .map(byId::get)
         .anyMatch(it -> it.getHasOvertaken() || missedCallees.contains(it.getCallee()));
+  }
+
+  List<Long> calleesMissedBy(List<Long> run) {
+    return leftOutBy(run).stream().map(id -> byId.get(id).getCallee()).toList();
   }
 
   /** From now on, the calls of this run are the ones to repeat. */

@@ -1,8 +1,6 @@
 package io.tenure.host.calls;
 
-import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.partitioningBy;
-import static java.util.stream.Collectors.toList;
 
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
@@ -45,8 +43,10 @@ final class CallHistory {
    *
    * @param required the turn may insist only if it would make these after a success too
    * @param optional it may leave these out
+   * @param mayBeUndone whether one of them went to an object that had been changed before
    */
-  record Insistence(CallId call, List<CallId> required, List<CallId> optional) {}
+  record Insistence(
+      CallId call, List<CallId> required, List<CallId> optional, boolean mayBeUndone) {}
 
   /** A leftover is a failure that this attempt did not cause. */
   private record Made(
@@ -90,6 +90,10 @@ final class CallHistory {
   /** The ids of the calls that have an answer in the journal. */
   List<Long> ids() {
     return made.stream().map(it -> it.call.id()).toList();
+  }
+
+  boolean hasCalledAnyOf(List<Long> callees) {
+    return made.stream().anyMatch(it -> callees.contains(it.call.callee()));
   }
 
   long refusals() {
@@ -174,30 +178,32 @@ final class CallHistory {
       index = earlier >= 0 && made.get(earlier).mayHaveChanged ? -1 : earlier;
     }
     if (index >= 0) {
-      // A later call to an object that was changed before may have undone that change.
-      List<Made> before = List.copyOf(made.subList(0, index + 1));
-      return rewindTo(
-          index,
-          later ->
-              before.stream()
-                  .anyMatch(it -> it.mayHaveChanged && it.call.callee() == later.call.callee()));
+      return rewindTo(index, /* requiresAll= */ false);
     }
     // The turn may have noted a failure, and thrown something else once its calls were made.
     for (index = made.size() - 1; index >= 0 && journal.fatalCall() < 0; index--) {
       if (made.get(index).source == Source.LOG && mayInsistOn(made.get(index))) {
-        return rewindTo(index, _ -> true);
+        return rewindTo(index, /* requiresAll= */ true);
       }
     }
     return null;
   }
 
-  private Insistence rewindTo(int index, Predicate<Made> isRequired) {
+  private Insistence rewindTo(int index, boolean requiresAll) {
+    // A later call to an object that was changed before may have undone that change.
+    List<Made> before = List.copyOf(made.subList(0, index + 1));
+    Predicate<CallId> mayUndo =
+        call ->
+            before.stream().anyMatch(it -> it.mayHaveChanged && it.call.callee() == call.callee());
     Map<Boolean, List<CallId>> later =
         made.stream()
             .skip(index + 1)
             .filter(it -> it.mayHaveChanged && it.source != Source.REFUSAL)
-            .collect(partitioningBy(isRequired, mapping(Made::call, toList())));
-    var found = new Insistence(made.get(index).call, later.get(true), later.get(false));
+            .map(Made::call)
+            .collect(partitioningBy(it -> requiresAll || mayUndo.test(it)));
+    boolean mayBeUndone = later.get(true).stream().anyMatch(mayUndo);
+    var found =
+        new Insistence(made.get(index).call, later.get(true), later.get(false), mayBeUndone);
     made.subList(index, made.size()).clear();
     journal.keepAnswers(index);
     return found;

@@ -46,10 +46,6 @@ final class RecordedAnswers {
     bytes -= removed == null ? 0 : removed.getSerializedSize();
   }
 
-  boolean has(long id) {
-    return byId.containsKey(id);
-  }
-
   List<LoggedCall> toList() {
     return List.copyOf(byId.values());
   }

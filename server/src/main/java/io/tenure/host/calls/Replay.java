@@ -3,6 +3,7 @@ package io.tenure.host.calls;
 import io.tenure.host.Request;
 import io.tenure.host.calls.CallHistory.Insistence;
 import io.tenure.host.calls.CallHistory.Source;
+import io.tenure.host.calls.Rehearsal.Finding;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -29,9 +30,9 @@ import java.util.stream.Stream;
  * {@link SubstitutionCheck} looks after that.
  *
  * <p>A turn may fail because of an old input, and would then fail for ever. So one that has failed
- * runs again with fresh inputs, of one more kind each time. Such a run counts only if it repeats
- * all the {@link AppliedCalls} exactly, and it makes no new call that writes before it has. {@code
- * models/replay.pml} checks these rules.
+ * runs again with fresh inputs, of one more kind each time. Such a run is dropped if it would make
+ * a call in the place of one of the {@link AppliedCalls}. {@code models/replay.pml} checks these
+ * rules.
  */
 final class Replay {
   /** A client's log is part of its key's record, and a lookup sets no room aside for it. */
@@ -68,8 +69,17 @@ final class Replay {
   /** Those that the log is to have when the next call is added to it. */
   private RecordedAnswers answers;
 
-  /** Not null while a rehearsal is to show whether the turn may insist. */
+  /** Null unless one is under way. */
+  private Rehearsal rehearsal;
+
+  /** Not null while the rehearsal is to show whether the turn may insist. */
   private Insistence rehearsed;
+
+  /** What a rehearsal has shown about a new call, until that is wanted again. Otherwise null. */
+  private Finding shown;
+
+  /** Whether the run with the logged inputs threw what a callee had answered. */
+  private boolean hasFailedOnCall;
 
   /** Whether an earlier run or attempt may have applied the call that is under way. */
   private boolean wasSentBefore;
@@ -81,7 +91,7 @@ final class Replay {
     this.isSavedWork = request.isSavedWork();
     this.answerBytes = isSavedWork ? Limits.VALUE_BYTES : CLIENTS_ANSWER_BYTES;
     this.applied = new AppliedCalls(log);
-    this.substitution = new SubstitutionCheck(request.call.getObject(), journal, history, applied);
+    this.substitution = new SubstitutionCheck(request.call.getObject(), history, applied);
     this.olderHostsReads = request.unfinished == null ? Map.of() : request.unfinished.getReadsMap();
     this.isFurtherAttempt = request.callLog != null || !olderHostsReads.isEmpty();
     this.loggedReadings = log.getClockReadingsList();
@@ -127,24 +137,60 @@ final class Replay {
 
   /** Decides on a wanted call that writes. If it is to be sent, the log has it afterwards. */
   SubstitutionCheck.Verdict admit(CallId call) {
-    boolean isComplete = isComplete();
-    if (!hasFreshInputs()) {
-      SubstitutionCheck.Verdict verdict = substitution.verdictOn(call);
-      if (verdict != SubstitutionCheck.Verdict.SEND) {
-        return verdict;
-      }
-    } else if (!isComplete && !applied.isRepeat(call)) {
+    List<Long> run = history.ids();
+    List<Long> awaited = awaitedAfter(call);
+    Finding finding = awaited.isEmpty() ? Finding.FOLLOWS : shown;
+    shown = null;
+    if (hasFreshInputs()
+        && !awaited.isEmpty()
+        && (applied.has(call.id()) || rulesOutFreshRun(finding))) {
       startOverWith(nextFresh());
       return SubstitutionCheck.Verdict.RUN_AGAIN;
+    } else if (finding == null) {
+      rehearsal =
+          new Rehearsal(
+              journal, calls -> mayLeadTo(awaited, calls.subList(run.size(), calls.size())));
+      return SubstitutionCheck.Verdict.RUN_AGAIN;
+    } else if (finding == Finding.LEFT_OUT) {
+      return SubstitutionCheck.Verdict.REFUSE;
     }
     answers.remove(call.id());
-    if (isComplete || !hasFreshInputs()) {
+    if (isComplete() || !hasFreshInputs()) {
       loggedReadings = journal.clockReadings();
       loggedAnswers = answers.toList();
+    } else if (!applied.isRepeat(call)) {
+      // Fresh inputs have led to this call, and the older ones lead to those that are to follow.
+      loggedReadings = journal.clockReadings();
+      List<LoggedCall> both =
+          Stream.concat(loggedAnswers.stream(), answers.toList().stream()).toList();
+      loggedAnswers = new RecordedAnswers(both, answerBytes).toList();
     }
     wasSentBefore = applied.has(call.id());
-    applied.add(call, /* hasOvertaken= */ !isComplete && !applied.wasMade(call.id()));
+    applied.add(
+        call, /* hasOvertaken= */ !applied.aheadOf(run).isEmpty() && !applied.wasMade(call.id()));
     return SubstitutionCheck.Verdict.SEND;
+  }
+
+  /** The ids of the earlier calls that have to follow if this one is to be sent. */
+  private List<Long> awaitedAfter(CallId call) {
+    if (!hasFreshInputs()) {
+      return substitution.awaitedAfter(call);
+    }
+    return applied.isRepeat(call) ? List.of() : applied.leftOutBy(history.ids());
+  }
+
+  /** A turn that only waits for a callee to recover is not worth the risk of a second call. */
+  private boolean rulesOutFreshRun(Finding finding) {
+    return finding == Finding.LEFT_OUT || (finding == Finding.NOTHING && hasFailedOnCall);
+  }
+
+  /**
+   * With the real answer to one of the earlier attempt's reads, it might have gone the same way.
+   */
+  private boolean mayLeadTo(List<Long> awaited, List<CallId> calls) {
+    List<Long> ids = calls.stream().map(CallId::id).toList();
+    return ids.containsAll(awaited)
+        || loggedAnswers.stream().anyMatch(it -> ids.contains(it.getId()));
   }
 
   /** Takes the answer to the wanted call. The reply is empty if the callee gave none. */
@@ -184,7 +230,14 @@ final class Replay {
     if ((isFinal ? isSavedWork : hasFailedOnLoggedTimeout(outcome)) && tryToInsist()) {
       return true;
     }
-    boolean hasStrayed = hasFreshInputs() && !(outcome instanceof Outcome.Harmed) && !isComplete();
+    if (!hasFreshInputs()) {
+      hasFailedOnCall = journal.fatalCall() >= 0;
+    }
+    boolean hasStrayed =
+        hasFreshInputs()
+            && !(outcome instanceof Outcome.Harmed)
+            && !isComplete()
+            && !hasGivenUp(outcome);
     boolean mayBeStale = hasFailed && isFurtherAttempt && isSavedWork;
     Fresh next = hasTimedOutCall ? Fresh.NOTHING_AGAIN : nextFresh();
     if (hasStrayed || (mayBeStale && next != Fresh.NOTHING_AGAIN)) {
@@ -194,8 +247,22 @@ final class Replay {
     return false;
   }
 
+  /**
+   * After a throw, a fresh run may return early, as at a deadline. It may not if it has called an
+   * object whose call it leaves out, since that very call may be why it got another answer.
+   */
+  private boolean hasGivenUp(Outcome outcome) {
+    List<Long> run = history.ids();
+    return outcome instanceof Outcome.Returned
+        && applied.cutShortAmong(applied.leftOutBy(run)).isEmpty()
+        && !history.hasCalledAnyOf(applied.calleesMissedBy(run));
+  }
+
   /** The outcome of the attempt's last run, or a failure if that broke a rule. */
   Outcome checked(Outcome outcome) {
+    if (outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected) {
+      applied.attemptHasThrown();
+    }
     return outcome instanceof Outcome.Unavailable && history.hasFailedOnAcceptedAnswer()
         ? LASTING_TIMEOUT
         : substitution.checked(journal.checked(outcome));
@@ -211,19 +278,24 @@ final class Replay {
       insist(found);
     } else if (found != null) {
       rehearsed = found;
-      journal.beginRehearsal();
+      rehearsal = new Rehearsal(journal, calls -> calls.containsAll(found.required()));
     }
     return found != null;
   }
 
   private void endRehearsal(Outcome outcome) {
-    if (rehearsed == null) {
-      substitution.rehearsed(outcome, answers);
-    } else if (CallId.ofAll(journal.endRehearsal()).containsAll(rehearsed.required())) {
+    Finding finding = rehearsal.after(outcome);
+    if (finding == Finding.NOT_YET) {
+      return;
+    } else if (rehearsed == null) {
+      shown = finding;
+    } else if (finding == Finding.FOLLOWS
+        || (finding == Finding.NOTHING && !rehearsed.mayBeUndone())) {
       insist(rehearsed);
     } else {
       history.acceptFailureOf(rehearsed.call());
     }
+    rehearsal = null;
     rehearsed = null;
   }
 

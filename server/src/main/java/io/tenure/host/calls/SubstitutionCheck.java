@@ -2,7 +2,6 @@ package io.tenure.host.calls;
 
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
-import io.tenure.runtime.outgoing.CallJournal;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,10 +11,12 @@ import org.slf4j.LoggerFactory;
  * applied. That happens if the turn chooses by something that is not replayed, such as its state.
  *
  * <p>A new call is no harm if the earlier one still follows, as when a set is listed in another
- * order. A {@linkplain CallJournal rehearsal} shows whether it does. If it does not, the new call
- * is refused. A rehearsal lacks the real results, and so may show nothing. Then the call is sent,
- * and the attempt fails if it turns out to have been a substitute. So does one that calls an
- * object, and leaves out another call to it.
+ * order. A {@link Rehearsal} shows whether it does. If it does not, the new call is refused. If the
+ * rehearsal shows nothing, the call is sent, and the attempt fails if it turns out to have been a
+ * substitute. So does one that calls an object, and leaves out another call to it.
+ *
+ * <p>All this protects only the calls of an attempt that was cut short. Code that throws knows that
+ * its calls stay done, and may then go another way, as to give up. That is only logged.
  */
 final class SubstitutionCheck {
   private static final Logger log = LoggerFactory.getLogger(SubstitutionCheck.class);
@@ -39,56 +40,40 @@ final class SubstitutionCheck {
   }
 
   private final String object;
-  private final CallJournal journal;
   private final CallHistory history;
   private final AppliedCalls applied;
 
-  /** The earlier call that the rehearsal is looking for. */
-  private long awaited;
-
-  /** What the rehearsal has shown, until the call is wanted again. Otherwise null. */
-  private Verdict shown;
-
-  SubstitutionCheck(String object, CallJournal journal, CallHistory history, AppliedCalls applied) {
+  SubstitutionCheck(String object, CallHistory history, AppliedCalls applied) {
     this.object = object;
-    this.journal = journal;
     this.history = history;
     this.applied = applied;
   }
 
-  Verdict verdictOn(CallId call) {
-    Verdict rehearsed = shown;
-    shown = null;
-    List<Long> ahead = applied.aheadOf(history.ids());
+  /** The id of the earlier call that has to follow if this one is to be sent. There may be none. */
+  List<Long> awaitedAfter(CallId call) {
     // Each refusal has told the turn of one earlier call, and it may do what it likes about that.
-    if (applied.wasMade(call.id()) || ahead.size() <= history.refusals()) {
-      return Verdict.SEND;
-    } else if (rehearsed != null) {
-      return rehearsed;
-    }
-    awaited = ahead.get((int) history.refusals());
-    journal.beginRehearsal();
-    return Verdict.RUN_AGAIN;
-  }
-
-  void rehearsed(Outcome outcome, RecordedAnswers answers) {
-    boolean isWhole = outcome instanceof Outcome.Returned || !journal.hasInventedResult();
-    List<Long> ids = CallId.ofAll(journal.endRehearsal()).stream().map(CallId::id).toList();
-    // With the real answer to one of the earlier attempt's reads, it might have gone the same way.
-    boolean mayFollow =
-        ids.stream().skip(history.ids().size()).anyMatch(id -> id == awaited || answers.has(id));
-    shown = isWhole && !mayFollow ? Verdict.REFUSE : Verdict.SEND;
+    return applied.wasMade(call.id())
+        ? List.of()
+        : applied.cutShortAmong(applied.aheadOf(history.ids())).stream()
+            .skip(history.refusals())
+            .limit(1)
+            .toList();
   }
 
   /** Only one attempt fails so, because nothing can be undone, and an alarm has to get on. */
   Outcome checked(Outcome outcome) {
     List<Long> run = history.ids();
-    if (!(outcome instanceof Outcome.Returned)
-        || applied.leftOutBy(run).size() <= history.refusals()
-        || !applied.conflictsWith(run)) {
+    List<Long> leftOut = applied.leftOutBy(run);
+    if (!(outcome instanceof Outcome.Returned) || leftOut.size() <= history.refusals()) {
       return outcome;
     }
-    log.error("A turn of {} fails: {}", object.replaceAll("\\p{Cntrl}", "?"), BOTH_APPLIED);
+    String name = object.replaceAll("\\p{Cntrl}", "?");
+    if (applied.cutShortAmong(leftOut).size() <= history.refusals()
+        || !applied.conflictsWith(run)) {
+      log.warn("A turn of {} takes effect, although {}", name, BOTH_APPLIED);
+      return outcome;
+    }
+    log.error("A turn of {} fails: {}", name, BOTH_APPLIED);
     applied.keepOnly(run);
     return new Outcome.Failed(BOTH_APPLIED);
   }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * given the same readings of the clock.
  *
  * <p>In a <em>rehearsal</em> the run is not cut short. Its further calls are only noted, and return
- * zero or null. That shows the host which calls would follow, and the run is then thrown away.
+ * invented results. That shows the host which calls would follow, and the run is then thrown away.
  *
  * <p>One run uses it at a time, and between runs only the host does.
  */
@@ -54,6 +54,7 @@ public final class CallJournal {
   /** Null unless this is a rehearsal. */
   private List<ObjectCall> rehearsed;
 
+  private boolean inventsOnes;
   private boolean hasInventedResult;
 
   /** To be called before each further run. */
@@ -69,7 +70,9 @@ public final class CallJournal {
     }
   }
 
-  public void beginRehearsal() {
+  /** Numbers and booleans are either all one and true, or zero and false. The rest are null. */
+  public void beginRehearsal(boolean inventsOnes) {
+    this.inventsOnes = inventsOnes;
     rehearsed = new ArrayList<>();
   }
 
@@ -97,7 +100,13 @@ public final class CallJournal {
       return null;
     }
     hasInventedResult = true;
-    return Array.get(Array.newInstance(unboxed, 1), 0);
+    Object holder = Array.newInstance(unboxed, 1);
+    if (inventsOnes && unboxed == boolean.class) {
+      Array.setBoolean(holder, 0, true);
+    } else if (inventsOnes && unboxed.isPrimitive() && unboxed != char.class) {
+      Array.setByte(holder, 0, (byte) 1);
+    }
+    return Array.get(holder, 0);
   }
 
   /** The call at which the last run was cut short, or null. */

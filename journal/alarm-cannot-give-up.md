@@ -1,0 +1,26 @@
+# An alarm could not give up once one of its calls had been applied
+
+It was found by a tester who tried to break [the log of a turn's calls](call-chosen-by-the-clock-applies-twice.md), which had caused it.
+
+## How it showed
+
+An alarm paid one account and was rejected by a second. From its third attempt on it only took the payment back, and got `key_reused` for that for ever. One that returned after a deadline never saw the deadline (`checks/defects/alarm-cannot-give-up.js`).
+
+## Cause
+
+The host held every attempt to the calls of all earlier ones, however those had ended.
+
+## Fix
+
+An attempt that was cut short by a crash, a move or a timeout still has to be reproduced, because its code cannot know of it. But code that throws knows that its calls stay done. The log now marks those calls, and the `SubstitutionCheck` no longer defends them.
+A turn that takes effect without one of them is logged. A run with fresh inputs may return without them too, unless it has called one of their callees, whose answer may be due to the very call that it leaves out.
+
+An alarm that gives up after nothing but timeouts gets `key_reused` once. It throws that, and its next attempt makes the call.
+
+## Cost
+
+A turn that chooses its callee by its own state, throws, and finds that state changed, now calls both, with a warning in the log. The host cannot tell it from one that gives up. A logged call has one more field, which an older host ignores.
+
+## Tests
+
+`FurtherAttemptsTest.alarmGivesUp…` fail without the fix, and the script exits with 0. `RepeatedInputsTest` demanded the refusal after a throw. It now demands that of an attempt that was cut short.

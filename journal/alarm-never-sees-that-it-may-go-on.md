@@ -1,0 +1,24 @@
+# An alarm failed for ever if fresh inputs added a call before an applied one
+
+It was found by a tester who tried to break [the log of a turn's reads](alarm-forgets-what-it-read.md), which had caused it.
+
+## How it showed
+
+An alarm paid the accounts that were ready, and threw if one was not. When the first became ready after the second had been paid, it was never paid. A call in `finally` had the same effect (`checks/defects/alarm-never-sees-that-it-may-go-on.js`).
+
+## Cause
+
+A run with fresh inputs was dropped at its first new call, even if all the applied calls would have followed.
+
+## Fix
+
+Such a run is now rehearsed like any other, and dropped if that shows it to leave out an applied call. Otherwise the call is sent, and its inputs join those in the log.
+If the rehearsal shows nothing, the call is sent too, unless the run with the old inputs threw a callee's rejection or failure. That turn is only waiting for its callee.
+
+## Cost
+
+Take a turn that chooses its callee by the clock or by a read, cannot go on without that call's real result, and then throws an exception of its own. It may now call both objects, which is logged.
+
+## Tests
+
+`FurtherAttemptsTest.freshInputsAddACall…` fails without the fix, and `freshInputsWouldMislead…` shows its limit. The script exits with 0.

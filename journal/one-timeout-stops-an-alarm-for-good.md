@@ -1,0 +1,23 @@
+# One caught timeout stopped an alarm for good
+
+It was found by a tester who tried to break [the log of a turn's failures](turn-forgets-that-it-cancelled.md), which had caused it.
+
+## How it showed
+
+An alarm paid two accounts, kept their receipts, noted one timeout, and threw at the end. Every further attempt was given that timeout (`checks/defects/one-timeout-stops-an-alarm-for-good.js`).
+
+## Cause
+
+The rehearsal died of the null that it was given for a receipt. That was taken to mean that the second call would not follow.
+
+## Fix
+
+A `Rehearsal` now tells "left out" from "shows nothing". In the second case the turn gets the real answer, unless it has called an object again that it had changed, which may have undone something.
+
+## Cost
+
+Such a turn may have made its later call as a fallback. Then both calls stay applied, which is logged.
+
+## Tests
+
+`FurtherAttemptsTest.alarmNotesATimeout…` fails without the fix. The script exits with 0.

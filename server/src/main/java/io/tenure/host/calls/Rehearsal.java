@@ -1,0 +1,47 @@
+package io.tenure.host.calls;
+
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallJournal;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Finds out whether a turn would go on to certain calls, without making any. Results have to be
+ * invented, and the turn may stop early because of one. So if a run with zeros and false does not
+ * show the calls, another follows with ones and true.
+ */
+final class Rehearsal {
+  enum Finding {
+    FOLLOWS,
+    LEFT_OUT,
+    /** Each run threw after it was given an invented result. */
+    NOTHING,
+    /** The journal is ready for the second run. */
+    NOT_YET
+  }
+
+  private final CallJournal journal;
+  private final Predicate<List<CallId>> showsTheCalls;
+  private boolean isSecondRun;
+  private boolean hasSeenTheEnd;
+
+  /** The predicate is given all the calls of a run, including those that have been answered. */
+  Rehearsal(CallJournal journal, Predicate<List<CallId>> showsTheCalls) {
+    this.journal = journal;
+    this.showsTheCalls = showsTheCalls;
+    journal.beginRehearsal(/* inventsOnes= */ false);
+  }
+
+  Finding after(Outcome outcome) {
+    boolean hasInvented = journal.hasInventedResult();
+    hasSeenTheEnd |= outcome instanceof Outcome.Returned || !hasInvented;
+    if (showsTheCalls.test(CallId.ofAll(journal.endRehearsal()))) {
+      return Finding.FOLLOWS;
+    } else if (hasInvented && !isSecondRun) {
+      isSecondRun = true;
+      journal.beginRehearsal(/* inventsOnes= */ true);
+      return Finding.NOT_YET;
+    }
+    return hasSeenTheEnd ? Finding.LEFT_OUT : Finding.NOTHING;
+  }
+}

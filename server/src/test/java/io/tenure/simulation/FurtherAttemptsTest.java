@@ -1,0 +1,143 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.edge.Code;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log of a turn's earlier calls does not keep a sound further attempt from finishing. */
+class FurtherAttemptsTest {
+  private static final String PAYER = "payroll/payer";
+  private static final List<String> ACCOUNTS = List.of("ann", "bob", "cy");
+
+  private final Workbench bench = new Workbench(1, Payroll.class);
+  private final SimNetwork network = bench.cluster.network;
+
+  @BeforeEach
+  void placeTheObjects() {
+    setReady("payer", true);
+    bench.home = "c";
+    ACCOUNTS.forEach(it -> setReady(it, true));
+  }
+
+  @Test
+  void alarmGivesUpAfterRejections_itMayTakeBackAndTellSomebody() {
+    setReady("bob", false);
+    begin("gives up");
+
+    assertFinishesWithPayments(0, 0, 1);
+  }
+
+  @Test
+  void alarmGivesUpAfterTimeouts_itMayTakeBackAndTellSomebody() {
+    loseAnswersOf("bob");
+    begin("gives up");
+    bench.world.runFor(60_000);
+    network.loses = _ -> false;
+
+    assertFinishesWithPayments(0, 1, 1);
+  }
+
+  @Test
+  void alarmGivesUpAtADeadline_itSeesThatTheTimeHasCome() {
+    setReady("bob", false);
+    begin("expires");
+
+    assertFinishesWithPayments(1, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"those that are ready", "those that are ready, with receipts", "finally"})
+  void freshInputsAddACallBeforeAnAppliedOne_eachIsAppliedOnce(String way) {
+    setReady("ann", way.equals("finally"));
+    begin(way);
+    setReady("ann", true);
+
+    assertFinishesWithPayments(1, 1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chooses", "unless paid"})
+  void freshInputsWouldMisleadATurnThatWaitsForACallee_itKeepsTheOldOnes(String way) {
+    setReady("bob", false);
+    begin(way);
+    bench.world.runFor(20_000);
+    setReady("bob", true);
+
+    assertFinishesWithPayments(1, 1, 0);
+  }
+
+  @Test
+  void alarmNotesATimeoutAndUsesItsResults_itGetsOverTheTimeout() {
+    loseAnswersOf("ann");
+    begin("notes timeouts");
+    network.loses = _ -> false;
+
+    assertFinishesWithPayments(1, 1, 0);
+  }
+
+  @Test
+  void retryBeginsWithAnotherMemberAndStopsAtFalse_eachIsPaidOnce() {
+    retryWithMembers("until one declines", "ann", "cy,bob,ann");
+
+    assertFinishesWithPayments(1, 1, 1);
+  }
+
+  @Test
+  void memberThatWasPaidLeavesBeforeTheRetry_theRetrySucceeds() {
+    retryWithMembers("each", "bob", "bob,cy");
+
+    assertFinishesWithPayments(1, 1, 1);
+  }
+
+  private void retryWithMembers(String way, String late, String members) {
+    loseAnswersOf(late);
+    assertThat(bench.await(PAYER, "run", Map.of("way", way), "key").code()).isEqualTo(Code.TIMEOUT);
+    network.loses = _ -> false;
+    bench.call(PAYER, "setMembers", Map.of("to", members));
+    assertThat(bench.await(PAYER, "run", Map.of("way", way), "key").code()).isEqualTo(Code.OK);
+  }
+
+  private void begin(String way) {
+    bench.call(PAYER, "begin", Map.of("way", way));
+    bench.world.runFor(2500);
+  }
+
+  private void loseAnswersOf(String account) {
+    Set<Long> ids = new HashSet<>();
+    network.loses =
+        message -> {
+          if (message instanceof Call call
+              && call.hasOrigin()
+              && call.getObject().endsWith(account)) {
+            ids.add(call.getId());
+          }
+          return message instanceof Reply reply
+              && reply.getStatus() == Status.OK
+              && ids.contains(reply.getId());
+        };
+  }
+
+  private void setReady(String name, boolean to) {
+    bench.call("payroll/" + name, "setReady", Map.of("to", to));
+  }
+
+  private void assertFinishesWithPayments(long ann, long bob, long cy) {
+    bench.world.runFor(60_000);
+    Stream<Long> payments =
+        ACCOUNTS.stream().map(it -> bench.call("payroll/" + it, "payments", Map.of()).asLong());
+    assertThat(payments).containsExactly(ann, bob, cy);
+    assertThat(bench.call(PAYER, "isDone", Map.of()).asBoolean()).isTrue();
+  }
+}

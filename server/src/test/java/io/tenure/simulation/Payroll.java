@@ -1,0 +1,155 @@
+package io.tenure.simulation;
+
+import io.tenure.api.Alarm;
+import io.tenure.api.CallFailed;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
+import io.tenure.api.ObjectRef;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import java.time.Duration;
+import java.util.List;
+
+/** Its turns pay several accounts, and need a further attempt. */
+public final class Payroll extends DurableObject {
+  record Receipt(long number) {}
+
+  private final Cell<Long> deadlineMillis = cell("deadlineMillis", 0L);
+  private final Cell<Long> payments = cell("payments", 0L);
+  private final Cell<Boolean> isReady = cell("isReady", true);
+  private final Cell<Boolean> isDone = cell("isDone", false);
+  private final Cell<String> members = cell("members", "ann,bob");
+
+  public void begin(String way) {
+    deadlineMillis.set(now().toEpochMilli() + 2000);
+    setAlarm(way, now());
+  }
+
+  @Override
+  protected void onAlarm(Alarm alarm) {
+    if (alarm.name().equals("gives up") && alarm.attempt() > 2) {
+      at("ann").call(Payroll::takeBack);
+      at("cy").call(Payroll::pay);
+      isDone.set(true);
+    } else {
+      run(alarm.name());
+    }
+  }
+
+  public void run(String way) {
+    List<String> accounts = List.of(members.get().split(","));
+    switch (way) {
+      case "gives up", "each" -> accounts.forEach(it -> at(it).call(Payroll::pay));
+      case "expires" -> {
+        if (isInTime()) {
+          accounts.forEach(it -> at(it).call(Payroll::pay));
+        }
+      }
+      case "chooses" -> {
+        long _ = at(isInTime() ? "ann" : "cy").call(Payroll::pay).number();
+        at("bob").call(Payroll::pay);
+      }
+      case "unless paid" -> {
+        if (at("ann").call(Payroll::payments) == 0) {
+          accounts.forEach(it -> at(it).call(Payroll::pay));
+        }
+      }
+      case "those that are ready", "those that are ready, with receipts" ->
+          payThoseThatAreReady(accounts, way.endsWith("receipts"));
+      case "finally" -> {
+        try {
+          if (isInTime()) {
+            throw new IllegalStateException("it is too early");
+          }
+          at("ann").call(Payroll::pay);
+        } finally {
+          at("bob").call(Payroll::pay);
+        }
+      }
+      case "notes timeouts" -> payAndNoteTimeouts(accounts);
+      case "until one declines" -> {
+        for (String account : accounts) {
+          if (!at(account).call(Payroll::tryToPay)) {
+            break;
+          }
+        }
+      }
+      default -> throw new IllegalArgumentException(way);
+    }
+    isDone.set(true);
+  }
+
+  private void payThoseThatAreReady(List<String> accounts, boolean usesReceipts) {
+    int paid = 0;
+    for (String account : accounts) {
+      if (at(account).call(Payroll::isReady)) {
+        Receipt receipt = at(account).call(Payroll::pay);
+        paid += usesReceipts ? (int) receipt.number() : 1;
+      }
+    }
+    if (paid < accounts.size()) {
+      throw new IllegalStateException("an account is not ready");
+    }
+  }
+
+  private void payAndNoteTimeouts(List<String> accounts) {
+    long paid = 0;
+    CallFailed late = null;
+    for (String account : accounts) {
+      try {
+        paid += at(account).call(Payroll::pay).number();
+      } catch (CallFailed failed) {
+        late = failed;
+      }
+    }
+    if (late != null) {
+      throw new IllegalStateException(paid + " were paid, and one call got " + late.code());
+    }
+  }
+
+  private boolean isInTime() {
+    return now().toEpochMilli() < deadlineMillis.get();
+  }
+
+  public Receipt pay() {
+    if (!isReady.get()) {
+      throw new Rejected("the account is closed");
+    }
+    return new Receipt(payments.update(it -> it + 1));
+  }
+
+  public boolean tryToPay() {
+    return pay().number() > 0;
+  }
+
+  public void takeBack() {
+    payments.update(it -> it - 1);
+  }
+
+  public void setReady(boolean to) {
+    isReady.set(to);
+  }
+
+  public void setMembers(String to) {
+    members.set(to);
+  }
+
+  @ReadOnly
+  public boolean isReady() {
+    return isReady.get();
+  }
+
+  @ReadOnly
+  public long payments() {
+    return payments.get();
+  }
+
+  @ReadOnly
+  public boolean isDone() {
+    return isDone.get();
+  }
+
+  private ObjectRef<Payroll> at(String name) {
+    return object(Payroll.class, name).within(Duration.ofSeconds(1));
+  }
+}
