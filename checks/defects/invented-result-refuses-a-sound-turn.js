@@ -5,7 +5,7 @@ const { check, defect, control, say, sleep, until, together, Cluster, THREE_NODE
 check(async () => {
   const { a, b } = await Cluster.start(THREE_NODES, { flags: ['--partitions', '1'], heap: '1g', apps: [await jar('Payroll.java')] });
   const how = control ? 'all-whatever-they-say' : 'all-until-one-declines', get = (name, what) => must(read(b, `payroll/${name}/${what}`));
-  const staffOf = (name, fn) => together(12, i => fn(`${name}-s${i}`));
+  const staffOf = (name, fn) => together(12, i => fn(`${name}-${i}s`));
   for (const name of ['alarm', 'client', 'warm']) {
     await must(write(a, `payroll/${name}/create`));
     await staffOf(name, it => must(write(b, `payroll/${it}/create`)));
@@ -13,12 +13,15 @@ check(async () => {
   await must(write(a, 'payroll/warm/runNow', { how }));
   for (const name of ['alarm', 'client']) await staffOf(name, it => must(write(b, `payroll/${it}/beSlowFor`, { millis: 1500 })));
 
+  const first = await get('alarm', 'firstOfStaff');
   await must(write(a, 'payroll/alarm/begin', { how }));
   const pending = write(b, 'payroll/client/runNow', { how }, { seconds: 60 });
   await sleep(1000);
   await a.kill();
   say('a has crashed');
   const answer = await pending, rang = await until(45, async () => await get('alarm', 'status') === 'done'), found = [];
+  say(`the owners begin with ${first}, and then ${await get('alarm', 'firstOfStaff')}`);
+  if (first === await get('alarm', 'firstOfStaff')) throw new Error('both owners happen to list the set alike');
   if (!rang) found.push(`the alarm has not taken effect: ${await get('alarm', 'lastFailure')}`);
   if (answer.status !== 200) found.push(`the client got ${show(answer)}`);
   for (const name of ['alarm', 'client']) {

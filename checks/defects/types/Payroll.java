@@ -6,7 +6,7 @@ import java.util.*;
 public final class Payroll extends DurableObject {
   public record Receipt(long number) {}
 
-  private static final Set<String> STAFF = Set.copyOf(java.util.stream.IntStream.range(0, 12).mapToObj(i -> "s" + i).toList());
+  private static final Set<String> STAFF = Set.copyOf(java.util.stream.IntStream.range(0, 12).mapToObj(i -> i + "s").toList());
 
   /** For messages only. */
   private static final Map<String, String> lastFailures = new java.util.concurrent.ConcurrentHashMap<>();
@@ -15,6 +15,7 @@ public final class Payroll extends DurableObject {
   private final Cell<Long> payments = cell("payments", 0L);
   private final Cell<Long> slowUntil = cell("slowUntil", 0L);
   private final Cell<Long> opensAt = cell("opensAt", 0L);
+  private final Cell<String> members = cell("members", "");
   private final Cell<Boolean> ready = cell("ready", true);
 
   public void create() { status.set("new"); }
@@ -90,24 +91,21 @@ public final class Payroll extends DurableObject {
         at("ann").call(Payroll::pay);
         at("bob").call(Payroll::payIfReady);
       }
-      case "large" -> {
-        at("ann").call(Payroll::text, (int) (long) payments.get());
+      case "giving-up-in-time" -> {
+        if (now().toEpochMilli() > opensAt.get()) return "done";
         at("ann").call(Payroll::pay);
-        at("bob").call(Payroll::pay);
+        at("bob").call(Payroll::payIfReady);
       }
-      case "large-many" -> {
-        at("ann").call(Payroll::text, (int) (long) payments.get());
-        for (int i = 0; i < 95; i++) at("bob").call(Payroll::pay);
-      }
+      case "members" -> List.of(members.get().split(",")).forEach(who -> at(who).within(Duration.ofSeconds(1)).call(Payroll::pay));
       default -> throw new Rejected("no such case");
     }
     return "done";
   }
 
-  public void setSize(long to) { payments.set(to); }
-
   @ReadOnly
-  public String text(int size) { return "x".repeat(size); }
+  public String firstOfStaff() { return STAFF.iterator().next(); }
+
+  public void setMembers(String to) { members.set(to); }
 
   public Receipt pay() throws InterruptedException {
     if (now().toEpochMilli() < slowUntil.get()) Thread.sleep(2000);
