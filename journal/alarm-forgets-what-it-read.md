@@ -27,3 +27,5 @@ A further attempt that fails may go through its calls up to four times. The turn
 ## Tests
 
 `RepeatedInputsTest.turnPassesWhatItRead…` and `inputsLedOnlyToARejectedCall…` fail without the fix. `turnThrowsBecauseOfWhatItRead…` shows that fresh inputs still help. The script exits with 0.
+
+A second tester found that an alarm failed for good if fresh inputs led it to a new call before an applied one, although it would have repeated that too (`checks/defects/alarm-never-sees-that-it-may-go-on.js`).

@@ -21,3 +21,6 @@ None.
 ## Tests
 
 `SavedWorkTest.clientUsesTheKeyOfAnUnfinishedCallForAnother…` demanded `object_failed`, which the second call got by running. It now demands `key_reused`, and that the first call can still finish.
+
+A second tester checked the changed assertion, and found it right and stricter than the old one, since it demands the promised code and that the first call finishes with one charge.
+On real nodes, another method and other arguments got `key_reused`, before and after the owner's crash, and the first call then finished. Rehearsals that looped on an invented zero did not keep their alarms from taking effect.

@@ -48,3 +48,6 @@ A client gets `applied: "unknown"`, and a message comes back. An alarm or a hook
 ## Tests
 
 `RepeatedInputsTest` tries six kinds of turn. Its tests of the clock, of a client's reads and of changed state fail without the fix. Others show that a set's order and an added callee are no obstacle, and that an older host's row is read. The script exits with 0.
+
+A second tester ran 1,815 turns that chose their callees by the clock and by reads, through crashes, pauses and moves, and 2,730 plainer ones beside hosts of d105f5d5, and each call was applied once.
+But sound turns that used to finish were refused or failed: see `invented-result-refuses-a-sound-turn.js`, `retry-fails-because-a-member-left.js` and `alarm-cannot-give-up.js` in `checks/defects`.

@@ -25,3 +25,5 @@ A list that the code makes from such a set is still another list on the next hos
 ## Tests
 
 `RepeatedInputsTest.nextOwnerListsASetInAnotherOrder…` fails without the fix for each of six kinds of turn. Two more tests show that a list's order still counts, and that the record of an older host's call still matches. The script exits with 0.
+
+A second tester passed sets in 1,815 turns of clients, alarms and messages while nodes were killed and paused and objects moved. Each call was applied once.

@@ -23,3 +23,5 @@ The schedules no longer demand progress if one voter's disk is emptied and anoth
 ## Tests
 
 With only these changes, the three seeds pass at dd5394fe, and the traces of 142 and 288 show the same groups beginning again.
+
+A second tester read the change, found it right, and saw no way for an honest client's write to reach a group that later begins again, but it could be stricter: it excuses any partition that the previous map did not call founded, where the planner may renew one only while no shard has hosts (`Layout.isUnused`).

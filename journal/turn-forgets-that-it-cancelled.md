@@ -28,3 +28,5 @@ An alarm or a hook is tried again and again, and should return instead of throwi
 ## Tests
 
 `RepeatedInputsTest.turnCancels…`, `turnFallsBack…`, `turnUndoes…` and `cancelledCallNeverArrived…` fail without the fix. The tests with `GetsOver` in their names show that turns which undo nothing still recover. The script exits with 0.
+
+A second tester found that one caught timeout stopped an alarm for good if it used the result of a later call, although it had undone nothing (`checks/defects/one-timeout-stops-an-alarm-for-good.js`).
