@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.edge.Code;
 import io.tenure.wire.Call;
@@ -92,6 +93,14 @@ class FurtherAttemptsTest {
     retryWithMembers("until one declines", "ann", "cy,bob,ann");
 
     assertFinishesWithPayments(1, 1, 1);
+  }
+
+  /** Expected to fail: see journal/invented-result-refuses-a-sound-turn.md. */
+  @Test
+  void retryBeginsWithAnotherMemberAndStopsAtNull_itSucceeds_expectedToFail() {
+    assertThatThrownBy(() -> retryWithMembers("until one gives no receipt", "ann", "bob,ann"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("OBJECT_FAILED");
   }
 
   @Test

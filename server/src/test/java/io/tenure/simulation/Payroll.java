@@ -74,6 +74,13 @@ public final class Payroll extends DurableObject {
           }
         }
       }
+      case "until one gives no receipt" -> {
+        for (String account : accounts) {
+          if (at(account).call(Payroll::pay) == null) {
+            break;
+          }
+        }
+      }
       default -> throw new IllegalArgumentException(way);
     }
     isDone.set(true);
