@@ -21,3 +21,5 @@ None.
 ## Tests
 
 With only this change, seeds 142 and 288 pass at dd5394fe, and their traces show the same groups beginning again.
+
+A second tester read the change, found it right, and saw no way for an honest client's write to reach a group that later begins again. On that review, a partition is excused only while no shard has hosts, and no group that any earlier map has called founded.
