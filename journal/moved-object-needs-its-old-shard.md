@@ -24,13 +24,23 @@ A call that meets an unreachable shard makes one more lookup in the directory. A
 
 ## Tests
 
-Three cases of `HardMovesTest`, one for each way, fail without the fix. Two more are for a generated name, with and without a hint; both fail without the fix too. The script and its control exit with 0. On a loaded machine each had once failed to set up, because the directory was placed on both of the nodes that the script kills. That happens with d105f5d5 too.
+Three cases of `HardMovesTest`, one for each way, fail without the fix. Two more are for a generated name, with and without a hint; both fail without the fix too. The script and its control exit with 0.
 An independent review attacked the gap and the lookup in the directory. It found that the horizon could move into the gap while that was sought, if the leader's wall clock was a whole key window behind. No home was then asked about a key from a still earlier home, so a retry could apply twice. `KeyGapTest` fails without that fix.
-
-## Why the script sometimes cannot set up
-
-By reading, placement follows its rules, and the script's distances leave the outcome to chance. The directory is led from the two most central regions, and from any that tie with the second (`Centre`).
-Region c is first, at 50 ms, and a, b, d and e all tie at 80 ms, so a millisecond of measurement decides. A partition that is led from a or b has its second replica in the other, which is nearest.
-Distances are kept once the cluster is laid out, so that never changes, however long the script waits. With d 10 ms nearer to a and b, there would be no tie.
 A later review found that one miss, from a replica of the directory that was behind, held for all calls that went on sharing that lookup. The directory is now asked every second while the lookup lasts, and a further case of `HardMovesTest` fails without that.
 An independent review read that for a lookup that is answered twice or never ends, and found neither.
+
+## Why the script was replaced
+
+The first script often could not set up, because the directory was placed on both of the nodes that it kills. That happened with d105f5d5 too.
+By reading, placement follows its rules, and that script's distances left the outcome to chance. The directory is led from the two most central regions, and from any that tie with the second (`Centre`).
+Region c is first, at 50 ms, and a, b, d and e all tie at 80 ms, so a millisecond of measurement decides. A partition that is led from a or b has its second replica in the other, which is nearest.
+Distances are kept once the cluster is laid out, so that never changes, however long the script waits.
+
+The replacement differs in two numbers: d is 50 ms from a and from b, and no longer 70 ms. So d is second at 60 ms, and 20 ms ahead of the rest. The calls, the fault, the limits and the verdict are unchanged.
+It set up in each of four runs:
+
+| Code | Exit status | What it saw |
+|---|---|---|
+| d105f5d5 | 1 | All three defects: two writes had no answer in 30 s, and the third waited 9.1 s |
+| d105f5d5, with `--control` | 0 | The third write waited 21 ms |
+| 7e79467f, twice | 0 | All writes were answered, and the third waited 1.6 and 1.7 s |
