@@ -21,3 +21,4 @@ If the former log's first entry also happens to be the first of a term, the two 
 ## Tests
 
 `DerivedDataTest.sharedFilesAreDamaged_andTheLogBeginsJustAfterTheThirdsEnds_theyStillMeet` failed before.
+The test after it, which is expected to fail, shows what is left.

@@ -37,6 +37,8 @@ In three cases no peer is held down, so a lossy region keeps its objects and wri
 
 The two `expectedToFail` tests of `DetourTest` show the last two cases.
 
+Nor is a peer held down if all routes are lossy, or while a store outside its region is down. That rule is meant, but the waits remain. No test shows them, since they come from the kernel's TCP timers under random loss.
+
 ## Tests
 
 `DetourTest.aRouteLosesHalfItsPackets_messagesGoRound_untilTrialsLoseNone` and `aLossyRouteIsAllThatIsLeft_itIsUsedAgain` fail without the hold-down. They make up the kernel's counts, since loopback loses nothing. `LossMeterTest` has the thresholds, and `SocketsTest` reads real counts. The script passed four times of four, with longest waits of 4.3, 6.0, 7.2 and 5.8 s.

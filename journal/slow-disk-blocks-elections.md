@@ -14,11 +14,17 @@ A voter writes its vote file twice, with two syncs each time. The candidate gave
 
 The wait for votes doubles with each election that a replica stands in, up to eight election time-outs, and is reset once the group has a leader (`ElectionBackoff`). The request for a vote stays open for as long.
 
-Each doubling takes one failed election. So with syncs much slower than 400 ms a leader is elected, but perhaps not within 10 s.
-
 ## Cost
 
 A second split vote in a row takes one time-out longer to resolve.
+
+## What is open
+
+Each doubling takes one failed election. So with syncs much slower than 400 ms a leader may not be elected within 10 s. By reading, a vote that takes longer than eight time-outs never counts.
+`ElectionBackoffTest` adds up the waits for syncs of 1.5 s, in a test that is expected to fail.
+
+Real nodes do worse than that sum of 14 s. In one run of the script with syncs of 1.5 s, no write was acknowledged in the minute after the crash, not even by a shard whose leader had survived.
+So the back-off is not the only cause. The other has not been sought, and no test in CI shows it.
 
 ## Tests
 

@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.store.kv.Folders;
 import io.tenure.store.kv.Rocks;
@@ -358,24 +359,52 @@ class DerivedDataTest extends GroupTestBase {
   void sharedFilesAreDamaged_andTheLogBeginsJustAfterTheThirdsEnds_theyStillMeet()
       throws IOException {
     cutAllLogs();
-    // This fills a file of the log, so that the next entry begins another.
-    String line = "x".repeat(9 << 10);
-    group.notebook("a").propose(line);
-    group.saved.add(line);
-    group.awaitAllSavedOn("a", "b", "c");
+    fillASegment();
     group.stop("c");
     group.write("a", 1);
     stopHolders();
-    List<Path> segments = files("a", "log", ".log").stream().sorted().toList();
-    for (Path earlier : segments.subList(0, segments.size() - 1)) {
-      Files.delete(earlier);
-    }
+    keepOnlyTheLastSegment("a");
     destroyTableFiles("a");
     group.wipe("b");
 
     group.start("a", "b", "c");
 
     group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  /** Expected to fail: see journal/former-log-that-begins-where-a-peers-ends.md. */
+  @Test
+  void sharedFilesAreDamaged_andTheLogBeginsATermJustAfterTheThirdsEnds_theyMeet_expectedToFail()
+      throws IOException {
+    cutAllLogs();
+    fillASegment();
+    group.stop("c");
+    group.network.isolate("a");
+    await().until(() -> !group.leads("a"));
+    group.network.rejoin("a");
+    group.write(group.awaitLeader("a", "b"), 1);
+    group.awaitAllSavedOn("a");
+    stopHolders();
+    long firstIndex = keepOnlyTheLastSegment("a");
+    destroyTableFiles("a");
+    group.wipe("b");
+    List<Long> offers = new CopyOnWriteArrayList<>();
+    group.network.tamper(
+        message -> {
+          if (message instanceof RaftMessage raft && raft.hasFormerEntries()) {
+            offers.add(raft.getFormerEntries().getPrevious().getIndex());
+          }
+          return message;
+        });
+
+    group.start("a", "b", "c");
+
+    // This offer shows that no entry is missing between the two logs.
+    await().until(() -> offers.contains(firstIndex - 1));
+    group.awaitWaitingFor("c", "which started empty");
+    group.assertNobodyLeads("a", "b", "c");
+    assertThatThrownBy(() -> assertThat(group.notebook("c").lines).isEqualTo(group.saved))
+        .isInstanceOf(AssertionError.class);
   }
 
   /**
@@ -412,6 +441,23 @@ class DerivedDataTest extends GroupTestBase {
     }
     group.write("a", 1);
     group.awaitAllSavedOn("b", "c");
+  }
+
+  /** Fills a file of every log, so that the next entry begins another. */
+  private void fillASegment() {
+    String line = "x".repeat(9 << 10);
+    group.notebook("a").propose(line);
+    group.saved.add(line);
+    group.awaitAllSavedOn("a", "b", "c");
+  }
+
+  /** Returns the index of the first entry that is left. */
+  private long keepOnlyTheLastSegment(String node) throws IOException {
+    List<Path> segments = files(node, "log", ".log").stream().sorted().toList();
+    for (Path earlier : segments.subList(0, segments.size() - 1)) {
+      Files.delete(earlier);
+    }
+    return Long.parseLong(segments.getLast().getFileName().toString().replace(".log", ""));
   }
 
   private void makeNoMoreCheckpoints() {

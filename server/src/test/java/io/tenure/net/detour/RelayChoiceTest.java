@@ -1,10 +1,14 @@
 package io.tenure.net.detour;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.net.detour.RelayChoice.Candidate;
 import io.tenure.wire.NodeInfo;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +65,43 @@ class RelayChoiceTest {
                 .map(List::getFirst)
                 .distinct())
         .hasSize(RelayChoice.FEWEST_OF_A_KIND);
+  }
+
+  /** Expected to fail: see "Where this version falls short" in docs/guarantees.md. */
+  @Test
+  void anyOneNodeMayBeTheOnlyRelay_itIsAskedWithinTenSeconds_expectedToFail() {
+    List<String> relays = ids("c").toList();
+    assertThat(askedWithin(Duration.ofMinutes(1), ALL)).containsAll(relays);
+
+    Set<String> asked = askedWithin(Duration.ofSeconds(10), ALL);
+
+    assertThatThrownBy(() -> assertThat(asked).containsAll(relays))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see "Where this version falls short" in docs/guarantees.md. */
+  @Test
+  void theOnlyRelayIsNotConnectedAndThreeOfItsRegionAre_itIsAskedInTheEnd_expectedToFail() {
+    Set<String> connected = Set.of("c0", "c1", "c2");
+
+    Set<String> asked = askedWithin(Duration.ofMinutes(10), candidates(connected::contains));
+
+    assertThat(asked).containsAll(connected);
+    assertThatThrownBy(() -> assertThat(asked).contains("c3")).isInstanceOf(AssertionError.class);
+  }
+
+  /** The relays that a0 asks for a way to b0, if it seeks no other peer and none answers. */
+  private static Set<String> askedWithin(Duration time, List<Candidate> all) {
+    var searches = new RetrySchedule<String>(0);
+    searches.add("b0", 0);
+    Set<String> asked = new HashSet<>();
+    long tickNanos = Duration.ofMillis(100).toNanos();
+    for (long nowNanos = 0; nowNanos <= time.toNanos(); nowNanos += tickNanos) {
+      for (var attempt : searches.takeDue(_ -> true, nowNanos)) {
+        asked.addAll(choose("a0", attempt.key(), all, attempt.number()));
+      }
+    }
+    return asked;
   }
 
   private static List<String> choose(String self, String peer, List<Candidate> all, int attempt) {
