@@ -22,3 +22,5 @@ None.
 ## Tests
 
 `RefusalsTest.nodeIsStoppedWhileItStarts…` holds a node in its start, and fails without the fix.
+
+A second tester sent SIGTERM to a restarting node and SIGINT to a new one at eleven moments of their start, under load. On a busy machine they exited with 0 from 1.1 s on, and still with 143 or 130 at 0.7 s and before. Both started afterwards, no write was lost, and a start that fails still exits with 1 or 2, so the fix holds.

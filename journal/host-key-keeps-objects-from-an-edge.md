@@ -23,3 +23,5 @@ An edge whose map does not have a new host yet contests that host's objects, as 
 
 `WrongShardTest.inARedirect_aHolderThatIsNoNodeIsNotWaitedFor` fails without the fix. The script and its control exit with 0.
 The map in `LaneTest` gave a shard hosts that were not among its nodes, which no real map does. It now has those nodes, and the assertions are unchanged.
+
+A second tester kept an edge on an old map while a host joined, took objects and was paused, and then paused the edge while another host joined. Each of 6,848 writes through two edges applied once and no read was stale, although the edge with the old map waited for objects that the other kept busy, so the fix holds. `LaneTest` is as strict as before: its assertions are the same, and it fails if an edge does not ping the other hosts of a shard, or resends too early.

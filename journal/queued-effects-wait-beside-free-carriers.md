@@ -21,3 +21,5 @@ Up to 16 short threads, four times a second, while any are queued.
 ## Tests
 
 `EffectCarriersTest` now starts its effects from many threads, and then failed without the fix. They keep their carriers in a native sleep, since spinning at a low priority took up to a minute on a busy machine.
+
+A second tester ran up to 36 computing effects beside effects that used the network, on a host with two carriers. All began within 3 s, so the fix holds. The rewritten test is stricter than the old one: without the wake-ups it did not finish in 20 of 20 runs of 6 s, where the old one always passed, and with them it passed 80 of 80 runs with 1 to 64 carriers.

@@ -29,3 +29,5 @@ If an old edge or host took the operator's request, there is no marker. Once the
 `RetriedKeysTest.operatorRetriesWhileBothVersionsRun_itGetsTheFirstResult` tries both requests and both kinds of key, by way of a new edge and host, an old edge and an old host, in every order. Four of its six cases fail without the fix.
 `operatorHasUsedAKey_itIsStillNewToACaller` still holds the earlier fix, and `operatorReusesTheKeyOfACallWithoutAToken...` shows that an operator's request cannot hide a client's use of the key.
 The script and its control exit with 0. They need `OLD_TREE`.
+
+A second tester retried both requests through old and new edges and hosts, on used, unused and deleted names, across restarts, moves and the end of the key window, and mixed one key among an operator and callers with and without tokens in 864 ways. Nothing applied twice, and a caller beside an operator was refused only as the cost above says, so the fix holds.

@@ -32,3 +32,5 @@ One kind of question has two meanings, by the group that it is put to.
 
 `WrongShardTest.theDirectoryHasTheRulesOfTheOlderVersion_newNamesAreMovedAndWritten` fails without the fix. The test in that class that silences the directory now drops this question as well, so that it tries what it did before.
 The script and its control exit with 0. They need `OLD_TREE`.
+
+A second tester used a host's certificate to claim names at a new store whose directory had only old members. It granted no lease on a name that lived elsewhere, had moved away or had no home, while an old store granted one on a name that lived elsewhere, so the proof is sound where a new store leads. The edited test of a silent directory is as strict as before: it fails if claims are never given up.
