@@ -44,3 +44,5 @@ It set up in each of four runs:
 | d105f5d5 | 1 | All three defects: two writes had no answer in 30 s, and the third waited 9.1 s |
 | d105f5d5, with `--control` | 0 | The third write waited 21 ms |
 | 7e79467f, twice | 0 | All writes were answered, and the third waited 1.6 and 1.7 s |
+
+Somebody who did not write the replacement has checked it. Only two distances of the set-up differ, and its demands are unchanged.
