@@ -12,7 +12,7 @@ Among three voters, a restarted replica must hear from both peers. The group [dr
 
 ## Fix
 
-A replica whose process is asked to stop says so in its probes, and the process waits until the voters are the members that answer (`OrderlyStop`). While exactly one of the other two is stopping, a leader drops a voter after 2 s of silence.
+A replica whose process is asked to stop says so in its probes, and the process waits until the voters are the members that answer (`OrderlyStop`). While exactly one of the other two is stopping, a leader drops a voter that had been silent for 7 s when the stop began. At first 2 s were enough, which [stopped groups during a short pause](stop-during-a-short-pause-stops-every-shard.md).
 That needs no new rule for safety: `models/moves.pml` already lets a leader drop any voter at any time.
 
 ## What remains impossible
@@ -25,8 +25,8 @@ A shorter `--shrink-after` narrows the window. It cannot close it, since the cra
 
 ## Cost
 
-Availability. A stop takes 2 to 3 s longer while a voter is silent, and waits for the voters until at most 8 s after the signal. If the silent replica returned before the stopped one, the group
-at first waited for the stopped one. That has [since been fixed](stop-during-a-short-pause-stops-every-shard.md). A leader now probes a voter after one second of silence.
+Availability. A stop takes 2 to 3 s longer while a voter is silent, and waits for the voters until at most 8 s after the signal. If the silent replica returns before the stopped one, the group
+[waits for the stopped one](moving-partition-stops-a-shard.md), where it used to go on if the third had only been cut off. A leader now probes a voter after one second of silence.
 
 `Probe` has a new field. An older leader ignores it, and the stop then waits out its limit.
 

@@ -199,6 +199,7 @@ class DerivedDataTest extends GroupTestBase {
       throws IOException {
     cutAllLogs();
     group.stop("c");
+    group.outlastAPause();
     group.node("b").stopLeading();
     await().until(group.node("b")::areReadyToStop);
     group.write("a", 3);
@@ -210,6 +211,25 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
     await().until(() -> group.status("a").voters().size() == 3);
     group.write("a", 1);
+  }
+
+  @Test
+  void sharedFilesOfOneOfTwoVotersAreDamaged_andTheOtherHasAnOldDisk_theThirdPassesTheLogBack()
+      throws IOException {
+    restartBAndKeepItsDisk();
+    cutAllLogs();
+    group.stop("c");
+    group.outlastAPause();
+    group.node("b").stopLeading();
+    await().until(group.node("b")::areReadyToStop);
+    group.write("a", 3);
+    stopHolders();
+    group.rollBack("b");
+    destroyTableFiles("a");
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
   }
 
   @Test
@@ -334,6 +354,30 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
   }
 
+  @Test
+  void sharedFilesAreDamaged_andTheLogBeginsJustAfterTheThirdsEnds_theyStillMeet()
+      throws IOException {
+    cutAllLogs();
+    // This fills a file of the log, so that the next entry begins another.
+    String line = "x".repeat(9 << 10);
+    group.notebook("a").propose(line);
+    group.saved.add(line);
+    group.awaitAllSavedOn("a", "b", "c");
+    group.stop("c");
+    group.write("a", 1);
+    stopHolders();
+    List<Path> segments = files("a", "log", ".log").stream().sorted().toList();
+    for (Path earlier : segments.subList(0, segments.size() - 1)) {
+      Files.delete(earlier);
+    }
+    destroyTableFiles("a");
+    group.wipe("b");
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
   /**
    * No disk has the entries in between any more: see journal/damaged-tables-discard-sound-logs.md.
    */
@@ -350,6 +394,15 @@ class DerivedDataTest extends GroupTestBase {
 
     group.awaitWaitingFor("c", "which started empty");
     group.assertNobodyLeads("a", "b", "c");
+  }
+
+  private void restartBAndKeepItsDisk() throws IOException {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b");
+    group.stop("b");
+    group.backUp("b");
+    group.start("b");
+    await().until(() -> group.status("b").admitted());
   }
 
   private void cutAllLogs() {
