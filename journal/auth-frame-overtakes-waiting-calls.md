@@ -22,3 +22,5 @@ A waiting call holds one more reference.
 ## Tests
 
 `WaitingCallsTokenTest` fails without the fix, in both directions. `checks/defects/auth-frame-overtakes-waiting-calls.js` showed the bug, and now passes.
+
+A second tester pipelined six new tokens at a time between writes to an overloaded object, in both orders of a frame's members, while a node died (`checks/defects/writers-and-tokens-in-vacant-rooms.js`). No call was judged by the wrong token, or applied out of order.

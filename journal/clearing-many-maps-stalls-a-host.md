@@ -25,3 +25,5 @@ None.
 In `ClearingTest`, the turn and its commit allocated 580 MB without the fix, where 64 MiB are allowed. Its other case compares overlapping clears and rollbacks with a model.
 `RocksTableTest` checks which rows the store's single pass deletes, but only the script shows its speed.
 `checks/defects/clearing-many-maps-stalls-a-host.js` passed three times of three, with waits of 136 to 328 ms on shared cores. Its control waited for 169 ms.
+
+A second tester compared about 2,000 turns, with overlapping clears of up to 1,000 maps, deletions and rollbacks, with a model through moves, pauses and crashes (`checks/defects/many-senders-and-clears-through-faults.js`), and ran `storage-in-crashes`. Nothing differed.

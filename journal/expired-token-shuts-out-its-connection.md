@@ -24,3 +24,5 @@ The queue keeps one more map for each turn. A forger may have one waiting reques
 ## Tests
 
 `CryptoFloodTest.forgersFillTheirShareOfTheQueue_anotherAddress…` fails without the fix, and `forgersHaveManyAddresses…` guards the shared turn. `checks/defects/expired-token-shuts-out-its-connection.js` showed the bug, and now passes.
+
+A second tester spread the forger's sockets over 100 and then 4,000 addresses. The honest clients were served at their first try, after 0.6 s and 3 s.

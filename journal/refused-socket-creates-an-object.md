@@ -21,3 +21,5 @@ None.
 ## Tests
 
 `ReadersSocketTest.aWriterIsRefusedForItsRegion…` and `aWriterLeavesBeforeItsJoinIsSent…` fail without the fix. `checks/defects/refused-socket-creates-an-object.js` showed the bug, and now passes.
+
+A second tester raced refused writers with first writes by socket, by HTTP and after an `auth` frame, on 511 names with waiting readers (`checks/defects/writers-and-tokens-in-vacant-rooms.js`). Each object lived where its writer had asked, and the readers got every event and no old answer.

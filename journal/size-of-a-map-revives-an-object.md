@@ -22,3 +22,5 @@ If an object has no state, a turn that only asks for a size no longer makes the 
 ## Tests
 
 `StateTest.sizeOfAMapInAnObjectThatDoesNotExist…` fails without the fix, and `sizeOfAnEmptyMap…` guards asking early. `checks/defects/size-of-a-map-revives-an-object.js` showed the bug, and now passes.
+
+A second tester mixed `size()` with writes, clears, deletions, calls and rollbacks in 5,860 turns on 1,172 new objects (`checks/defects/sizes-in-new-and-deleted-objects.js`). The sizes and the listing matched a model.

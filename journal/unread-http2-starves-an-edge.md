@@ -41,3 +41,5 @@ In `Http2ConnectionTest`, the two cases on connections that leave their answers 
 | Without the fix | 15.6, 6.3, 8.9 | 9, 17, 25 |
 | With it | 5.1, 5.0, 7.2 | None |
 | With it | 5.2, 2.6, 11.9 | 9, as [above](#what-is-open) |
+
+A second tester ran prompt and slow readers beside two attacks (`checks/defects/slow-http2-readers-beside-a-stranger.js`). No answer was wrong, no refused stream had applied, and all was served afterwards, but during the attacks even prompt readers had one stream in six refused.
