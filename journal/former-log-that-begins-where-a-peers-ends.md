@@ -21,3 +21,5 @@ If the former log's first entry also happens to be the first of a term, the two 
 ## Tests
 
 `DerivedDataTest.sharedFilesAreDamaged_andTheLogBeginsJustAfterTheThirdsEnds_theyStillMeet` failed before.
+
+A second tester checked the argument, and damaged two of three disks at random under load, with no wrong answer. Those runs are not known to have hit the exact boundary, which only the test above shows.

@@ -26,3 +26,5 @@ If only a partial voter can be elected, and the group has been without a leader 
 ## Tests
 
 `ElectionTimerTest.partialVoterHearsOfNoLeader…` fails without the fix, and `twoPartialVoters…` with its first version. No test stages the whole sequence.
+
+A second tester read both versions, and ran drains, cuts and restarts against the first with no group stuck. That found no fault, but did not stage two partial voters.

@@ -22,3 +22,5 @@ One more sync when an emptied replica is let in. The file is no longer empty, an
 ## Tests
 
 `RefillMarkerTest.itsLogHasReachedTheFloor_…` shows it. The schedule cannot be replayed exactly, since any change to the server's timing gives a seed another run.
+
+A second tester killed a refilling voter while the file named its floor, and took the other voter's disk away. Below the floor the shard waited for that disk, and at the floor it went on with every write, so the fix held.

@@ -42,3 +42,5 @@ The second of those waits, which the earlier fix had removed.
 `checks/defects/stop-during-a-short-pause-stops-every-shard.js` failed before, and passes. `OrderlyStopTest.theThirdHasOnlyPaused_…` has the same case, and two cases there that are expected to fail show what is open.
 The tests that rely on a stop to shrink the group now let the third be silent for 10 s first.
 `two-empty-disks-after-a-farewell-lose-writes.js` and `last-vote-of-a-stopping-voter-strands-its-restart.js` showed the faults of the attempt.
+
+A second tester found no trace of the farewell in the code, and restarted each survivor by SIGTERM 10 s after each node's loss, with no wait. That tester also judged the four changed tests right: each still reaches two voters, and the earlier stop that they no longer show is one of the expected failures.

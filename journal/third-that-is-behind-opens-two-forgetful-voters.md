@@ -24,3 +24,5 @@ Two voters with old disks wait for a newer disk or for `vouch`, even if the thir
 ## Tests
 
 `RestartGateTest.theThirdKnowsOfCommits…` fails without the fix. `checks/defects/third-that-is-behind-opens-two-forgetful-voters.js` showed the loss, and now passes.
+
+The second tester reran that script, also with a third that stays up, and the shard waited and lost nothing. To give the missing writes up, an operator must `vouch` at all three replicas, and each of them asks for that.

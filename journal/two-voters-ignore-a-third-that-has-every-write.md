@@ -30,3 +30,6 @@ A replica that the map no longer wants as a voter, such as a learner, still cann
 
 `checks/defects/two-voters-ignore-a-third-that-has-every-write.js` and `DerivedDataTest.sharedFilesOfOneOfTwoVoters…` failed before, and pass.
 `models/moves.pml` holds with the new rule, and breaks its promise `COPY_COUNTS` with `THIRD_COUNTS_ONLY_BESIDE_EMPTY_DISKS`.
+
+A second tester killed the third, both voters or all three just as the gates opened or the third was elected, and every write came back once they had restarted.
+A third that is behind did [lose writes](third-that-is-behind-opens-two-forgetful-voters.md), which is fixed.
