@@ -24,3 +24,7 @@ A turn that chooses its callee by its own state, throws, and finds that state ch
 ## Tests
 
 `FurtherAttemptsTest.alarmGivesUp…` fail without the fix, and the script exits with 0. `RepeatedInputsTest` demanded the refusal after a throw. It now demands that of an attempt that was cut short.
+
+Another tester tried guards that read the callee, undoing before a throw, and a crash under code that catches nothing. [A refused substitute is sent next time](refused-substitute-is-sent-next-time.md), and [a change in a callee is never seen](alarm-never-sees-its-callee-change.md).
+That tester also checked the replaced test, and found it true to the new rule, but not as strict as the old one. The old one was not wrong: `writeMakesATurnThatHasThrownChooseAnotherCallee…` now demands the second charge that it forbade, and does not check the warning.
+So it records this fix's cost. Its companion for an attempt that was cut short passes only because its code catches `key_reused`.

@@ -26,3 +26,5 @@ A further attempt may run its code once more for each new call.
 ## Tests
 
 `FurtherAttemptsTest.retryBeginsWithAnotherMember…` fails without the fix. The script exits with 0.
+
+Another tester tried a result that neither rehearsal can invent, a record, in a run with fresh reads. That [lets a wrong call through](alarm-believes-in-a-call-that-it-took-back.md).

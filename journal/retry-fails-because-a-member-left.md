@@ -17,3 +17,5 @@ A call now overtakes only those that are still ahead of the run. That the first 
 ## Tests
 
 `FurtherAttemptsTest.memberThatWasPaidLeaves…` fails without the fix. The script exits with 0.
+
+Another tester read this change for a substitute that could pass as an additional call. That takes a retry which also changes the order of its calls, and it was not tried on real nodes.

@@ -77,7 +77,7 @@ public final class Chooser extends DurableObject {
     try {
       charge(way.get());
     } catch (CallFailed failed) {
-      if (!failed.code().equals("key_reused")) {
+      if (!failed.code().equals("key_reused") || way.get().endsWith("uncaught")) {
         throw failed;
       }
       failure.set(failed.code());
@@ -114,7 +114,7 @@ public final class Chooser extends DurableObject {
       case "one more" ->
           (value.get() == 0 ? List.of("first") : List.of("second", "first"))
               .forEach(this::chargeTo);
-      case "any" -> chargeTo(shuffledSet().iterator().next());
+      case "any", "any, uncaught" -> chargeTo(shuffledSet().iterator().next());
       case "each" -> shuffledSet().forEach(this::chargeTo);
       case "each that is open" ->
           shuffledSet().stream().filter(it -> at(it).call(Chooser::isOpen)).forEach(this::chargeTo);
@@ -244,6 +244,10 @@ public final class Chooser extends DurableObject {
       throw new Rejected("that is nothing");
     }
     take(0);
+  }
+
+  public void discard() {
+    deleteObject();
   }
 
   public void cancel() {

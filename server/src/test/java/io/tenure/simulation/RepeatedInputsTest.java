@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
@@ -360,6 +361,18 @@ class RepeatedInputsTest {
     assertToldOfOtherCall();
   }
 
+  /** Expected to fail: see journal/refused-substitute-is-sent-next-time.md. */
+  @ParameterizedTest
+  @FieldSource("RETRIED_TURNS")
+  void nextOwnerChoosesAnotherCalleeAndCatchesNothing_onlyOneIsCharged_expectedToFail(String turn) {
+    beginAndLoseTheAnswerOf("first", turn, "any, uncaught");
+    failOver(turn);
+
+    List<Long> charges = charges();
+    assertThatThrownBy(() -> assertThat(charges).containsExactly(1L, 0L))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void writeMakesAClientsRetryChooseAnotherCallee_thatCallIsRefused() {
     beginAndLoseTheAnswerOf("first", "client", "state");
@@ -392,6 +405,25 @@ class RepeatedInputsTest {
   @ParameterizedTest
   @FieldSource("RETRIED_TURNS")
   void turnHasTakenEffect_noLogOfItIsLeft(String turn) {
+    Map<ByteString, Boolean> isStored = watchLogRows();
+    throwUntil(turn, "clock", () -> {});
+
+    assertThat(isStored.values()).containsOnly(false);
+  }
+
+  /** Expected to fail: see journal/call-log-outlives-a-deletion.md. */
+  @Test
+  void objectIsDeletedWhileItsAlarmIsHalfDone_noLogOfItIsLeft_expectedToFail() {
+    Map<ByteString, Boolean> isStored = watchLogRows();
+    throwUntil("alarm", "rate", () -> bench.call(PAYER, "discard", Map.of()));
+
+    assertThat(isStored).hasSize(1);
+    assertThatThrownBy(() -> assertThat(isStored.values()).containsOnly(false))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Tells of each log's row that is written from now on whether it is still stored. */
+  private Map<ByteString, Boolean> watchLogRows() {
     Map<ByteString, Boolean> isStored = new HashMap<>();
     network.tap =
         message -> {
@@ -402,9 +434,7 @@ class RepeatedInputsTest {
                 .forEach(row -> isStored.put(row.getKey(), row.hasValue()));
           }
         };
-    throwUntil(turn, "clock", () -> {});
-
-    assertThat(isStored.values()).containsOnly(false);
+    return isStored;
   }
 
   /** The turn throws after its calls, until the change has been made. */

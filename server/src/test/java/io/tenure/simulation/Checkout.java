@@ -1,0 +1,104 @@
+package io.tenure.simulation;
+
+import io.tenure.api.Alarm;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
+import io.tenure.api.ObjectRef;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import java.time.Duration;
+
+/** Its alarms book a seat and charge a wallet, and look at those objects on the way. */
+public final class Checkout extends DurableObject {
+  record Receipt(long number) {}
+
+  private final Cell<String> status = cell("status", "new");
+  private final Cell<Long> count = cell("count", 0L);
+  private final Cell<Boolean> isReady = cell("isReady", true);
+
+  public void begin(String way) {
+    setAlarm(way, now());
+  }
+
+  @Override
+  protected void onAlarm(Alarm alarm) {
+    status.set(
+        switch (alarm.name()) {
+          case "gives the seat back" -> bookOrGiveBack();
+          case "unless cancelled" -> bookUnlessCancelled();
+          case "unless booked" -> bookUnlessBooked();
+          default -> throw new IllegalArgumentException(alarm.name());
+        });
+  }
+
+  public void ship() {
+    at("courier").within(Duration.ofSeconds(1)).call(Checkout::take);
+  }
+
+  private String bookOrGiveBack() {
+    at("seat").call(Checkout::take);
+    if (!at("wallet").call(Checkout::isReady)) {
+      at("seat").call(Checkout::takeBack);
+      throw new IllegalStateException("the wallet is empty");
+    }
+    return "booked with receipt " + at("wallet").call(Checkout::take).number();
+  }
+
+  private String bookUnlessCancelled() {
+    if (!at("seat").call(Checkout::isReady)) {
+      return "cancelled";
+    }
+    at("seat").call(Checkout::take);
+    at("wallet").call(Checkout::take);
+    return "booked";
+  }
+
+  private String bookUnlessBooked() {
+    try {
+      if (at("seat").call(Checkout::count) == 0) {
+        at("seat").call(Checkout::take);
+      }
+      if (!at("wallet").call(Checkout::isReady)) {
+        throw new IllegalStateException("the wallet is empty");
+      }
+      at("wallet").call(Checkout::take);
+      return "booked";
+    } finally {
+      at("desk").call(Checkout::setReady, true);
+    }
+  }
+
+  public Receipt take() {
+    if (!isReady.get()) {
+      throw new Rejected("it is closed");
+    }
+    return new Receipt(count.update(it -> it + 1));
+  }
+
+  public void takeBack() {
+    count.update(it -> it - 1);
+  }
+
+  public void setReady(boolean to) {
+    isReady.set(to);
+  }
+
+  @ReadOnly
+  public boolean isReady() {
+    return isReady.get();
+  }
+
+  @ReadOnly
+  public long count() {
+    return count.get();
+  }
+
+  @ReadOnly
+  public String status() {
+    return status.get();
+  }
+
+  private ObjectRef<Checkout> at(String name) {
+    return object(Checkout.class, name);
+  }
+}
