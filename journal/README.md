@@ -7,13 +7,21 @@ Most files here say why a part of Tenure is built as it is. The others each tell
 
 A † marks one of which some part is still among the [known issues](../docs/known-issues.md). That page also has the open bugs that have no file here.
 
+- [An alarm takes effect on a call that it has taken back](alarm-believes-in-a-call-that-it-took-back.md) †
+- [An alarm could not give up once one of its calls had been applied](alarm-cannot-give-up.md) †
+- [An alarm was charged with failures although it had never run](alarm-counts-attempts-that-never-ran.md)
 - [An alarm that passed `now()` in a call never rang again after a failover](alarm-dies-in-a-failover.md)
 - [A move killed an alarm that passed `now()` in a call](alarm-dies-in-a-move.md)
+- [An alarm that had thrown once forgot what it had read, and got `key_reused` for good](alarm-forgets-what-it-read.md) †
 - [An alarm was told that a call had succeeded, although other arguments had been applied](alarm-is-told-that-other-arguments-were-applied.md) †
+- [A failing alarm never sees a change in an object that it has read and then called](alarm-never-sees-its-callee-change.md) †
+- [An alarm failed for ever if fresh inputs added a call before an applied one](alarm-never-sees-that-it-may-go-on.md) †
 - [An alarm or a hook that was tried again after the key window never succeeded](alarm-outlasts-its-calls-key.md)
 - [An HTTP/2 connection stalled, and the cause was in the client](an-http2-connection-stalled.md)
+- [Another call ran under the key of a turn that was half done](another-call-runs-under-a-half-done-key.md)
 - [Some arguments were accepted and arrived changed](argument-arrives-changed.md)
 - [Arguments of a method that was called by its name got no check](argument-sent-by-name-arrives-changed.md)
+- [A socket's calls were judged by a token that it sent after them](auth-frame-overtakes-waiting-calls.md)
 - [A backup failed when only one replica was left](backup-fails-with-one-replica-left.md)
 - [A client that names no generation can keep a lost history after a restore](bare-client-keeps-a-lost-history.md) †
 - [A big room made its edge useless for all other objects](big-room-starves-its-edge.md)
@@ -21,12 +29,16 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Effects that computed kept all other effects of their host from starting](busy-effects-stop-all-others.md) †
 - [A busy object got one turn in each pass of a slow loop](busy-object-gets-one-turn-in-each-pass.md)
 - [A merely busy object stayed limited long after its host had stalled](busy-object-stays-limited-after-a-stall.md)
+- [A turn that chose its callee by the clock had its one call applied twice](call-chosen-by-the-clock-applies-twice.md) †
+- [The log of a half-done alarm outlives its object's deletion](call-log-outlives-a-deletion.md) †
 - [A call that had timed out at the output gate ended its host](call-timed-out-at-the-gate-ends-a-host.md)
+- [A call that passed a set got `key_reused` after a failover](call-with-a-set-dies-in-a-failover.md)
 - [A further attempt took its calls to two objects for one call](calls-to-two-objects-are-taken-for-one.md)
 - [A cancelled drain started again by itself](cancelled-drain-starts-again.md)
 - [The schedules' check of catching up went by a link's present speed](catch-up-check-used-the-present-speed.md)
 - [A checkpoint could leave out new key records, so that a repeat applied twice](checkpoint-misses-new-key-records.md)
 - [An object that cleared many maps cost its host its tenancy](clearing-many-maps-costs-a-host-its-tenancy.md)
+- [Clearing many maps held up a host's other objects](clearing-many-maps-stalls-a-host.md)
 - [Our own clients missed the reset after a restore](client-misses-the-reset-after-a-restore.md)
 - [Both clients' `read` turned null into the text "null"](client-reads-null-as-text.md)
 - [A client could read the operators' OpenAPI document](client-reads-the-operators-api-document.md)
@@ -45,11 +57,13 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A download whose sync had failed was resumed and trusted](download-with-a-failed-sync-is-trusted.md)
 - [A call that its edge had given up ran when its paused host woke](dropped-call-runs-later.md) †
 - [A standby that was founded early restored with lower epochs than the lost cluster's](early-standby-restores-lower-epochs.md)
+- [A node that was stopped in its first seconds exited with 143](early-stop-exits-with-143.md)
 - [One report under an edge's certificate ended every node, and none could start again](edge-key-ends-the-cluster-for-good.md)
 - [An edge's key could start a second copy of an object, or put an empty one in its place](edge-key-names-the-wrong-shard.md)
 - [An edge's key could raise the failure timers for good](edge-key-raises-the-failure-timers.md)
 - [An effect ran with other input than it was given](effect-runs-with-other-input.md)
 - [Seeds that had lost their disks founded a second cluster](emptied-coordinators-found-a-second-cluster.md) †
+- [After one expired token, a connection's good tokens were refused for as long as somebody forged](expired-token-shuts-out-its-connection.md)
 - [Three failed starts set a sound log aside](failed-starts-set-a-sound-log-aside.md)
 - [Cancelled calls closed an HTTP/2 connection, with all its other calls](failover-closes-an-http2-connection.md)
 - [A failover onto a busy host starved the objects that were not lost](failover-starves-untouched-objects.md)
@@ -61,17 +75,21 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Messages that decode but make no sense ended hosts and edges](forged-messages-end-hosts-and-edges.md)
 - [A forged outbox head could end a host](forged-outbox-head-ends-a-host.md)
 - [Forged tokens and TLS handshakes could keep a loop from its other clients](forged-tokens-and-handshakes-starve-an-edge.md)
+- [A stranger's forged tokens shut out the larger calls of known clients](forged-tokens-shut-out-large-calls.md)
+- [A former log was not sent to a peer whose log ended just before it](former-log-that-begins-where-a-peers-ends.md) †
 - [A new group that restarted before its first entry was copied waited for an operator](founders-wait-for-an-operator.md)
 - [An heir that was short of cores took every lost object](full-heir-takes-every-object.md) †
 - [A straight pipeline filled its outbox for good](full-outbox-stops-a-pipeline-for-good.md)
 - [A link that passes only small packets gets a detour](half-dead-link-gets-no-detour.md)
 - [A hook or an alarm whose call had failed once never succeeded](hook-never-gets-over-a-failed-call.md)
 - [One batch under a host's certificate ended a shard for good](host-key-ends-a-shard-for-good.md)
+- [One false redirect kept an object from an edge, even after the liar had gone](host-key-keeps-objects-from-an-edge.md)
 - [A host's key could start a second copy in a wrong shard, and mislead an edge for good](host-key-writes-in-the-wrong-shard.md)
 - [A host could write under a tenancy that another host was about to get](host-key-writes-under-anothers-lease.md)
 - [An array of arrays escaped the check on sizes, and halted a node](huge-two-dimensional-array-kills-a-host.md)
 - [A connection that its loop had stopped watching was closed when it was needed again](idle-socket-drops-out-of-epoll.md)
 - [The groups' inboxes share one budget](inboxes-are-in-no-budget.md)
+- [An invented `false` got a sound turn refused](invented-result-refuses-a-sound-turn.md) †
 - [The Java client sent half an emoji as "?", and could not read one in a member's name](java-client-mangles-half-an-emoji.md)
 - [A plain JDK socket got an event with the data of another](jdk-socket-gets-a-wrong-event.md)
 - [Json.as dropped the members that its type lacked](json-as-drops-members.md)
@@ -84,6 +102,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A listing omitted the objects of a shard that its edge had not heard of](listing-omits-a-new-shard.md)
 - [An idle host took a longer way to its quorum for overload](longer-commits-pass-for-overload.md)
 - [A route that loses a third of its packets counts as cut](lossy-region-keeps-its-objects.md) †
+- [Waiting messages loaded their rows one at a time, and starved clients' writes](messages-load-their-rows-one-at-a-time.md)
 - [A move over a slow link never ended](move-over-a-slow-link-never-ends.md)
 - [A moved object still needed its old shard, in three ways](moved-object-needs-its-old-shard.md)
 - [Moving a busy object stopped it for 17 s](moving-a-busy-object-stops-it.md)
@@ -94,21 +113,31 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [One old node took over a cluster that awaited a restore](old-node-takes-over-the-new-cluster.md) †
 - [An older backup overwrote a newer one, and both succeeded](older-backup-overwrites-a-newer.md)
 - [One random Yjs document ended with an author and a visitor differing](one-random-yjs-document-diverged.md)
+- [One caught timeout stopped an alarm for good](one-timeout-stops-an-alarm-for-good.md)
 - [The limit on connections allowed more than the heap could hold](open-connections-fill-the-heap.md)
 - [A key that an operator had used was refused to every caller](operators-key-blocks-a-callers.md)
 - [A host took the length of an outage for the length of its queue](outage-passes-for-overload.md)
+- [Two replicas that had missed the end of a move deposed every leader](partial-voters-outrun-every-leader.md)
 - [A peer with a valid certificate could exhaust a node's memory](peer-fills-a-node-through-its-links.md) †
 - [A planted bug counted as caught on any complaint](planted-bug-passed-on-any-complaint.md)
 - [A map's put could replace a JSON value that its jar could not read](put-replaces-unread-json.md)
+- [Effects waited behind others that computed, although carriers were free](queued-effects-wait-beside-free-carriers.md)
 - [A read of a name that was never written ran beside that name's other turns](read-of-a-new-name-runs-a-second-copy.md)
 - [A read gave a `Json` parameter the number 7 for the string "7"](read-turns-a-string-into-a-number.md)
 - [A token that may only read could fill the stores' disks](reader-fills-the-stores-disks.md) †
 - [A token that may only read could freeze an edge with Yjs frames](reader-freezes-an-edge-with-yjs-frames.md)
 - [A reader ended an edge with empty frames](reader-kills-an-edge-with-empty-frames.md)
+- [A token that may only read could end a node with large `auth` frames](reader-kills-an-edge-with-large-auth-frames.md)
 - [A reader ended an edge with long URLs](reader-kills-an-edge-with-long-urls.md)
+- [A reader's calls on an unused name were applied out of order](readers-calls-apply-out-of-order.md)
+- [A reader's socket that later wrote lost its `Tenure-Home`](readers-socket-forgets-its-home.md)
 - [A page could read from a node by DNS rebinding](rebound-page-can-read.md)
+- [A replica that crashed just after it had caught up still counted as emptied](refilled-replica-still-counts-as-emptied.md)
 - [A client was told `applied: "no"` although its call had changed another object](refused-call-has-charged-another-object.md)
 - [A refused message with awkward arguments never came back, and blocked all later ones](refused-message-never-comes-back.md)
+- [A socket's refused retry lets another call take the key of a half-done turn](refused-retry-frees-a-half-done-key.md) †
+- [A writer's socket that was refused created the object, in the wrong region](refused-socket-creates-an-object.md)
+- [A call that is refused as a substitute is sent by the next attempt](refused-substitute-is-sent-next-time.md) †
 - [A refused upload was reset if its rest took over 5 s](refused-upload-is-reset.md)
 - [A rejection with deeply nested data halted every host that took over its sender](rejection-of-a-message-ends-every-host.md)
 - [A host with another jar refused the repeat of a call that had been applied](repeat-is-denied-by-another-jar.md)
@@ -126,18 +155,22 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [The results of one object's effects ended one host after another](results-of-effects-fill-every-host.md)
 - [Sockets that resumed and hung up ended their edge](resuming-sockets-that-hang-up-kill-an-edge.md)
 - [Three retried keys stopped all loads of a tenancy](retried-keys-stop-all-loads.md)
+- [A retry failed because a member that had been served had left](retry-fails-because-a-member-left.md)
 - [Links send no packet that is larger than a hello](route-that-drops-only-jumbo-frames.md) †
 - [A schedule replays on any number of processors, but not every time](schedule-does-not-always-replay.md)
 - [The schedules had short logs, and no operator who vouches for a restart](schedules-had-short-logs-and-no-vouch.md)
+- [The schedules reported lost writes in groups that nobody could have used](schedules-judged-groups-that-nobody-could-use.md)
 - [A second restore did nothing, and said "Restored"](second-restore-claims-success.md)
 - [A group went on without writes that a replica still had in the log that it had set aside](set-aside-log-is-ignored-beside-an-old-disk.md)
 - [A sublist, a part of a sorted set and a shared JSON node came back as copies](shared-parts-come-back-unconnected.md)
 - [Shedding slow sockets overflowed the stack, and left some deaf](shedding-slow-sockets-leaves-some-deaf.md)
 - [Without a UTF-8 locale, `./tenure call` wrote to another object and exited with 0](shell-call-without-a-locale-reaches-another-object.md)
 - [With certificates, a silent partition held up the new names of the others](silent-partition-holds-up-other-names.md)
+- [A turn that had only asked for a map's size could not call a method that writes](size-of-a-map-forbids-calls.md)
+- [Asking for a map's size brought a deleted object back into the listing](size-of-a-map-revives-an-object.md)
 - [An alarm that was too slow to finish made its object refuse writes for good](slow-alarm-stops-all-writes.md)
 - [An owner whose clock was behind stopped the alarms of all other hosts](slow-clock-stops-a-shards-alarms.md)
-- [No leader was elected while one survivor had a slow disk](slow-disk-blocks-elections.md)
+- [No leader was elected while one survivor had a slow disk](slow-disk-blocks-elections.md) †
 - [Slow turns with large results ran a host out of memory](slow-large-results-end-a-host.md)
 - [Slow readers of one large Yjs document held up the loads of all others](slow-yjs-readers-hold-up-other-documents.md)
 - [After a power loss, a shard serves as soon as any replica has applied its log](slowest-replica-is-elected-after-a-power-loss.md)
@@ -145,10 +178,12 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Sockets stayed open and silent while their edge was cut off](sockets-stay-silent-on-a-cut-off-edge.md)
 - [A host calls itself deaf only while its present questions go unanswered](sound-host-says-that-it-is-deaf.md)
 - [A stack overflow in one type broke a shared class for all](stack-overflow-breaks-other-types-for-good.md)
+- [An orderly stop during another node's short pause stopped every shard](stop-during-a-short-pause-stops-every-shard.md) †
 - [A stopped turn left a class unusable until the host restarted](stopped-turn-breaks-its-type-for-good.md)
 - [A stopped turn never gave back what it had borrowed](stopped-turn-gets-others-quarantined.md)
 - [A stopping edge cut off its HTTP/2 calls](stopping-edge-drops-http2-calls.md)
 - [A store that died as it joined took every edge out of service](store-that-dies-as-it-joins-fails-every-edge.md) †
+- [A store that was restarted without its role kept its seats for good](store-that-gives-up-its-role-keeps-its-seats.md)
 - [A living store with a failed disk was never replaced, not even by a drain](store-with-a-failed-disk-is-never-replaced.md)
 - [A stranger ended or froze a node by sending requests ahead](stranger-kills-a-node-by-sending-ahead.md)
 - [A stranger ended a node over HTTP/2](stranger-kills-a-node-over-http2.md)
@@ -157,15 +192,22 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Turns that would not stop shut all objects out of their method](stuck-turns-fill-a-lane.md)
 - [An owner whose machine was suspended answered stale reads](suspended-owner-answers-a-stale-read.md)
 - [System tests of faults waited 90 s for most calls](system-tests-waited-90-seconds.md)
+- [A third replica that was behind let two forgetful voters go on, and writes were lost](third-that-is-behind-opens-two-forgetful-voters.md)
 - [Torture did not demand the 10 s after restarts or in one-way cuts](torture-excused-restarts-and-one-way-cuts.md)
 - [Torture fell back to plain names without a word](torture-fell-back-to-plain-names.md)
+- [A turn that had cancelled after a timeout was told of success in its next attempt](turn-forgets-that-it-cancelled.md)
 - [A turn that left out its call when it ran again succeeded](turn-that-drops-its-call-succeeds.md)
 - [A retry was applied twice while tokens were turned on or off](turning-tokens-on-doubles-a-retry.md) †
+- [A second process under one id ended both, even with no partition](twin-reaches-a-node-without-a-link.md) †
 - [On an S3 store without conditional puts, two backups could replace each other](two-backups-end-in-the-same-moment.md)
 - [Two stores that started without their volumes elected a third that was behind](two-missing-volumes-roll-a-shard-back.md)
 - [Two old disks from a time of two voters overwrote the third replica](two-old-disks-erase-the-third.md)
 - [Two retired replicas and a stale third elected a second leader](two-retired-replicas-fork-a-shard.md)
+- [Two voters ignored a third replica that had every write](two-voters-ignore-a-third-that-has-every-write.md)
 - [A TypeScript subscriber on a slow link never got past a large event](typescript-subscriber-never-gets-past-a-large-event.md)
+- [A stranger's unread HTTP/2 streams starved an edge's honest clients](unread-http2-starves-an-edge.md) †
+- [In a rolling upgrade with tokens, a retried `DELETE` applied twice](upgrade-doubles-an-operators-delete.md)
+- [With certificates, an upgraded store served no new name](upgraded-store-creates-no-names.md)
 - [A pattern, a shared wrapped list and a JSON tree came back with another meaning](value-changes-its-meaning.md)
 - [A sorted collection behind a wrapper came back unsorted](value-loses-its-comparator.md)
 - [After damage to two logs, the `vouch` that `status` advised stopped both replicas](vouch-stops-replicas-with-damaged-logs.md)
