@@ -9,12 +9,16 @@ The first call now got `key_reused` with `applied: "no"`, although its callee ha
 
 ## Cause
 
-`TurnRunner.commit` records even a retryable refusal if the call came over a socket. That record replaces the half-done one, and has the status `OVERLOADED`. `CallRecords.isHeldByAnotherCall` looks only for `CALLEE_TIMED_OUT`.
+`TurnRunner.commit` records even a retryable refusal if the call came over a socket. That record replaces the half-done one, and has the status `OVERLOADED`. `CallRecords.isHeldByAnotherCall` looked only for `CALLEE_TIMED_OUT`.
 
-## What is open
+## Fix
 
-No fix has been tried. The new record still says that other objects may have been changed, so the check could go by that for every status that leaves a key free. A client that never uses one key for two calls is not affected.
+The new record still says that other objects may have been changed. The check now goes by that for every status that leaves a key free, so the other call gets `key_reused`, and the first can still finish.
+
+## Cost
+
+None. No format has changed.
 
 ## Tests
 
-`RefusedRetryTest.retryCameOverASocket…` is expected to fail, and the script exits with 1.
+`RefusedRetryTest.retryCameOverASocket…` fails without the fix, and the script exits with 0. No tester has yet tried to break the fix.

@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
@@ -42,9 +41,8 @@ class RefusedRetryTest {
     assertThat(useTheKeyForAnotherCall()).isEqualTo(Code.KEY_REUSED);
   }
 
-  /** Expected to fail: see journal/refused-retry-frees-a-half-done-key.md. */
   @Test
-  void retryCameOverASocket_anotherCallCannotTakeTheKey_expectedToFail() {
+  void retryCameOverASocket_anotherCallCannotTakeTheKey() {
     SimNode edge = bench.cluster.edges.getFirst();
     var socket = new SimSocket(ORDER, edge, OptionalLong.empty(), 0);
     socket.seat = bench.cluster.laneOf(edge).join(ORDER, "", socket.after, socket);
@@ -54,10 +52,9 @@ class RefusedRetryTest {
     bench.world.runFor(3000);
     assertThat(answers).map(Result::code).containsExactly(Code.OVERLOADED);
 
-    Code code = useTheKeyForAnotherCall();
-
-    assertThatThrownBy(() -> assertThat(code).isEqualTo(Code.KEY_REUSED))
-        .isInstanceOf(AssertionError.class);
+    assertThat(useTheKeyForAnotherCall()).isEqualTo(Code.KEY_REUSED);
+    assertThat(bench.await(ORDER, "ship", Map.of(), KEY).code()).isEqualTo(Code.OK);
+    assertThat(bench.call("checkout/courier", "count", Map.of()).asLong()).isOne();
   }
 
   private Code useTheKeyForAnotherCall() {

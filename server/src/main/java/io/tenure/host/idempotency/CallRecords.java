@@ -36,10 +36,13 @@ public final class CallRecords {
     return first.getIsUnfinished() || (mayBeReplaced && isLater(request, first));
   }
 
-  /** Whether a client uses the key of a half-done turn for another call. */
+  /**
+   * Whether a client uses the key of a half-done turn for another call. The record may be that of a
+   * refused retry, which has taken over what the turn had noted.
+   */
   static boolean isHeldByAnotherCall(Request request, KeyRecord first) {
     return !request.call.hasOrigin()
-        && first.getStatus() == Status.CALLEE_TIMED_OUT
+        && Keys.leavesKeyFree(first.getStatus())
         && first.getMayHaveChangedOthers()
         && !Fingerprints.match(first, request.call);
   }
