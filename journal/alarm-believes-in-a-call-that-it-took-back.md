@@ -1,4 +1,4 @@
-# An alarm takes effect on a call that it has taken back
+# An alarm took effect on a call that it had taken back
 
 It was found by a tester who tried to break [the fix that lets fresh inputs add a call](alarm-never-sees-that-it-may-go-on.md). Before that fix, such an alarm failed in every attempt and charged nothing.
 
@@ -9,15 +9,28 @@ An alarm booked a seat, read that the wallet was empty, gave the seat back and t
 
 ## Cause
 
-The run with fresh reads wants the charge while the undoing call is still awaited. Its rehearsal dies of the null that it gets for a receipt, and so shows nothing. The alarm had thrown an exception of its own, so `Replay.admit` sends the charge, and puts the fresh read into the log.
+This is how it went before the fix. The run with fresh reads wants the charge while the undoing call is still awaited. Its rehearsal dies of the null that it gets for a receipt, and so shows nothing. The alarm had thrown an exception of its own, so `Replay.admit` sends the charge, and puts the fresh read into the log.
 That run is then dropped for leaving out a call to an object that it has called. But the run that should bring back the first failure now finds the fresh read in the log, and returns.
 `SubstitutionCheck.checked` only logs that, since [it defends no call that preceded a throw](alarm-cannot-give-up.md).
 
+## Fix
+
+A run with fresh inputs is now dropped before a new call if a call that it has yet to repeat may have undone another. That is any applied call to an object that an earlier one may have changed (`AppliedCalls.mayHaveUndoneAnother`).
+So the charge is not sent, and the fresh read never gets into the log. The alarm keeps failing, and saves nothing false.
+
+No rehearsal is asked. If the alarm gives the seat back on any exception, the invented null leads it to that very call, and the rehearsal seems to show that all is well.
+
+## Cost
+
+The host cannot tell a second call to an object from one that undoes the first. So some alarms and hooks that used to recover now fail in every attempt, as described below. No format has changed.
+
 ## What is open
 
-No fix has been tried. A fresh run could be dropped before its new call if the rehearsal shows nothing and an awaited call goes to an object that the run has changed, as `Insistence.mayBeUndone` does for failures.
-`models/replay.pml` cancels only after a timeout, and so misses this. Until then, return instead of throwing after you have undone a call.
+A turn changes one object twice and throws, and fresh inputs would add a call before the second change. It now fails in every attempt, even if it would have repeated both, as when the second is in `finally`. Set the alarm again and return, instead of throwing.
+
+The host does not recognise a call that undoes a change by way of another object, so by reading, the false state remains possible there. No test shows that yet.
+`models/replay.pml` cancels only after a timeout, and does not cover the new rule.
 
 ## Tests
 
-`FreshReadsTest.alarmGaveItsSeatBack…` is expected to fail, and the script exits with 1.
+`FreshReadsTest.alarmGaveItsSeatBack…` fails without the fix in all three of its cases, and the script exits with 0. `alarmCalledAnObjectTwice…` shows the cost, and is expected to fail. No tester has yet tried to break the fix.

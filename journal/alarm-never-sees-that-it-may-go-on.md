@@ -23,5 +23,5 @@ Take a turn that chooses its callee by the clock or by a read, cannot go on with
 
 `FurtherAttemptsTest.freshInputsAddACall…` fails without the fix, and `freshInputsWouldMislead…` shows its limit. The script exits with 0.
 
-Another tester let fresh reads skip an applied call. An alarm that had undone a call [now takes effect on it](alarm-believes-in-a-call-that-it-took-back.md), and one that skips what is done [still fails for ever](alarm-never-sees-its-callee-change.md).
+Another tester let fresh reads skip an applied call. An alarm that had undone a call [took effect on it until a later fix](alarm-believes-in-a-call-that-it-took-back.md), and one that skips what is done [still fails for ever](alarm-never-sees-its-callee-change.md).
 Twelve alarms that chose their callees by the clock and by reads were backed up while they ran, and restored. Each turn's calls applied once, and so did those of an alarm that was half done.

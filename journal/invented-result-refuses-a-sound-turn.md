@@ -27,4 +27,4 @@ A further attempt may run its code once more for each new call.
 
 `FurtherAttemptsTest.retryBeginsWithAnotherMember…` fails without the fix. The script exits with 0.
 
-Another tester tried a result that neither rehearsal can invent, a record, in a run with fresh reads. That [lets a wrong call through](alarm-believes-in-a-call-that-it-took-back.md).
+Another tester tried a result that neither rehearsal can invent, a record, in a run with fresh reads. That [let a wrong call through until a later fix](alarm-believes-in-a-call-that-it-took-back.md).

@@ -22,4 +22,4 @@ Such a turn may have made its later call as a fallback. Then both calls stay app
 
 `FurtherAttemptsTest.alarmNotesATimeout…` fails without the fix. The script exits with 0.
 
-Another tester read this change, and saw no way to break it beyond its cost. A run with fresh reads [lacks its guard](alarm-believes-in-a-call-that-it-took-back.md) for calls that were undone.
+Another tester read this change, and saw no way to break it beyond its cost. A run with fresh reads [lacked its guard](alarm-believes-in-a-call-that-it-took-back.md) for calls that were undone.

@@ -25,6 +25,9 @@ public final class Checkout extends DurableObject {
     status.set(
         switch (alarm.name()) {
           case "gives the seat back" -> bookOrGiveBack();
+          case "gives it back on any failure" -> bookOrGiveBackOnAnyFailure();
+          case "charges first" -> chargeAndThenBook();
+          case "tells the desk twice" -> chargeWhileTheDeskIsClosed();
           case "unless cancelled" -> bookUnlessCancelled();
           case "unless booked" -> bookUnlessBooked();
           default -> throw new IllegalArgumentException(alarm.name());
@@ -42,6 +45,45 @@ public final class Checkout extends DurableObject {
       throw new IllegalStateException("the wallet is empty");
     }
     return "booked with receipt " + at("wallet").call(Checkout::take).number();
+  }
+
+  private String bookOrGiveBackOnAnyFailure() {
+    at("seat").call(Checkout::take);
+    try {
+      requireMoney();
+      return "booked with receipt " + at("wallet").call(Checkout::take).number();
+    } catch (RuntimeException failure) {
+      at("seat").call(Checkout::takeBack);
+      throw failure;
+    }
+  }
+
+  private String chargeAndThenBook() {
+    long receipt =
+        at("wallet").call(Checkout::isReady) ? at("wallet").call(Checkout::take).number() : 0;
+    at("seat").call(Checkout::take);
+    if (receipt == 0) {
+      at("seat").call(Checkout::takeBack);
+      throw new IllegalStateException("the wallet is empty");
+    }
+    return "booked";
+  }
+
+  private String chargeWhileTheDeskIsClosed() {
+    at("desk").call(Checkout::setReady, false);
+    try {
+      requireMoney();
+      at("wallet").call(Checkout::take);
+      return "booked";
+    } finally {
+      at("desk").call(Checkout::setReady, true);
+    }
+  }
+
+  private void requireMoney() {
+    if (!at("wallet").call(Checkout::isReady)) {
+      throw new IllegalStateException("the wallet is empty");
+    }
   }
 
   private String bookUnlessCancelled() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An alarm has thrown after a call, and fresh reads would have it leave that call out. */
 class FreshReadsTest {
@@ -12,17 +14,28 @@ class FreshReadsTest {
 
   private final Workbench bench = new Workbench(1, Checkout.class);
 
-  /** Expected to fail: see journal/alarm-believes-in-a-call-that-it-took-back.md. */
-  @Test
-  void alarmGaveItsSeatBackAndTheWalletIsFilled_itChargesOnlyWithASeat_expectedToFail() {
-    beginWithAnEmptyWallet("gives the seat back");
+  @ParameterizedTest
+  @ValueSource(strings = {"gives the seat back", "gives it back on any failure", "charges first"})
+  void alarmGaveItsSeatBackAndTheWalletIsFilled_itChargesOnlyWithASeat(String way) {
+    beginWithAnEmptyWallet(way);
     assertThat(count("seat")).isZero();
 
     setReadyAndWait("wallet", true);
 
     long seats = count("seat");
-    long charges = count("wallet");
-    assertThatThrownBy(() -> assertThat(charges).isEqualTo(seats))
+    assertThat(count("wallet")).isEqualTo(seats);
+    assertThat(seats).isEqualTo(status().equals("new") ? 0 : 1);
+  }
+
+  /** Expected to fail: see journal/alarm-believes-in-a-call-that-it-took-back.md. */
+  @Test
+  void alarmCalledAnObjectTwiceAndTheWalletIsFilled_itTakesEffect_expectedToFail() {
+    beginWithAnEmptyWallet("tells the desk twice");
+
+    setReadyAndWait("wallet", true);
+
+    String status = status();
+    assertThatThrownBy(() -> assertThat(status).isEqualTo("booked"))
         .isInstanceOf(AssertionError.class);
   }
 

@@ -4,10 +4,12 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.LoggedCall;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * The calls that any attempt at a turn has made, and that may have changed another object. A call
@@ -115,6 +117,17 @@ final class AppliedCalls {
         .filter(this::has)
         .map(byId::get)
         .anyMatch(it -> it.getHasOvertaken() || missedCallees.contains(it.getCallee()));
+  }
+
+  /** Whether one of these calls went to an object that an earlier call may have changed. */
+  boolean mayHaveUndoneAnother(List<Long> ids) {
+    Set<Long> changed = new HashSet<>();
+    for (LoggedCall call : byId.values()) {
+      if (!changed.add(call.getCallee()) && ids.contains(call.getId())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<Long> calleesMissedBy(List<Long> run) {

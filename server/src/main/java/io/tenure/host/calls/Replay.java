@@ -32,7 +32,9 @@ import java.util.stream.Stream;
  * <p>A turn may fail because of an old input, and would then fail for ever. So one that has failed
  * runs again with fresh inputs, of one more kind each time. Such a run is dropped if it would make
  * a call in the place of one of the {@link AppliedCalls}. {@code models/replay.pml} checks these
- * rules.
+ * rules. A fresh run is also dropped if it wants a new call before it has repeated one that may
+ * have undone another. No rehearsal can excuse that, since an invented result may be what leads it
+ * to the undoing call.
  */
 final class Replay {
   /** A client's log is part of its key's record, and a lookup sets no room aside for it. */
@@ -143,7 +145,9 @@ final class Replay {
     shown = null;
     if (hasFreshInputs()
         && !awaited.isEmpty()
-        && (applied.has(call.id()) || rulesOutFreshRun(finding))) {
+        && (applied.has(call.id())
+            || applied.mayHaveUndoneAnother(awaited)
+            || rulesOutFreshRun(finding))) {
       startOverWith(nextFresh());
       return SubstitutionCheck.Verdict.RUN_AGAIN;
     } else if (finding == null) {
