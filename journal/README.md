@@ -7,7 +7,7 @@ Most files here say why a part of Tenure is built as it is. The others each tell
 
 A † marks one of which some part is still among the [known issues](../docs/known-issues.md). That page also has the open bugs that have no file here.
 
-- [An alarm takes effect on a call that it has taken back](alarm-believes-in-a-call-that-it-took-back.md) †
+- [An alarm took effect on a call that it had taken back](alarm-believes-in-a-call-that-it-took-back.md) †
 - [An alarm could not give up once one of its calls had been applied](alarm-cannot-give-up.md) †
 - [An alarm was charged with failures although it had never run](alarm-counts-attempts-that-never-ran.md)
 - [An alarm that passed `now()` in a call never rang again after a failover](alarm-dies-in-a-failover.md)
@@ -135,7 +135,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A replica that crashed just after it had caught up still counted as emptied](refilled-replica-still-counts-as-emptied.md)
 - [A client was told `applied: "no"` although its call had changed another object](refused-call-has-charged-another-object.md)
 - [A refused message with awkward arguments never came back, and blocked all later ones](refused-message-never-comes-back.md)
-- [A socket's refused retry lets another call take the key of a half-done turn](refused-retry-frees-a-half-done-key.md) †
+- [A socket's refused retry lets another call take the key of a half-done turn](refused-retry-frees-a-half-done-key.md)
 - [A writer's socket that was refused created the object, in the wrong region](refused-socket-creates-an-object.md)
 - [A call that is refused as a substitute is sent by the next attempt](refused-substitute-is-sent-next-time.md) †
 - [A refused upload was reset if its rest took over 5 s](refused-upload-is-reset.md)
