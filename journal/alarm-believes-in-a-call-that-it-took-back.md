@@ -28,7 +28,7 @@ The host cannot tell a second call to an object from one that undoes the first. 
 
 A turn changes one object twice and throws, and fresh inputs would add a call before the second change. It now fails in every attempt, even if it would have repeated both, as when the second is in `finally`. Set the alarm again and return, instead of throwing.
 
-The host does not recognise a call that undoes a change by way of another object, so by reading, the false state remains possible there. No test shows that yet.
+The host does not recognise a call that undoes a change by way of another object, so the wallet can still be charged without a seat. `FreshReadsTest.anotherObjectGaveTheSeatBack…` shows that, and is expected to fail. No fix has been tried for it.
 `models/replay.pml` cancels only after a timeout, and does not cover the new rule.
 
 ## Tests

@@ -26,6 +26,7 @@ public final class Checkout extends DurableObject {
         switch (alarm.name()) {
           case "gives the seat back" -> bookOrGiveBack();
           case "gives it back on any failure" -> bookOrGiveBackOnAnyFailure();
+          case "has the desk give it back" -> bookOrHaveTheDeskGiveBack();
           case "charges first" -> chargeAndThenBook();
           case "tells the desk twice" -> chargeWhileTheDeskIsClosed();
           case "unless cancelled" -> bookUnlessCancelled();
@@ -56,6 +57,19 @@ public final class Checkout extends DurableObject {
       at("seat").call(Checkout::takeBack);
       throw failure;
     }
+  }
+
+  private String bookOrHaveTheDeskGiveBack() {
+    at("seat").call(Checkout::take);
+    if (!at("wallet").call(Checkout::isReady)) {
+      at("desk").call(Checkout::giveSeatBack);
+      throw new IllegalStateException("the wallet is empty");
+    }
+    return "booked with receipt " + at("wallet").call(Checkout::take).number();
+  }
+
+  public void giveSeatBack() {
+    at("seat").call(Checkout::takeBack);
   }
 
   private String chargeAndThenBook() {

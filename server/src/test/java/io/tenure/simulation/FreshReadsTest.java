@@ -29,6 +29,20 @@ class FreshReadsTest {
 
   /** Expected to fail: see journal/alarm-believes-in-a-call-that-it-took-back.md. */
   @Test
+  void anotherObjectGaveTheSeatBackAndTheWalletIsFilled_itChargesOnlyWithASeat_expectedToFail() {
+    beginWithAnEmptyWallet("has the desk give it back");
+    assertThat(count("seat")).isZero();
+
+    setReadyAndWait("wallet", true);
+
+    long seats = count("seat");
+    long charges = count("wallet");
+    assertThatThrownBy(() -> assertThat(charges).isEqualTo(seats))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/alarm-believes-in-a-call-that-it-took-back.md. */
+  @Test
   void alarmCalledAnObjectTwiceAndTheWalletIsFilled_itTakesEffect_expectedToFail() {
     beginWithAnEmptyWallet("tells the desk twice");
 
