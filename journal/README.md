@@ -102,7 +102,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A listing omitted the objects of a shard that its edge had not heard of](listing-omits-a-new-shard.md)
 - [An idle host took a longer way to its quorum for overload](longer-commits-pass-for-overload.md)
 - [A route that loses a third of its packets counts as cut](lossy-region-keeps-its-objects.md) †
-- [Waiting messages loaded their rows one at a time, and starved clients' writes](messages-load-their-rows-one-at-a-time.md)
+- [Waiting messages loaded their rows one at a time, and starved clients' writes](messages-load-their-rows-one-at-a-time.md) †
 - [A move over a slow link never ended](move-over-a-slow-link-never-ends.md)
 - [A moved object still needed its old shard, in three ways](moved-object-needs-its-old-shard.md)
 - [Moving a busy object stopped it for 17 s](moving-a-busy-object-stops-it.md)

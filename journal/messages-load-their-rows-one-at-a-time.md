@@ -32,3 +32,5 @@ A cold host that is short of cores is still slow, and a refused write still gain
 `ManySendersTest` fails without the fix. With it, the longest write takes 1.9 s of simulated time.
 
 A second tester had 400 objects send to two through moves, pauses and crashes, with long refusals and with as little as 1 MB for objects (`checks/defects/many-senders-and-clears-through-faults.js`). In three runs, all 85,716 accepted messages applied once and in order.
+
+The fault that showed it was played again at 6a8d461e, by itself, and the longest wait was 6.5 s (run 45).
