@@ -10,6 +10,9 @@ public final class StateKeys {
   /** Its value starts with the time of the object's next alarm: eight bytes of milliseconds. */
   public static final ByteString ALARMS = ByteString.copyFrom(new byte[] {0x04});
 
+  /** The first byte of the keys whose values are the {@link CallLog}s of alarms. */
+  public static final byte ALARMS_CALL_LOG = (byte) 0xe0;
+
   /**
    * Keys from this one up are the host's records of messages and effects. They outlive the object's
    * deletion, and do not make it exist.
@@ -34,7 +37,7 @@ public final class StateKeys {
   /** The whole key of an object's {@link UnfinishedTurn}. */
   public static final byte UNFINISHED_TURN = (byte) 0xf5;
 
-  /** The first byte of the keys whose values are {@link CallLog}s. */
+  /** The first byte of the keys whose values are the {@link CallLog}s of other turns. */
   public static final byte CALL_LOG = (byte) 0xf6;
 
   /** Every key is below this. */

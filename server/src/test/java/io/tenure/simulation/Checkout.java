@@ -27,6 +27,14 @@ public final class Checkout extends DurableObject {
           case "gives the seat back" -> bookOrGiveBack();
           case "gives it back on any failure" -> bookOrGiveBackOnAnyFailure();
           case "has the desk give it back" -> bookOrHaveTheDeskGiveBack();
+          case "writes to the desk" -> bookOrHaveTheDeskWrite();
+          case "books at the desk" -> bookAtTheDeskOrGiveBack();
+          case "tells the desk of a rejection" -> bookOrHaveTheDeskGiveBackOnRejection();
+          case "goes by its own state" -> bookOrGiveBackByState(/* charges= */ true);
+          case "goes by its own state, and charges nothing" -> bookOrGiveBackByState(false);
+          case "has the desk give it back, and charges nothing" -> bookForFree();
+          case "unless booked at the desk" -> bookAtTheDeskUnlessBooked();
+          case "closes the desk on a rejection" -> bookOrCloseTheDeskOnRejection();
           case "charges first" -> chargeAndThenBook();
           case "tells the desk twice" -> chargeWhileTheDeskIsClosed();
           case "unless cancelled" -> bookUnlessCancelled();
@@ -70,6 +78,83 @@ public final class Checkout extends DurableObject {
 
   public void giveSeatBack() {
     at("seat").call(Checkout::takeBack);
+  }
+
+  private String bookOrHaveTheDeskWrite() {
+    at("seat").call(Checkout::take);
+    if (!at("wallet").call(Checkout::isReady)) {
+      at("desk").call(Checkout::sendSeatBack);
+      throw new IllegalStateException("the wallet is empty");
+    }
+    return "booked with receipt " + at("wallet").call(Checkout::take).number();
+  }
+
+  public void sendSeatBack() {
+    at("seat").send(Checkout::takeBack);
+  }
+
+  private String bookAtTheDeskOrGiveBack() {
+    at("desk").call(Checkout::takeSeat);
+    if (!at("wallet").call(Checkout::isReady)) {
+      at("seat").call(Checkout::takeBack);
+      throw new IllegalStateException("the wallet is empty");
+    }
+    return "booked with receipt " + at("wallet").call(Checkout::take).number();
+  }
+
+  public void takeSeat() {
+    at("seat").call(Checkout::take);
+  }
+
+  private String bookOrHaveTheDeskGiveBackOnRejection() {
+    at("seat").call(Checkout::take);
+    try {
+      at("wallet").call(Checkout::take);
+    } catch (Rejected rejected) {
+      at("desk").call(Checkout::giveSeatBack);
+      throw rejected;
+    }
+    return "booked";
+  }
+
+  private String bookOrCloseTheDeskOnRejection() {
+    at("seat").call(Checkout::take);
+    try {
+      at("wallet").call(Checkout::take);
+    } catch (Rejected rejected) {
+      at("desk").call(Checkout::setReady, false);
+      throw rejected;
+    }
+    return "booked";
+  }
+
+  private String bookOrGiveBackByState(boolean charges) {
+    at("seat").call(Checkout::take);
+    if (!isReady.get()) {
+      at("seat").call(Checkout::takeBack);
+      throw new IllegalStateException("the order is on hold");
+    }
+    if (charges) {
+      at("wallet").call(Checkout::take);
+    }
+    return "booked";
+  }
+
+  private String bookForFree() {
+    at("seat").call(Checkout::take);
+    if (!at("wallet").call(Checkout::isReady)) {
+      at("desk").call(Checkout::giveSeatBack);
+      throw new IllegalStateException("the wallet is empty");
+    }
+    return "booked";
+  }
+
+  private String bookAtTheDeskUnlessBooked() {
+    if (at("seat").call(Checkout::count) == 0) {
+      at("desk").call(Checkout::takeSeat);
+      at("wallet").call(Checkout::take);
+    }
+    return "booked";
   }
 
   private String chargeAndThenBook() {

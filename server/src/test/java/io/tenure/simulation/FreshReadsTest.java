@@ -15,7 +15,17 @@ class FreshReadsTest {
   private final Workbench bench = new Workbench(1, Checkout.class);
 
   @ParameterizedTest
-  @ValueSource(strings = {"gives the seat back", "gives it back on any failure", "charges first"})
+  @ValueSource(
+      strings = {
+        "gives the seat back",
+        "gives it back on any failure",
+        "charges first",
+        "has the desk give it back",
+        "writes to the desk",
+        "books at the desk",
+        "tells the desk of a rejection",
+        "has the desk give it back, and charges nothing"
+      })
   void alarmGaveItsSeatBackAndTheWalletIsFilled_itChargesOnlyWithASeat(String way) {
     beginWithAnEmptyWallet(way);
     assertThat(count("seat")).isZero();
@@ -27,18 +37,32 @@ class FreshReadsTest {
     assertThat(seats).isEqualTo(status().equals("new") ? 0 : 1);
   }
 
-  /** Expected to fail: see journal/alarm-believes-in-a-call-that-it-took-back.md. */
-  @Test
-  void anotherObjectGaveTheSeatBackAndTheWalletIsFilled_itChargesOnlyWithASeat_expectedToFail() {
-    beginWithAnEmptyWallet("has the desk give it back");
+  @ParameterizedTest
+  @ValueSource(strings = {"goes by its own state", "goes by its own state, and charges nothing"})
+  void alarmGaveItsSeatBackAndItsStateChanges_itDoesNotBelieveInTheSeat(String way) {
+    bench.call(ORDER, "setReady", Map.of("to", false));
+    bench.call(ORDER, "begin", Map.of("way", way));
+    bench.world.runFor(2500);
+
+    setReadyAndWait("order", true);
+
     assertThat(count("seat")).isZero();
+    assertThat(count("wallet")).isZero();
+    assertThat(status()).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"unless booked", "unless booked at the desk", "closes the desk on a rejection"})
+  void alarmHasUndoneNothingAndTheWalletIsFilled_itChargesOnce(String way) {
+    beginWithAnEmptyWallet(way);
+    bench.world.runFor(20_000);
 
     setReadyAndWait("wallet", true);
 
-    long seats = count("seat");
-    long charges = count("wallet");
-    assertThatThrownBy(() -> assertThat(charges).isEqualTo(seats))
-        .isInstanceOf(AssertionError.class);
+    assertThat(count("seat")).isOne();
+    assertThat(count("wallet")).isOne();
+    assertThat(status()).isEqualTo("booked");
   }
 
   /** Expected to fail: see journal/alarm-believes-in-a-call-that-it-took-back.md. */
@@ -64,19 +88,6 @@ class FreshReadsTest {
 
     long charges = count("wallet");
     assertThatThrownBy(() -> assertThat(charges).isZero()).isInstanceOf(AssertionError.class);
-  }
-
-  /** Expected to fail: see journal/alarm-never-sees-its-callee-change.md. */
-  @Test
-  void alarmSkipsWhatIsDoneAndTheWalletIsFilled_itTakesEffect_expectedToFail() {
-    beginWithAnEmptyWallet("unless booked");
-    assertThat(count("seat")).isOne();
-
-    setReadyAndWait("wallet", true);
-
-    String status = status();
-    assertThatThrownBy(() -> assertThat(status).isEqualTo("booked"))
-        .isInstanceOf(AssertionError.class);
   }
 
   private void beginWithAnEmptyWallet(String way) {

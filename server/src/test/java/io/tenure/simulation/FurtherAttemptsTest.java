@@ -95,12 +95,29 @@ class FurtherAttemptsTest {
     assertFinishesWithPayments(1, 1, 1);
   }
 
+  @Test
+  void retryBeginsWithAnotherMemberAndStopsAtNull_eachIsPaidOnce() {
+    retryWithMembers("until one gives no receipt", "ann", "bob,ann");
+
+    assertFinishesWithPayments(1, 1, 0);
+  }
+
   /** Expected to fail: see journal/invented-result-refuses-a-sound-turn.md. */
   @Test
-  void retryBeginsWithAnotherMemberAndStopsAtNull_itSucceeds_expectedToFail() {
-    assertThatThrownBy(() -> retryWithMembers("until one gives no receipt", "ann", "bob,ann"))
+  void retryBeginsWithAnotherMemberAndWantsOneWord_itSucceeds_expectedToFail() {
+    assertThatThrownBy(() -> retryWithMembers("until one does not thank", "ann", "bob,ann"))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("OBJECT_FAILED");
+  }
+
+  @Test
+  void freshClockChoosesAnotherAccountAndUsesItsReceipt_onlyOneIsPaid() {
+    setReady("bob", false);
+    begin("chooses and checks");
+    bench.world.runFor(20_000);
+    setReady("bob", true);
+
+    assertFinishesWithPayments(1, 0, 0);
   }
 
   @Test

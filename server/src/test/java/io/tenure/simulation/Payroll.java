@@ -49,6 +49,12 @@ public final class Payroll extends DurableObject {
         long _ = at(isInTime() ? "ann" : "cy").call(Payroll::pay).number();
         at("bob").call(Payroll::pay);
       }
+      case "chooses and checks" -> {
+        long _ = at(isInTime() ? "ann" : "cy").call(Payroll::pay).number();
+        if (!at("bob").call(Payroll::isReady)) {
+          throw new IllegalStateException("bob is not ready");
+        }
+      }
       case "unless paid" -> {
         if (at("ann").call(Payroll::payments) == 0) {
           accounts.forEach(it -> at(it).call(Payroll::pay));
@@ -77,6 +83,13 @@ public final class Payroll extends DurableObject {
       case "until one gives no receipt" -> {
         for (String account : accounts) {
           if (at(account).call(Payroll::pay) == null) {
+            break;
+          }
+        }
+      }
+      case "until one does not thank" -> {
+        for (String account : accounts) {
+          if (!"thanks".equals(at(account).call(Payroll::payAndThank))) {
             break;
           }
         }
@@ -127,6 +140,11 @@ public final class Payroll extends DurableObject {
 
   public boolean tryToPay() {
     return pay().number() > 0;
+  }
+
+  public String payAndThank() {
+    Receipt _ = pay();
+    return "thanks";
   }
 
   public void takeBack() {

@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
@@ -301,7 +300,7 @@ class RepeatedInputsTest {
     for (Operation.Builder operation : older.getOperationsBuilderList()) {
       if (operation.hasCommit()) {
         for (Entry.Builder row : operation.getCommitBuilder().getWritesBuilderList()) {
-          if (row.getKey().byteAt(0) == StateKeys.CALL_LOG) {
+          if (isLogRow(row.getKey())) {
             row.clearValue();
           } else if (row.getKey().byteAt(0) == StateKeys.UNFINISHED_TURN) {
             // To join two encoded messages is to merge them.
@@ -361,16 +360,16 @@ class RepeatedInputsTest {
     assertToldOfOtherCall();
   }
 
-  /** Expected to fail: see journal/refused-substitute-is-sent-next-time.md. */
   @ParameterizedTest
   @FieldSource("RETRIED_TURNS")
-  void nextOwnerChoosesAnotherCalleeAndCatchesNothing_onlyOneIsCharged_expectedToFail(String turn) {
+  void nextOwnerChoosesAnotherCalleeAndCatchesNothing_onlyOneIsCharged(String turn) {
     beginAndLoseTheAnswerOf("first", turn, "any, uncaught");
     failOver(turn);
 
-    List<Long> charges = charges();
-    assertThatThrownBy(() -> assertThat(charges).containsExactly(1L, 0L))
-        .isInstanceOf(AssertionError.class);
+    assertThat(charges()).containsExactly(1L, 0L);
+    setValue("payer", 1);
+    bench.world.runFor(120_000);
+    assertThat(charges()).containsExactly(1L, 0L);
   }
 
   @Test
@@ -411,15 +410,13 @@ class RepeatedInputsTest {
     assertThat(isStored.values()).containsOnly(false);
   }
 
-  /** Expected to fail: see journal/call-log-outlives-a-deletion.md. */
   @Test
-  void objectIsDeletedWhileItsAlarmIsHalfDone_noLogOfItIsLeft_expectedToFail() {
+  void objectIsDeletedWhileItsAlarmIsHalfDone_noLogOfItIsLeft() {
     Map<ByteString, Boolean> isStored = watchLogRows();
     throwUntil("alarm", "rate", () -> bench.call(PAYER, "discard", Map.of()));
 
     assertThat(isStored).hasSize(1);
-    assertThatThrownBy(() -> assertThat(isStored.values()).containsOnly(false))
-        .isInstanceOf(AssertionError.class);
+    assertThat(isStored.values()).containsOnly(false);
   }
 
   /** Tells of each log's row that is written from now on whether it is still stored. */
@@ -428,13 +425,21 @@ class RepeatedInputsTest {
     network.tap =
         message -> {
           if (message instanceof Batch batch) {
-            batch.getOperationsList().stream()
-                .flatMap(operation -> operation.getCommit().getWritesList().stream())
-                .filter(row -> row.getKey().byteAt(0) == StateKeys.CALL_LOG)
-                .forEach(row -> isStored.put(row.getKey(), row.hasValue()));
+            for (Operation operation : batch.getOperationsList()) {
+              if (operation.getCommit().getDeletesObject()) {
+                isStored.replaceAll((key, is) -> is && StateKeys.isLasting(key));
+              }
+              operation.getCommit().getWritesList().stream()
+                  .filter(row -> isLogRow(row.getKey()))
+                  .forEach(row -> isStored.put(row.getKey(), row.hasValue()));
+            }
           }
         };
     return isStored;
+  }
+
+  private static boolean isLogRow(ByteString key) {
+    return key.byteAt(0) == StateKeys.CALL_LOG || key.byteAt(0) == StateKeys.ALARMS_CALL_LOG;
   }
 
   /** The turn throws after its calls, until the change has been made. */

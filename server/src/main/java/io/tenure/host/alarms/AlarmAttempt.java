@@ -26,6 +26,7 @@ public final class AlarmAttempt {
 
   private AlarmTable table;
   private AlarmTable.Entry alarm;
+  private int pretendedNumber;
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
   AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
@@ -75,7 +76,17 @@ public final class AlarmAttempt {
   }
 
   public Arguments arguments() {
-    return alarm.arguments();
+    return pretendedNumber != 0 ? alarm.arguments(pretendedNumber) : alarm.arguments();
+  }
+
+  /** It is 1 at first, and one more after each attempt that has failed. */
+  public int number() {
+    return alarm.failures() + 1;
+  }
+
+  /** Gives the code this number in place of the true one, or the true one again if it is 0. */
+  public void pretendToBe(int number) {
+    pretendedNumber = number;
   }
 
   public String name() {

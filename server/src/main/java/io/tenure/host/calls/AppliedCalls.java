@@ -4,12 +4,12 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.LoggedCall;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The calls that any attempt at a turn has made, and that may have changed another object. A call
@@ -39,6 +39,10 @@ final class AppliedCalls {
     return has(id) || harmless.containsKey(id);
   }
 
+  int attemptOf(long id) {
+    return byId.get(id).getAttempt();
+  }
+
   /** Whether it was made with these arguments. */
   boolean isRepeat(CallId call) {
     LoggedCall before = byId.getOrDefault(call.id(), harmless.get(call.id()));
@@ -46,15 +50,26 @@ final class AppliedCalls {
   }
 
   /** A call that is here already keeps its place and its fingerprint. */
-  void add(CallId call, boolean hasOvertaken) {
-    byId.putIfAbsent(call.id(), call.logged().setHasOvertaken(hasOvertaken).build());
+  void add(CallId call, boolean hasOvertaken, int attempt) {
+    byId.putIfAbsent(
+        call.id(), call.logged().setHasOvertaken(hasOvertaken).setAttempt(attempt).build());
     setOptional(call.id(), false);
   }
 
   /** The callee has taken these arguments, so any others that were sent never arrived. */
   void confirm(CallId call) {
-    add(call, false);
+    add(call, /* hasOvertaken= */ false, /* attempt= */ 0);
     byId.compute(call.id(), (_, it) -> it.toBuilder().setFingerprint(call.fingerprint()).build());
+  }
+
+  /** Adds to what is known of the call's footprint. */
+  void hasReached(CallId call, List<Long> objects) {
+    byId.computeIfPresent(
+        call.id(),
+        (_, it) -> {
+          Stream<Long> all = Stream.concat(it.getFootprintList().stream(), objects.stream());
+          return it.toBuilder().clearFootprint().addAllFootprint(Footprint.bounded(all)).build();
+        });
   }
 
   void provedHarmless(CallId call) {
@@ -109,29 +124,49 @@ final class AppliedCalls {
 
   /**
    * Whether a run that has left out some call may be wrong because of that. It may have made
-   * another call in its place, or rely on one whose effect the missing call has undone.
+   * another call in its place, to another object or to the same.
    */
   boolean conflictsWith(List<Long> run) {
-    List<Long> missedCallees = calleesMissedBy(run);
+    List<Long> missedCallees = leftOutBy(run).stream().map(id -> byId.get(id).getCallee()).toList();
     return run.stream()
         .filter(this::has)
         .map(byId::get)
         .anyMatch(it -> it.getHasOvertaken() || missedCallees.contains(it.getCallee()));
   }
 
-  /** Whether one of these calls went to an object that an earlier call may have changed. */
+  /** Whether one of these calls may have changed an object that an earlier call had changed. */
   boolean mayHaveUndoneAnother(List<Long> ids) {
-    Set<Long> changed = new HashSet<>();
-    for (LoggedCall call : byId.values()) {
-      if (!changed.add(call.getCallee()) && ids.contains(call.getId())) {
-        return true;
-      }
-    }
-    return false;
+    return undoing(_ -> true, ids::contains).findAny().isPresent();
   }
 
-  List<Long> calleesMissedBy(List<Long> run) {
-    return leftOutBy(run).stream().map(id -> byId.get(id).getCallee()).toList();
+  /**
+   * The ids of the calls that the run has yet to repeat, and that may have undone one of its own.
+   */
+  List<Long> undoingLeftOutBy(List<Long> run) {
+    return undoing(run::contains, id -> !run.contains(id)).toList();
+  }
+
+  private Stream<Long> undoing(Predicate<Long> isEarlier, Predicate<Long> isLater) {
+    List<Footprint> earlier = new ArrayList<>();
+    Stream.Builder<Long> found = Stream.builder();
+    for (LoggedCall call : byId.values()) {
+      Footprint footprint = Footprint.of(call);
+      if (isLater.test(call.getId()) && earlier.stream().anyMatch(footprint::overlaps)) {
+        found.add(call.getId());
+      }
+      if (isEarlier.test(call.getId())) {
+        earlier.add(footprint);
+      }
+    }
+    return found.build();
+  }
+
+  boolean mayHaveChanged(long object) {
+    return byId.values().stream().anyMatch(it -> Footprint.of(it).contains(object));
+  }
+
+  List<Footprint> footprintsLeftOutBy(List<Long> run) {
+    return leftOutBy(run).stream().map(id -> Footprint.of(byId.get(id))).toList();
   }
 
   /** From now on, the calls of this run are the ones to repeat. */

@@ -1,6 +1,8 @@
 package io.tenure.host.calls;
 
+import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
@@ -51,6 +53,7 @@ final class CallHistory {
   /** A leftover is a failure that this attempt did not cause. */
   private record Made(
       CallId call,
+      Footprint footprint,
       Source source,
       boolean hasFailed,
       boolean isLeftover,
@@ -92,8 +95,8 @@ final class CallHistory {
     return made.stream().map(it -> it.call.id()).toList();
   }
 
-  boolean hasCalledAnyOf(List<Long> callees) {
-    return made.stream().anyMatch(it -> callees.contains(it.call.callee()));
+  boolean hasCalledInto(Footprint footprint) {
+    return made.stream().anyMatch(it -> it.footprint.overlaps(footprint));
   }
 
   long refusals() {
@@ -112,7 +115,8 @@ final class CallHistory {
       boolean isKeyUsed =
           reply.getStatus() == Status.KEY_REUSED || reply.getStatus() == Status.KEY_EXPIRED;
       boolean isLeftover = hasFailed && (reply.getIsRepeat() || source == Source.LOG) && !isKeyUsed;
-      made.add(new Made(call, source, hasFailed, isLeftover, mayHaveChanged, isKeyUsed));
+      var footprint = Footprint.of(call.callee(), reply.getFootprintList());
+      made.add(new Made(call, footprint, source, hasFailed, isLeftover, mayHaveChanged, isKeyUsed));
       journal.answer(answer);
     }
   }
@@ -192,18 +196,26 @@ final class CallHistory {
   private Insistence rewindTo(int index, boolean requiresAll) {
     // A later call to an object that was changed before may have undone that change.
     List<Made> before = List.copyOf(made.subList(0, index + 1));
-    Predicate<CallId> mayUndo =
+    Predicate<Made> mayUndo =
         call ->
-            before.stream().anyMatch(it -> it.mayHaveChanged && it.call.callee() == call.callee());
-    Map<Boolean, List<CallId>> later =
+            before.stream()
+                .anyMatch(it -> it.mayHaveChanged && it.footprint.overlaps(call.footprint));
+    List<Made> later =
         made.stream()
             .skip(index + 1)
             .filter(it -> it.mayHaveChanged && it.source != Source.REFUSAL)
-            .map(Made::call)
-            .collect(partitioningBy(it -> requiresAll || mayUndo.test(it)));
-    boolean mayBeUndone = later.get(true).stream().anyMatch(mayUndo);
+            .toList();
+    Map<Boolean, List<CallId>> byNeed =
+        later.stream()
+            .collect(
+                partitioningBy(
+                    it -> requiresAll || mayUndo.test(it), mapping(Made::call, toList())));
     var found =
-        new Insistence(made.get(index).call, later.get(true), later.get(false), mayBeUndone);
+        new Insistence(
+            made.get(index).call,
+            byNeed.get(true),
+            byNeed.get(false),
+            later.stream().anyMatch(mayUndo));
     made.subList(index, made.size()).clear();
     journal.keepAnswers(index);
     return found;

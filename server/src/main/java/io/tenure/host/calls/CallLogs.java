@@ -17,8 +17,11 @@ import java.nio.ByteBuffer;
  * stored format:
  *
  * <pre>
- * f6 hash  CallLog. The hash has 8 bytes, and is of an alarm's name, or else of the turn's key
+ * e0 hash  CallLog of an alarm, which goes when its object is deleted. The hash is of its name
+ * f6 hash  CallLog of a turn that outlives a deletion. The hash is of its key
  * </pre>
+ *
+ * <p>Each hash has 8 bytes.
  */
 public final class CallLogs {
   private CallLogs() {}
@@ -87,14 +90,17 @@ public final class CallLogs {
 
   /** An alarm that is cleared leaves its row behind, but the next one of its name replaces that. */
   private static ByteString rowOf(Request request) {
-    return rowOf(request.alarm != null ? "alarm " + request.alarm.name() : request.savedWorkKey());
+    return request.alarm != null
+        ? rowOf(StateKeys.ALARMS_CALL_LOG, request.alarm.name())
+        : rowOf(request.savedWorkKey());
   }
 
-  private static ByteString rowOf(String name) {
+  private static ByteString rowOf(String key) {
+    return rowOf(StateKeys.CALL_LOG, key);
+  }
+
+  private static ByteString rowOf(byte kind, String name) {
     return ByteString.copyFrom(
-        ByteBuffer.allocate(1 + Long.BYTES)
-            .put(StateKeys.CALL_LOG)
-            .putLong(Hashes.of(name))
-            .flip());
+        ByteBuffer.allocate(1 + Long.BYTES).put(kind).putLong(Hashes.of(name)).flip());
   }
 }

@@ -7,8 +7,8 @@ import java.util.function.Predicate;
 
 /**
  * Finds out whether a turn would go on to certain calls, without making any. Results have to be
- * invented, and the turn may stop early because of one. So if a run with zeros and false does not
- * show the calls, another follows with ones and true.
+ * invented, and the turn may stop early because of one. So if a run with zeros and nulls does not
+ * show the calls, another follows with ones.
  */
 final class Rehearsal {
   enum Finding {

@@ -1,40 +1,39 @@
 package io.tenure.host.calls;
 
 import io.tenure.host.Request;
+import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.calls.CallHistory.Insistence;
 import io.tenure.host.calls.CallHistory.Source;
 import io.tenure.host.calls.Rehearsal.Finding;
+import io.tenure.host.calls.SubstitutionCheck.Verdict;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
-import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.CallLog;
-import io.tenure.wire.Hashes;
 import io.tenure.wire.Keys;
-import io.tenure.wire.LoggedCall;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.StoredAnswer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Has a further attempt at a turn make the calls that earlier ones made. A callee recognises a
  * repeat, but knows nothing of a call that went to another object or method.
  *
- * <p>So before each call that writes, the turn saves a {@link CallLog}: that call, and the inputs
- * that led to it. Those are its readings of the clock and its {@link RecordedAnswers}. A further
- * attempt is given the same inputs. Others, such as the object's state, may still differ, and the
- * {@link SubstitutionCheck} looks after that.
+ * <p>So before each call that writes, the turn saves a {@link CallLog}: that call, and the {@link
+ * RunInputs} that led to it. A further attempt is given the same inputs. Others, such as the
+ * object's state, may still differ, and the {@link SubstitutionCheck} looks after that.
  *
- * <p>A turn may fail because of an old input, and would then fail for ever. So one that has failed
- * runs again with fresh inputs, of one more kind each time. Such a run is dropped if it would make
- * a call in the place of one of the {@link AppliedCalls}. {@code models/replay.pml} checks these
- * rules. A fresh run is also dropped if it wants a new call before it has repeated one that may
- * have undone another. No rehearsal can excuse that, since an invented result may be what leads it
- * to the undoing call.
+ * <p>An attempt that has failed runs again with fresh inputs. Such a run is dropped if it would
+ * make a call in the place of one of the {@link AppliedCalls}. It is also dropped if it wants a new
+ * call before it has repeated one that may have undone another. No rehearsal can excuse that, since
+ * an invented result may be what leads it to the undoing call. {@code models/replay.pml} checks
+ * these rules.
  */
 final class Replay {
   /** A client's log is part of its key's record, and a lookup sets no room aside for it. */
@@ -45,37 +44,22 @@ final class Replay {
           "a call timed out in an earlier attempt, which then called the same object again and may"
               + " have undone something. So that timeout stands, and the turn has thrown it again");
 
-  /** Which inputs a run does not take from the log. An attempt goes through these in order. */
-  private enum Fresh {
-    NOTHING,
-    READS,
-    CLOCK,
-    /** The last run did not count, so this one brings back the failure of the first. */
-    NOTHING_AGAIN
-  }
-
   final CallHistory history;
 
   private final CallJournal journal;
   private final boolean isSavedWork;
   private final boolean isFurtherAttempt;
-  private final int answerBytes;
   private final AppliedCalls applied;
+  private final RunInputs inputs;
   private final SubstitutionCheck substitution;
-  private final Map<Long, StoredAnswer> olderHostsReads;
 
-  private List<Long> loggedReadings;
-  private List<LoggedCall> loggedAnswers;
-  private Fresh fresh = Fresh.NOTHING;
+  /** Null unless the turn is an alarm's. */
+  private final AlarmAttempt alarm;
 
-  /** Those that the log is to have when the next call is added to it. */
-  private RecordedAnswers answers;
-
-  /** Null unless one is under way. */
+  /** The latest one, or null. */
   private Rehearsal rehearsal;
 
-  /** Not null while the rehearsal is to show whether the turn may insist. */
-  private Insistence rehearsed;
+  private Consumer<Finding> afterRehearsal;
 
   /** What a rehearsal has shown about a new call, until that is wanted again. Otherwise null. */
   private Finding shown;
@@ -88,22 +72,28 @@ final class Replay {
 
   Replay(Request request, CallJournal journal) {
     CallLog log = request.callLog != null ? request.callLog : CallLog.getDefaultInstance();
+    Map<Long, StoredAnswer> olderHostsReads =
+        request.unfinished == null ? Map.of() : request.unfinished.getReadsMap();
     this.journal = journal;
     this.history = new CallHistory(journal);
     this.isSavedWork = request.isSavedWork();
-    this.answerBytes = isSavedWork ? Limits.VALUE_BYTES : CLIENTS_ANSWER_BYTES;
-    this.applied = new AppliedCalls(log);
-    this.substitution = new SubstitutionCheck(request.call.getObject(), history, applied);
-    this.olderHostsReads = request.unfinished == null ? Map.of() : request.unfinished.getReadsMap();
     this.isFurtherAttempt = request.callLog != null || !olderHostsReads.isEmpty();
-    this.loggedReadings = log.getClockReadingsList();
-    this.loggedAnswers = log.getAnsweredList();
-    this.answers = new RecordedAnswers(loggedAnswers, answerBytes);
+    this.applied = new AppliedCalls(log);
+    this.inputs =
+        new RunInputs(
+            log, applied, olderHostsReads, isSavedWork ? Limits.VALUE_BYTES : CLIENTS_ANSWER_BYTES);
+    // The write barrier's row goes when a writer is let through.
+    boolean followsWrite =
+        log.getFollowsWrite() || (request.callLog != null && request.unfinished == null);
+    this.substitution =
+        new SubstitutionCheck(
+            request.call.getObject(), history, applied, followsWrite, log.getIsErratic());
+    this.alarm = request.alarm;
   }
 
   /** What is to be stored. It has no revision and no key. */
   CallLog.Builder log() {
-    return applied.toLog().addAllClockReadings(loggedReadings).addAllAnswered(loggedAnswers);
+    return substitution.addTo(inputs.addTo(applied.toLog()));
   }
 
   boolean hasAppliedCalls() {
@@ -112,15 +102,12 @@ final class Replay {
 
   /** Null unless the wanted call is to be given an earlier attempt's answer. */
   CallAnswer loggedAnswerTo(CallId call, String key, boolean writes) {
-    if (history.insistsOn(call) || (hasFreshInputs() && !writes)) {
+    if (history.insistsOn(call) || (!writes && inputs.readsAfresh(call))) {
       return null;
     }
     // Once all applied calls have been repeated, nothing depends on the rest of the log.
-    CallAnswer answer =
-        applied.areAllIn(history.ids())
-            ? null
-            : new RecordedAnswers(loggedAnswers, answerBytes).find(call);
-    return answer != null ? answer : olderHostsReadOf(journal.wanted(), key);
+    CallAnswer answer = applied.areAllIn(history.ids()) ? null : inputs.loggedAnswerTo(call);
+    return answer != null ? answer : inputs.olderHostsAnswerTo(journal.wanted(), key);
   }
 
   /** Whether this run has repeated all the calls that it must. */
@@ -128,83 +115,100 @@ final class Replay {
     return applied.leftOutBy(history.ids()).isEmpty();
   }
 
-  private CallAnswer olderHostsReadOf(ObjectCall call, String key) {
-    if (olderHostsReads.isEmpty()) {
-      return null;
-    }
-    String text = String.join("\0", key, call.callee(), call.arguments().toStringUtf8());
-    StoredAnswer stored = olderHostsReads.get(Hashes.of(text));
-    return stored == null ? null : StoredAnswers.answerIn(stored);
-  }
-
   /** Decides on a wanted call that writes. If it is to be sent, the log has it afterwards. */
-  SubstitutionCheck.Verdict admit(CallId call) {
-    List<Long> run = history.ids();
-    List<Long> awaited = awaitedAfter(call);
-    Finding finding = awaited.isEmpty() ? Finding.FOLLOWS : shown;
+  Verdict admit(CallId call) {
+    Finding finding = shown;
     shown = null;
-    if (hasFreshInputs()
-        && !awaited.isEmpty()
-        && (applied.has(call.id())
-            || applied.mayHaveUndoneAnother(awaited)
-            || rulesOutFreshRun(finding))) {
-      startOverWith(nextFresh());
-      return SubstitutionCheck.Verdict.RUN_AGAIN;
+    Verdict verdict = inputs.areFresh() ? judgeFresh(call, finding) : judge(call, finding);
+    if (verdict == Verdict.SEND) {
+      addToLog(call);
+    }
+    return verdict;
+  }
+
+  private Verdict judge(CallId call, Finding finding) {
+    List<Long> awaited = substitution.awaitedAfter(call);
+    if (substitution.buildsOnUndoneCall(call)) {
+      return Verdict.REFUSE;
+    } else if (awaited.isEmpty()) {
+      return Verdict.SEND;
     } else if (finding == null) {
-      rehearsal =
-          new Rehearsal(
-              journal, calls -> mayLeadTo(awaited, calls.subList(run.size(), calls.size())));
-      return SubstitutionCheck.Verdict.RUN_AGAIN;
-    } else if (finding == Finding.LEFT_OUT) {
-      return SubstitutionCheck.Verdict.REFUSE;
+      rehearse(leadsTo(awaited), it -> showUnlessMeant(call, awaited.getFirst(), it));
+      return Verdict.RUN_AGAIN;
     }
-    answers.remove(call.id());
-    if (isComplete() || !hasFreshInputs()) {
-      loggedReadings = journal.clockReadings();
-      loggedAnswers = answers.toList();
-    } else if (!applied.isRepeat(call)) {
-      // Fresh inputs have led to this call, and the older ones lead to those that are to follow.
-      loggedReadings = journal.clockReadings();
-      List<LoggedCall> both =
-          Stream.concat(loggedAnswers.stream(), answers.toList().stream()).toList();
-      loggedAnswers = new RecordedAnswers(both, answerBytes).toList();
-    }
-    wasSentBefore = applied.has(call.id());
-    applied.add(
-        call, /* hasOvertaken= */ !applied.aheadOf(run).isEmpty() && !applied.wasMade(call.id()));
-    return SubstitutionCheck.Verdict.SEND;
-  }
-
-  /** The ids of the earlier calls that have to follow if this one is to be sent. */
-  private List<Long> awaitedAfter(CallId call) {
-    if (!hasFreshInputs()) {
-      return substitution.awaitedAfter(call);
-    }
-    return applied.isRepeat(call) ? List.of() : applied.leftOutBy(history.ids());
-  }
-
-  /** A turn that only waits for a callee to recover is not worth the risk of a second call. */
-  private boolean rulesOutFreshRun(Finding finding) {
-    return finding == Finding.LEFT_OUT || (finding == Finding.NOTHING && hasFailedOnCall);
+    return finding == Finding.LEFT_OUT ? substitution.refuseSubstitute() : Verdict.SEND;
   }
 
   /**
-   * With the real answer to one of the earlier attempt's reads, it might have gone the same way.
+   * An alarm that makes the call only because of its attempt's number knows that earlier attempts
+   * have failed. A further rehearsal, under the number of the earlier call, tells whether it does.
    */
-  private boolean mayLeadTo(List<Long> awaited, List<CallId> calls) {
-    List<Long> ids = calls.stream().map(CallId::id).toList();
-    return ids.containsAll(awaited)
-        || loggedAnswers.stream().anyMatch(it -> ids.contains(it.getId()));
+  private void showUnlessMeant(CallId call, long earlierCall, Finding finding) {
+    shown = finding;
+    if (finding == Finding.LEFT_OUT
+        && alarm != null
+        && alarm.number() != applied.attemptOf(earlierCall)) {
+      int index = history.ids().size();
+      alarm.pretendToBe(applied.attemptOf(earlierCall));
+      rehearse(
+          calls -> calls.size() > index && calls.get(index).id() == call.id(),
+          isMadeAnyway -> {
+            alarm.pretendToBe(0);
+            if (isMadeAnyway != Finding.FOLLOWS) {
+              applied.attemptHasThrown();
+            }
+          });
+    }
+  }
+
+  private Verdict judgeFresh(CallId call, Finding finding) {
+    List<Long> awaited = applied.isRepeat(call) ? List.of() : applied.leftOutBy(history.ids());
+    if (awaited.isEmpty()) {
+      return Verdict.SEND;
+    }
+    // A turn that only waits for a callee to recover is not worth the risk of a second call.
+    if (applied.has(call.id())
+        || applied.mayHaveUndoneAnother(awaited)
+        || finding == Finding.LEFT_OUT
+        || (finding == Finding.NOTHING && hasFailedOnCall)) {
+      history.startOver(inputs.advance(/* mayBeFresh= */ true));
+      return Verdict.RUN_AGAIN;
+    } else if (finding == null) {
+      rehearse(leadsTo(awaited), it -> shown = it);
+      return Verdict.RUN_AGAIN;
+    }
+    return Verdict.SEND;
+  }
+
+  /** With the real answer to one of the earlier attempt's reads, it might go the same way too. */
+  private Predicate<List<CallId>> leadsTo(List<Long> awaited) {
+    int answered = history.ids().size();
+    return calls -> {
+      List<Long> ids = calls.stream().skip(answered).map(CallId::id).toList();
+      return ids.containsAll(awaited) || inputs.hasLoggedAnswerToAnyOf(ids);
+    };
+  }
+
+  private void addToLog(CallId call) {
+    inputs.forget(call);
+    if (isComplete() || !inputs.areFresh()) {
+      inputs.log(journal.clockReadings());
+    } else if (!applied.isRepeat(call)) {
+      inputs.logBesideTheOlder(journal.clockReadings());
+    }
+    boolean hasOvertaken = !applied.wasMade(call.id()) && !applied.aheadOf(history.ids()).isEmpty();
+    wasSentBefore = applied.has(call.id());
+    applied.add(call, hasOvertaken, alarm == null ? 0 : alarm.number());
   }
 
   /** Takes the answer to the wanted call. The reply is empty if the callee gave none. */
   void answered(CallId call, CallAnswer answer, Reply reply, Source source) {
     if (source == Source.LOG) {
-      answers.put(call, answer);
+      inputs.note(call, answer);
     } else if (source == Source.CALLEE) {
       boolean isFromOwner = reply.getEpoch() != 0;
       if (!isFromOwner || reply.getIsReadOnly() || Keys.leavesKeyFree(reply.getStatus())) {
-        answers.put(call, answer);
+        inputs.note(call, answer);
       }
       if (!CallHistory.mayHaveChanged(journal.wanted(), answer, reply)) {
         if (isFromOwner || !wasSentBefore) {
@@ -213,6 +217,7 @@ final class Replay {
       } else if (reply.getStatus() == Status.OK) {
         applied.confirm(call);
       }
+      applied.hasReached(call, reply.getFootprintList());
     }
     wasSentBefore = false;
     if (applied.areAllIn(Stream.concat(history.ids().stream(), Stream.of(call.id())).toList())) {
@@ -224,7 +229,10 @@ final class Replay {
   /** Whether a run that was not cut short is to be thrown away, and followed by another. */
   boolean runsAgainAfter(Outcome outcome, boolean hasTimedOutCall) {
     if (journal.isRehearsal()) {
-      endRehearsal(outcome);
+      Finding finding = rehearsal.after(outcome);
+      if (finding != Finding.NOT_YET) {
+        afterRehearsal.accept(finding);
+      }
       // Even one that had to be stopped earns no strike, since an invented result may be to blame.
       return true;
     }
@@ -234,18 +242,17 @@ final class Replay {
     if ((isFinal ? isSavedWork : hasFailedOnLoggedTimeout(outcome)) && tryToInsist()) {
       return true;
     }
-    if (!hasFreshInputs()) {
+    if (!inputs.areFresh()) {
       hasFailedOnCall = journal.fatalCall() >= 0;
     }
     boolean hasStrayed =
-        hasFreshInputs()
+        inputs.areFresh()
             && !(outcome instanceof Outcome.Harmed)
             && !isComplete()
             && !hasGivenUp(outcome);
     boolean mayBeStale = hasFailed && isFurtherAttempt && isSavedWork;
-    Fresh next = hasTimedOutCall ? Fresh.NOTHING_AGAIN : nextFresh();
-    if (hasStrayed || (mayBeStale && next != Fresh.NOTHING_AGAIN)) {
-      startOverWith(next);
+    if (hasStrayed || (mayBeStale && !hasTimedOutCall && inputs.mayGetFresher())) {
+      history.startOver(inputs.advance(/* mayBeFresh= */ !hasTimedOutCall));
       return true;
     }
     return false;
@@ -253,19 +260,19 @@ final class Replay {
 
   /**
    * After a throw, a fresh run may return early, as at a deadline. It may not if it has called an
-   * object whose call it leaves out, since that very call may be why it got another answer.
+   * object that a call which it leaves out has changed, since that may be why it got its answer.
    */
   private boolean hasGivenUp(Outcome outcome) {
     List<Long> run = history.ids();
     return outcome instanceof Outcome.Returned
         && applied.cutShortAmong(applied.leftOutBy(run)).isEmpty()
-        && !history.hasCalledAnyOf(applied.calleesMissedBy(run));
+        && applied.footprintsLeftOutBy(run).stream().noneMatch(history::hasCalledInto);
   }
 
   /** The outcome of the attempt's last run, or a failure if that broke a rule. */
   Outcome checked(Outcome outcome) {
     if (outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected) {
-      applied.attemptHasThrown();
+      substitution.attemptHasThrown();
     }
     return outcome instanceof Outcome.Unavailable && history.hasFailedOnAcceptedAnswer()
         ? LASTING_TIMEOUT
@@ -279,60 +286,25 @@ final class Replay {
   private boolean tryToInsist() {
     Insistence found = history.findLeftover();
     if (found != null && found.required().isEmpty()) {
-      insist(found);
+      insistOrAccept(found, Finding.FOLLOWS);
     } else if (found != null) {
-      rehearsed = found;
-      rehearsal = new Rehearsal(journal, calls -> calls.containsAll(found.required()));
+      rehearse(calls -> calls.containsAll(found.required()), it -> insistOrAccept(found, it));
     }
     return found != null;
   }
 
-  private void endRehearsal(Outcome outcome) {
-    Finding finding = rehearsal.after(outcome);
-    if (finding == Finding.NOT_YET) {
-      return;
-    } else if (rehearsed == null) {
-      shown = finding;
-    } else if (finding == Finding.FOLLOWS
-        || (finding == Finding.NOTHING && !rehearsed.mayBeUndone())) {
-      insist(rehearsed);
+  private void insistOrAccept(Insistence it, Finding finding) {
+    if (finding == Finding.FOLLOWS || (finding == Finding.NOTHING && !it.mayBeUndone())) {
+      history.insistOn(it.call());
+      inputs.forget(it.call());
+      it.optional().forEach(call -> applied.setOptional(call.id(), true));
     } else {
-      history.acceptFailureOf(rehearsed.call());
+      history.acceptFailureOf(it.call());
     }
-    rehearsal = null;
-    rehearsed = null;
   }
 
-  private void insist(Insistence it) {
-    history.insistOn(it.call());
-    answers.remove(it.call().id());
-    it.optional().forEach(call -> applied.setOptional(call.id(), true));
-  }
-
-  private boolean hasFreshInputs() {
-    return fresh != Fresh.NOTHING && fresh != Fresh.NOTHING_AGAIN;
-  }
-
-  private Fresh nextFresh() {
-    for (Fresh next : Fresh.values()) {
-      if (next.compareTo(fresh) > 0 && mayHelp(next)) {
-        return next;
-      }
-    }
-    return Fresh.NOTHING_AGAIN;
-  }
-
-  private boolean mayHelp(Fresh next) {
-    return switch (next) {
-      case READS -> !(loggedAnswers.isEmpty() && olderHostsReads.isEmpty());
-      case CLOCK -> !loggedReadings.isEmpty();
-      case NOTHING, NOTHING_AGAIN -> false;
-    };
-  }
-
-  private void startOverWith(Fresh next) {
-    fresh = next;
-    answers = new RecordedAnswers(hasFreshInputs() ? List.of() : loggedAnswers, answerBytes);
-    history.startOver(fresh == Fresh.CLOCK ? List.of() : loggedReadings);
+  private void rehearse(Predicate<List<CallId>> showsTheCalls, Consumer<Finding> then) {
+    rehearsal = new Rehearsal(journal, showsTheCalls);
+    afterRehearsal = then;
   }
 }

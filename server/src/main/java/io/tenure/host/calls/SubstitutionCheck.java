@@ -2,6 +2,7 @@ package io.tenure.host.calls;
 
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.wire.CallLog;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +17,11 @@ import org.slf4j.LoggerFactory;
  * substitute. So does one that calls an object, and leaves out another call to it.
  *
  * <p>All this protects only the calls of an attempt that was cut short. Code that throws knows that
- * its calls stay done, and may then go another way, as to give up. That is only logged.
+ * its calls stay done, and may then go another way, as to give up. That is only logged. But a turn
+ * that has been refused although its state was the same is <em>erratic</em>. It does not mean to go
+ * another way, so its calls stay protected whatever it throws.
+ *
+ * <p>No attempt takes effect if it relies on a call, and leaves out one that may have undone it.
  */
 final class SubstitutionCheck {
   private static final Logger log = LoggerFactory.getLogger(SubstitutionCheck.class);
@@ -31,6 +36,11 @@ final class SubstitutionCheck {
       "an earlier attempt at this turn made a call that this one has left out. The calls of both"
           + " may have been applied";
 
+  private static final Outcome UNDONE =
+      new Outcome.Failed(
+          "this turn relies on a call of an earlier attempt, and leaves out a later one that may"
+              + " have undone it. Both may have been applied");
+
   /** What is to become of a wanted call that writes. */
   enum Verdict {
     SEND,
@@ -42,11 +52,24 @@ final class SubstitutionCheck {
   private final String object;
   private final CallHistory history;
   private final AppliedCalls applied;
+  private final boolean followsWrite;
+  private boolean isErratic;
 
-  SubstitutionCheck(String object, CallHistory history, AppliedCalls applied) {
+  SubstitutionCheck(
+      String object,
+      CallHistory history,
+      AppliedCalls applied,
+      boolean followsWrite,
+      boolean isErratic) {
     this.object = object;
     this.history = history;
     this.applied = applied;
+    this.followsWrite = followsWrite;
+    this.isErratic = isErratic;
+  }
+
+  CallLog.Builder addTo(CallLog.Builder log) {
+    return log.setFollowsWrite(followsWrite).setIsErratic(isErratic);
   }
 
   /** The id of the earlier call that has to follow if this one is to be sent. There may be none. */
@@ -60,11 +83,28 @@ final class SubstitutionCheck {
             .toList();
   }
 
-  /** Only one attempt fails so, because nothing can be undone, and an alarm has to get on. */
+  /**
+   * Whether it is a new call that builds on one which an attempt may have undone before it threw.
+   */
+  boolean buildsOnUndoneCall(CallId call) {
+    List<Long> undoing = applied.undoingLeftOutBy(history.ids());
+    return !applied.wasMade(call.id()) && applied.cutShortAmong(undoing).size() < undoing.size();
+  }
+
+  Verdict refuseSubstitute() {
+    isErratic |= !followsWrite;
+    return Verdict.REFUSE;
+  }
+
+  /** The outcome of an attempt's last run, or a failure if that broke a rule. */
   Outcome checked(Outcome outcome) {
     List<Long> run = history.ids();
     List<Long> leftOut = applied.leftOutBy(run);
-    if (!(outcome instanceof Outcome.Returned) || leftOut.size() <= history.refusals()) {
+    if (!(outcome instanceof Outcome.Returned)) {
+      return outcome;
+    } else if (!applied.undoingLeftOutBy(run).isEmpty()) {
+      return UNDONE;
+    } else if (leftOut.size() <= history.refusals()) {
       return outcome;
     }
     String name = object.replaceAll("\\p{Cntrl}", "?");
@@ -73,8 +113,15 @@ final class SubstitutionCheck {
       log.warn("A turn of {} takes effect, although {}", name, BOTH_APPLIED);
       return outcome;
     }
+    // Only one attempt fails so, because nothing can be undone, and an alarm has to get on.
     log.error("A turn of {} fails: {}", name, BOTH_APPLIED);
     applied.keepOnly(run);
     return new Outcome.Failed(BOTH_APPLIED);
+  }
+
+  void attemptHasThrown() {
+    if (!isErratic) {
+      applied.attemptHasThrown();
+    }
   }
 }

@@ -71,6 +71,7 @@ public final class CallRecords {
     boolean isFirstAnswer = reply.getStatus() != Status.KEY_REUSED;
     return reply
         .setIsRepeat(request.call.hasOrigin())
+        .addAllFootprint(first.getFootprintList())
         .setMayHaveChangedOthers(isFirstAnswer && first.getMayHaveChangedOthers());
   }
 

@@ -6,6 +6,7 @@ import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.calls.CallKeys;
 import io.tenure.host.calls.CallLogs;
+import io.tenure.host.calls.Footprint;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.calls.UnfinishedTurns;
 import io.tenure.host.calls.WaitingTurn;
@@ -745,6 +746,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.callLog != null && request.isSavedWork()) {
       CallLogs.afterAttempt(request, outcome, saved);
     }
+    reply.addAllFootprint(Footprint.toReport(request, saved.posted()));
     if (!saved.posted().isEmpty()) {
       activation.outbox().append(saved);
     }
@@ -768,6 +770,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         .setKey(request.call.getKey())
         .setFingerprint(Fingerprints.of(request.call))
         .setValue(reply.getValue())
+        .addAllFootprint(reply.getFootprintList())
         .setRecordedMillis(tenancy.shared.context().loop().wallMillis());
   }
 

@@ -4,8 +4,6 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.Array;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -70,7 +68,7 @@ public final class CallJournal {
     }
   }
 
-  /** Numbers and booleans are either all one and true, or zero and false. The rest are null. */
+  /** See {@link InventedResults} for the two kinds. */
   public void beginRehearsal(boolean inventsOnes) {
     this.inventsOnes = inventsOnes;
     rehearsed = new ArrayList<>();
@@ -95,18 +93,8 @@ public final class CallJournal {
 
   /** What a call returns in a rehearsal. */
   Object inventResult(Class<?> type) {
-    Class<?> unboxed = MethodType.methodType(type).unwrap().returnType();
-    if (unboxed == void.class) {
-      return null;
-    }
-    hasInventedResult = true;
-    Object holder = Array.newInstance(unboxed, 1);
-    if (inventsOnes && unboxed == boolean.class) {
-      Array.setBoolean(holder, 0, true);
-    } else if (inventsOnes && unboxed.isPrimitive() && unboxed != char.class) {
-      Array.setByte(holder, 0, (byte) 1);
-    }
-    return Array.get(holder, 0);
+    hasInventedResult |= type != void.class && type != Void.class;
+    return inventsOnes ? InventedResults.one(type) : InventedResults.zero(type);
   }
 
   /** The call at which the last run was cut short, or null. */
