@@ -20,17 +20,18 @@ So the charge is not sent, and the fresh read never gets into the log. The alarm
 
 No rehearsal is asked. If the alarm gives the seat back on any exception, the invented null leads it to that very call, and the rehearsal seems to show that all is well.
 
+At first the host looked only at the callees. It now looks at [all the objects that a call has reached](call-undone-through-another-object.md).
+
 ## Cost
 
-The host cannot tell a second call to an object from one that undoes the first. So some alarms and hooks that used to recover now fail in every attempt, as described below. No format has changed.
+The host cannot tell a second change to an object from one that undoes the first. So some alarms and hooks that used to recover now fail in every attempt, as described below.
 
-## What is open
+## What cannot be fixed
 
-A turn changes one object twice and throws, and fresh inputs would add a call before the second change. It now fails in every attempt, even if it would have repeated both, as when the second is in `finally`. Set the alarm again and return, instead of throwing.
-
-The host does not recognise a call that undoes a change by way of another object, so the wallet can still be charged without a seat. `FreshReadsTest.anotherObjectGaveTheSeatBack…` shows that, and is expected to fail. No fix has been tried for it.
-`models/replay.pml` cancels only after a timeout, and does not cover the new rule.
+A turn changes one object twice and throws, and fresh inputs would add a call before the second change. It fails in every attempt, even if it would have repeated both, as when the second is in `finally`.
+No order of calls can serve it. The second change has been applied already, so the new call would come after it, while the code believes that it comes between the two. If the two calls take and release a lock, the new one would run without that lock.
+Set the alarm again and return, instead of throwing.
 
 ## Tests
 
-`FreshReadsTest.alarmGaveItsSeatBack…` fails without the fix in all three of its cases, and the script exits with 0. `alarmCalledAnObjectTwice…` shows the cost, and is expected to fail. No tester has yet tried to break the fix.
+The first three cases of `FreshReadsTest.alarmGaveItsSeatBackAndTheWalletIsFilled…` fail without the fix, and the script exits with 0. `alarmCalledAnObjectTwice…` shows the cost, and is expected to fail.

@@ -15,7 +15,7 @@ The host held every attempt to the calls of all earlier ones, however those had 
 An attempt that was cut short by a crash, a move or a timeout still has to be reproduced, because its code cannot know of it. But code that throws knows that its calls stay done. The log now marks those calls, and the `SubstitutionCheck` no longer defends them.
 A turn that makes other calls instead is logged. A run with fresh inputs may return without them too, unless it has called one of their callees, whose answer may be due to the very call that it leaves out.
 
-An alarm that gives up after nothing but timeouts gets `key_reused` once. It throws that, and its next attempt makes the call.
+An alarm may also [give up after nothing but timeouts](refused-substitute-is-sent-next-time.md#fix).
 
 ## Cost
 

@@ -22,7 +22,7 @@ To let it go on would charge two accounts, so it keeps failing, and each failure
 
 ## Cost
 
-A further attempt that fails may go through its calls up to four times. The turn just described used to recover, and now does not.
+A further attempt that fails may go through its calls [up to six times](alarm-never-sees-its-callee-change.md). The turn just described used to recover, and now does not.
 
 ## Tests
 

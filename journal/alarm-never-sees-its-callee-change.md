@@ -13,14 +13,24 @@ There are two forms, and neither takes a fault (`checks/defects/alarm-never-sees
 ## Cause
 
 In both forms, the run with fresh reads leaves out the booking. `Replay.hasGivenUp` drops the first, because it has read the seat, whose answer may be due to that very booking. `Replay.admit` drops the second, because it takes the charge for a substitute.
-Reads are either all old or all fresh, so no run has the old answer of the seat and the fresh one of the wallet.
+Reads were either all old or all fresh, so no run had the old answer of the seat and the fresh one of the wallet.
 
-## What is open
+## Fix
 
-No fix has been tried. The second form might be mended by a run that keeps the old reads of objects that the turn has changed, and takes the others afresh.
-In the first, the host cannot tell a cancellation from the effect of the turn's own call, and `FurtherAttemptsTest.freshInputsWouldMislead…` demands the old answer for the latter.
-Until then, let the callee decide within the call that writes. Or catch the failure, set the alarm again and return.
+The first runs with fresh inputs now keep the old answers of objects that the turn has changed, and read only the others afresh (`RunInputs`). That mends the second form.
+
+## Cost
+
+A further attempt that fails may go through its calls up to six times, where it was four.
+
+## What cannot be fixed
+
+In the first form, the host sees a read whose answer has changed since the turn's own call to that object, and a run that now returns early. It sees just the same of an alarm that pays two accounts unless the first has been paid.
+That one must be given the old answer, or the second account is never paid, and `FurtherAttemptsTest.freshInputsWouldMislead…` demands that. No rule can serve both.
+
+The old answer gives an outcome that a single slow attempt could have had too: the seat was not cancelled when it was read and booked, and calls are no transaction.
+Let the callee decide within the call that writes. Or catch the failure, set the alarm again and return.
 
 ## Tests
 
-`FreshReadsTest.calleeIsCancelled…` and `alarmSkipsWhatIsDone…` are expected to fail, and the script exits with 1.
+`FreshReadsTest.alarmHasUndoneNothing…` fails without the fix. `calleeIsCancelled…` is expected to fail, and the script exits with 1 for that form alone.

@@ -42,7 +42,7 @@ A client gets `applied: "unknown"`, and a message comes back. An alarm or a hook
 
 - Speed: a turn waits for one commit before each call that writes, where it waited only before the first. That commit holds the whole log. A repeat of a call needs none. An alarm, a hook or a message may read one more row.
 - Availability: an alarm or a hook whose state has changed, so that it calls another object in place of one that may have been changed, now gets `key_reused`, unless [an attempt has thrown since](alarm-cannot-give-up.md).
-- Format: the rows under `f6` and a field of key records are new. An alarm that is cleared while it is half done leaves its row until another of its name makes a call.
+- Format: the rows under `e0` and `f6` and a field of key records are new. An alarm that is cleared while it is half done leaves its row until another of its name makes a call.
   The reads that an older host has put into the row `f5` are still used. An older host that takes over from a newer one sees no log, and reads afresh.
 
 ## Tests

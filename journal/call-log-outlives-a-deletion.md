@@ -9,13 +9,16 @@ An alarm read a secret from another object, made a call, and was rejected by a t
 
 ## Cause
 
-The log's row begins with `f6`, and rows from `StateKeys.LASTING` up survive a deletion. The row is removed when its turn ends, but a deletion drops the alarm, so that turn never does.
+The log's row began with `f6`, and rows from `StateKeys.LASTING` up survive a deletion. The row is removed when its turn ends, but a deletion drops the alarm, so that turn never does.
 
-## What is open
+## Fix
 
-No fix has been tried. A deletion should remove the logs of alarms, and keep those of messages and hooks, which carry on. Their rows cannot be told apart by their keys.
-The row can hold 2 MiB of answers, and stays until an alarm of the same name on the same object makes a call. No later turn is given it, since it names its turn's key.
+The log of an alarm is now under `e0`, among the rows that a deletion removes. Those of messages and hooks stay under `f6`, since those turns carry on.
+
+## Cost
+
+The operator's view of an object's state lists the row, by its size alone. No release has written an alarm's log under `f6`, so such a row is not read.
 
 ## Tests
 
-`RepeatedInputsTest.objectIsDeletedWhileItsAlarmIsHalfDone…` is expected to fail, and the script exits with 1.
+`RepeatedInputsTest.objectIsDeletedWhileItsAlarmIsHalfDone…` fails without the fix, and the script exits with 0.

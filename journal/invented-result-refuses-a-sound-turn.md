@@ -12,11 +12,11 @@ The rehearsal was given false, and returned at once. Any rehearsal that returned
 
 ## Fix
 
-If a rehearsal with zeros and false does not show the earlier call, a second one follows with ones and true. To distrust every rehearsal with an invented result would have let nearly every real substitute through.
+If a rehearsal with zeros and false does not show the earlier call, a second one follows with ones and true, with empty collections, and with strings and records made of ones (`InventedResults`). To distrust every rehearsal with an invented result would have let nearly every real substitute through.
 
-## What is open
+## What cannot be fixed
 
-A turn that returns early on both, as by `if (!"ok".equals(result)) return`, still seems to leave out the earlier call. After a crash it gets `key_reused`, which an alarm or a hook gets over by throwing it. A run with fresh inputs is dropped.
+A turn that returns early on both, as by `if (!"ok".equals(result)) return`, still seems to leave out the earlier call. After a crash it gets `key_reused`, and an alarm or a hook [does so in every attempt](refused-substitute-is-sent-next-time.md) on that host. A run with fresh inputs is dropped.
 The host cannot tell such a turn from one that ignores the result and makes a substitute.
 
 ## Cost
@@ -25,6 +25,6 @@ A further attempt may run its code once more for each new call.
 
 ## Tests
 
-`FurtherAttemptsTest.retryBeginsWithAnotherMember…` fails without the fix. The script exits with 0.
+`FurtherAttemptsTest.retryBeginsWithAnotherMemberAndStopsAt…` and `freshClockChoosesAnotherAccount…` fail without the fix. `…AndWantsOneWord…` is expected to fail. The script exits with 0.
 
 Another tester tried a result that neither rehearsal can invent, a record, in a run with fresh reads. That [let a wrong call through until a later fix](alarm-believes-in-a-call-that-it-took-back.md).

@@ -5,7 +5,8 @@
  * names. If that call times out, it cancels the booking. Then it may throw. Its owner may be lost at
  * any time, and a call that has timed out may have been applied or not. After a run has thrown,
  * another may follow with a fresh input. A further attempt may also go another way by itself, as to
- * give up. The rehearsal is taken to show the truth.
+ * give up. It may do so without meaning to, or may leave out a cancellation that it has made. The
+ * rehearsal is taken to show the truth, and the footprint of a cancellation to be known.
  */
 
 #define ONE_CALLEE  1  /* at most one of the two objects is booked, unless the code chose so after a throw */
@@ -17,10 +18,11 @@
 
 bit input;
 bool isBooked[2], isCancelled[2];
+bool hasCodeThrown;  /* by itself, and not only because the host refused it a call */
 
 /* ---- The log, which is durable ---- */
 
-bool hasCall, hasTimeout, precedesThrow;
+bool hasCall, hasTimeout, hasCancel, precedesThrow, isErratic;
 bit loggedInput;
 
 active proctype clock() {
@@ -39,13 +41,17 @@ attempt:
   :: hasCall -> printf("the turn goes another way\n");
      if
 #ifndef CUT_SHORT_MAY_STRAY
-     :: !precedesThrow -> printf("its call is refused\n"); goto failed
+     :: !precedesThrow -> printf("its call is refused\n");
+#ifndef REFUSAL_COUNTS_AS_THROW
+        isErratic = true;
+#endif
+        goto failed
      :: else ->
 #else
      :: true ->
 #endif
         isBooked[1 - loggedInput] = true;
-        promise(ONE_CALLEE, precedesThrow || !isBooked[loggedInput]); goto done
+        promise(ONE_CALLEE, hasCodeThrown || !isBooked[loggedInput]); goto done
      fi
   :: true
   fi;
@@ -76,8 +82,15 @@ again:
   if
   :: isBooked[seen] = true; promise(ONE_CALLEE, !(isBooked[0] && isBooked[1]));
      if
-     :: printf("the turn commits the booking\n"); promise(TRUE_BELIEF, !isCancelled[seen]); goto done
+#ifndef UNDOING_CALL_MAY_BE_LEFT_OUT
+     :: hasCancel -> printf("the turn leaves out its cancellation, and fails\n"); goto attempt
+     :: !hasCancel ->
+#else
+     :: true ->
+#endif
+        printf("the turn commits the booking\n"); promise(TRUE_BELIEF, !isCancelled[seen]); goto done
      :: goto thrown
+     :: printf("the turn cancels because of its state\n"); goto cancel
      :: printf("the answer is lost\n")
      fi
   :: printf("the call is lost\n")
@@ -87,6 +100,7 @@ again:
   :: hasTimeout = true
   fi;
 cancel:
+  hasCancel = true;
   if
   :: isCancelled[seen] = true; printf("the booking is cancelled\n")
   :: skip
@@ -97,13 +111,14 @@ cancel:
   :: skip
   fi;
 thrown:
+  hasCodeThrown = true;
   if
   :: isFresh = true; goto again
   :: goto attempt
   :: skip
   fi;
 failed:
-  precedesThrow = true;
+  precedesThrow = precedesThrow || !isErratic;
   goto attempt;
 done:
   skip
