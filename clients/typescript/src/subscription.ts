@@ -68,6 +68,7 @@ export class ResumingSubscription<Event> implements Subscription {
   readonly #stop = new AbortController();
   readonly #patience = new Patience();
   #failure?: { error: unknown };
+  #hadTokenRefused = false;
   #lastSeq?: number;
   /** The history that the last number is from, if that is known. */
   #lastGeneration?: number;
@@ -163,6 +164,7 @@ export class ResumingSubscription<Event> implements Subscription {
         edges.failed(edge);
       }
       if (wasLive) {
+        this.#hadTokenRefused = false;
         this.#options.onConnection?.(null);
       } else {
         await this.#throwIfRefused(edge);
@@ -268,8 +270,12 @@ export class ResumingSubscription<Event> implements Subscription {
     const { settings } = this.#caller;
     const init = { signal: this.#stop.signal };
     const result = await attempt(`${edge}${this.#path}/-`, init, settings.heartbeatMs, settings);
+    const followsRefusedToken = this.#hadTokenRefused;
+    // A token may have expired on its way, so a refused one is asked for once more.
+    this.#hadTokenRefused = "problem" in result && result.problem.status === 401;
     if ("problem" in result && !result.problem.retryable) {
-      if (result.problem.code !== "unknown_method") {
+      const mayRetry = this.#hadTokenRefused && !followsRefusedToken;
+      if (result.problem.code !== "unknown_method" && !mayRetry) {
         throw new RefusedError(result.problem);
       }
     }

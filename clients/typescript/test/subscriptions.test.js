@@ -106,6 +106,18 @@ test("a lasting refusal ends the subscription with its reason", async (t) => {
   await assert.rejects(chatAt(edge.url).subscribe({}).closed, { code: "unknown_type" });
 });
 
+test("only a second refused token in a row ends the subscription", async (t) => {
+  const refusal = problem(401, "unauthenticated", "no");
+  const probes = [refusal, problem(404, "unknown_method", "no"), refusal, refusal];
+  const edge = await scriptedEdge(t, (response) =>
+    response.req.url.endsWith("/-") ? probes.shift()(response) : refusal(response),
+  );
+
+  await assert.rejects(chatAt(edge.url).subscribe({}).closed, { code: "unauthenticated" });
+
+  assert.equal(probes.length, 0);
+});
+
 test("a token expires, and the subscription resumes at the same edge with a new one", async (t) => {
   const offers = [];
   const edge = await socketEdge(

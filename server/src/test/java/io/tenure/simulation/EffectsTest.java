@@ -7,11 +7,14 @@ import io.tenure.simulation.Trader.Note;
 import io.tenure.simulation.Trader.Visit;
 import io.tenure.wire.WakeUp;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Here an effect's thread does nothing until the test lets it, and so takes as long as needed. */
 class EffectsTest {
@@ -83,6 +86,28 @@ class EffectsTest {
     List<Visit> visits = Trader.OUTSIDE.get();
     assertThat(visits.getLast().key()).isEqualTo(visits.getFirst().key());
     assertThat(visits.getLast().epoch()).isGreaterThan(visits.getFirst().epoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600_000, 86_400_000})
+  void clocksWereAheadWhenItStartedAndItsOwnerCrashes_theNextOwnerRunsIt(long errorMillis) {
+    Collection<SimNode> nodes = bench.cluster.network.nodes.values();
+    world.runFor(5000);
+    nodes.forEach(node -> node.setWallError(errorMillis));
+    SimNode owner =
+        bench.cluster.network.nodes.get(bench.await(X, "start", Map.of("token", "ok"), "").owner());
+    world.runFor(20_000);
+    assertThat(threads).hasSize(1);
+
+    owner.kill();
+    nodes.forEach(node -> node.setWallError(0));
+    world.runFor(10_000);
+
+    assertThat(threads).hasSize(2);
+    List<Object> messages = new ArrayList<>();
+    bench.cluster.network.tap = messages::add;
+    world.runFor(60_000);
+    assertThat(messages).noneMatch(WakeUp.class::isInstance);
   }
 
   @Test

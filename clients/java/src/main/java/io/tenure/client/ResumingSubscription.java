@@ -28,6 +28,10 @@ final class ResumingSubscription<E> implements Subscription {
   /** The interrupt alone would not do, because a subscriber may swallow it. */
   private volatile boolean isClosing;
 
+  /** What the subscriber throws after an interrupt may be due to that, and is not reported. */
+  private volatile boolean wasInterrupted;
+
+  private boolean hadTokenRefused;
   private OptionalLong lastSeq;
 
   /** The history that {@link #lastSeq} is from, if that is known. */
@@ -75,7 +79,11 @@ final class ResumingSubscription<E> implements Subscription {
       caller.reloads.expectSuccessor(path, reset);
     }
     isClosing = true;
-    thread.interrupt();
+    // A subscriber that closes its own subscription may go on to make calls.
+    if (!Thread.currentThread().equals(thread)) {
+      wasInterrupted = true;
+      thread.interrupt();
+    }
   }
 
   private boolean isWanted() {
@@ -100,7 +108,7 @@ final class ResumingSubscription<E> implements Subscription {
     } catch (InterruptedException _) {
       // It was closed.
     } catch (RuntimeException | Error e) {
-      if (isWanted()) {
+      if (!wasInterrupted && !caller.transport.isAborted()) {
         // Nothing shows that the subscriber has reloaded, and it may try its old number again.
         lastReset.set(null);
         closed.completeExceptionally(e);
@@ -120,7 +128,9 @@ final class ResumingSubscription<E> implements Subscription {
     try {
       WebSocket socket = opening.get();
       long openedNanos = System.nanoTime();
-      for (String text; (text = reader.next(socket, heartbeat)) != null && isWanted(); ) {
+      hadTokenRefused = false;
+      for (String text;
+          isWanted() && (text = reader.next(socket, heartbeat)) != null && isWanted(); ) {
         Frame frame = Encoding.decode(text, Frame.class);
         if (frame.t.equals("event") && frame.seq != lastSeq.orElseThrow() + 1) {
           // Another socket resumes with the event that is really the next.
@@ -140,11 +150,15 @@ final class ResumingSubscription<E> implements Subscription {
     }
   }
 
-  private static void throwIfRefused(Throwable failure) {
+  private void throwIfRefused(Throwable failure) {
+    boolean followsRefusedToken = hadTokenRefused;
+    hadTokenRefused = false;
     if (failure instanceof WebSocketHandshakeException handshake) {
       var response = handshake.getResponse();
       Problem problem = Problem.in(response.statusCode(), String.valueOf(response.body()));
-      if (!problem.retryable()) {
+      // A token may have expired on its way, so a refused one is asked for once more.
+      hadTokenRefused = problem.status() == 401;
+      if (!problem.retryable() && (followsRefusedToken || !hadTokenRefused)) {
         throw new RefusedException(problem);
       }
     }

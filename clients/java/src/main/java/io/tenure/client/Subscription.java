@@ -11,7 +11,10 @@ public interface Subscription extends AutoCloseable {
    */
   CompletableFuture<Void> closed();
 
-  /** Ends the subscription, and interrupts the subscriber if it is running. It does not wait. */
+  /**
+   * Ends the subscription, and does not wait. A subscriber that is running is interrupted, unless
+   * it has called this itself.
+   */
   @Override
   void close();
 }

@@ -22,6 +22,9 @@ final class ScriptedSockets implements AutoCloseable {
 
   static final String AWAIT_TEXT = "await text";
 
+  /** A script that answers the handshake with 401. */
+  static final List<String> REFUSE_TOKEN = List.of("refuse the token");
+
   private static final int TEXT_FRAME = 0x81;
   private static final int MASK_BYTES = 4;
 
@@ -52,7 +55,13 @@ final class ScriptedSockets implements AutoCloseable {
       throws IOException, GeneralSecurityException {
     var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
     OutputStream out = socket.getOutputStream();
-    upgrade(in, out);
+    String key = readHandshake(in);
+    if (script.equals(REFUSE_TOKEN)) {
+      String head = "HTTP/1.1 401 Unauthorized\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+      out.write(head.getBytes(ISO_8859_1));
+      return;
+    }
+    upgrade(key, out);
     // The client has asked that nothing be sent before its first frame.
     skipFrame(in);
     for (String step : script) {
@@ -69,13 +78,18 @@ final class ScriptedSockets implements AutoCloseable {
     }
   }
 
-  private void upgrade(BufferedReader in, OutputStream out)
-      throws IOException, GeneralSecurityException {
+  /** Returns its key. */
+  private String readHandshake(BufferedReader in) throws IOException {
     queries.add(in.readLine().replaceAll("^[^?]*\\?| HTTP.*", ""));
     String key = "";
     for (String line = in.readLine(); !line.isEmpty(); line = in.readLine()) {
       key = line.startsWith("Sec-WebSocket-Key: ") ? line.substring(line.indexOf(' ') + 1) : key;
     }
+    return key;
+  }
+
+  private static void upgrade(String key, OutputStream out)
+      throws IOException, GeneralSecurityException {
     byte[] proof = (key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11").getBytes(ISO_8859_1);
     String accept =
         Base64.getEncoder().encodeToString(MessageDigest.getInstance("SHA-1").digest(proof));

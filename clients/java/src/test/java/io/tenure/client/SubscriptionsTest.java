@@ -2,6 +2,7 @@ package io.tenure.client;
 
 import static io.tenure.client.ScriptedSockets.AWAIT_TEXT;
 import static io.tenure.client.ScriptedSockets.CLOSE;
+import static io.tenure.client.ScriptedSockets.REFUSE_TOKEN;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +13,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,52 @@ class SubscriptionsTest implements Subscriber<Json> {
 
     assertThat(heard.take()).isEqualTo("event 7");
     assertThat(heard.take()).isEqualTo("event 8");
+  }
+
+  @Test
+  void tokenIsRefusedOnceAtATime_theSubscriptionGoesOn() throws Exception {
+    play(List.of(REFUSE_TOKEN, List.of(HELLO, CLOSE), REFUSE_TOKEN, List.of(HELLO, event(6))));
+
+    try (Subscription subscription = client.object("chat", "x").subscribe(Json.class, this)) {
+      var _ = subscription.closed().whenComplete((_, failure) -> heard.add("ended by " + failure));
+
+      assertThat(heard.take()).isEqualTo("event 6");
+    }
+  }
+
+  @Test
+  void tokenIsRefusedTwiceInARow_theSubscriptionEnds() throws Exception {
+    play(nCopies(2, REFUSE_TOKEN));
+
+    try (Subscription subscription = client.object("chat", "x").subscribe(Json.class, this)) {
+      assertThatThrownBy(subscription.closed()::get).hasCauseInstanceOf(RefusedException.class);
+    }
+  }
+
+  @Test
+  void subscriberClosesItsOwnSubscription_itIsNotInterruptedAndItsFailureIsReported()
+      throws Exception {
+    play(List.of(List.of(HELLO, event(6))));
+    var own = new CompletableFuture<Subscription>();
+    Subscriber<Json> closer =
+        (_, _) -> {
+          own.join().close();
+          throw new IllegalStateException("interrupted: " + Thread.interrupted());
+        };
+
+    own.complete(client.object("chat", "x").subscribe(Json.class, closer));
+
+    assertThatThrownBy(own.get().closed()::get).hasRootCauseMessage("interrupted: false");
+  }
+
+  @Test
+  void subscriberClosesItsOwnSubscription_itEndsWithoutAFurtherFrame() throws Exception {
+    play(List.of(List.of(HELLO, event(6))));
+    var own = new CompletableFuture<Subscription>();
+
+    own.complete(client.object("chat", "x").subscribe(Json.class, (_, _) -> own.join().close()));
+
+    assertThat(own.get().closed()).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Override

@@ -257,7 +257,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       if (!isRepeat && request.isKeyed() && request.call.getOrigin().hasCallNumber()) {
         commit.setKey(recordOf(request, reply));
       }
-      int commitBytes = save(request, commit);
+      int commitBytes = save(request, commit, /* tellsSockets= */ false);
       reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
       tenancy.hold(
           live.lastBatch(),
@@ -787,17 +787,26 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
               .addAllData(commit.getEventsList())
               .build();
     }
-    int commitBytes = save(request, commit);
+    int commitBytes = save(request, commit, /* tellsSockets= */ !direct.isEmpty());
     live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
     respond(reply, events, direct, commitBytes);
   }
 
+  private void save(Request request, Commit.Builder commit) {
+    var _ = save(request, commit, /* tellsSockets= */ false);
+  }
+
   /** Sends the commit unless it is empty, and returns its size or 0. */
-  private int save(Request request, Commit.Builder commit) {
+  private int save(Request request, Commit.Builder commit, boolean tellsSockets) {
     int commitBytes = 0;
     KeptAnswers.addTo(commit, request.call);
     // A token that may only read must not be able to fill the stores with the records of keys.
-    if ((commit.hasKey() && !request.call.getCaller().getReadOnly())
+    // So its turn has one only if somebody could tell that it had run twice.
+    boolean needsRecord =
+        !request.call.getCaller().getReadOnly()
+            || tellsSockets
+            || commit.getKey().getMayHaveChangedOthers();
+    if ((commit.hasKey() && needsRecord)
         || commit.hasStrikes()
         || commit.getDeletesObject()
         || commit.getClearsCount() > 0

@@ -16,6 +16,7 @@ import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.HookInput;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
+import io.tenure.wire.OutboxWakes;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -45,10 +46,8 @@ public final class OutboxDispatcher {
   private static final Duration TICK = Duration.ofMillis(500);
   private static final Duration STANDSTILL = Duration.ofSeconds(10);
 
-  /** The wake-up is put off by a tenth of the time without progress, within these bounds. */
+  /** The wake-up is put off by a tenth of the time without progress, but at least by this. */
   private static final long SOONEST_WAKE_MILLIS = 3_000;
-
-  private static final long LATEST_WAKE_MILLIS = 30_000;
 
   /** Each new receiver may need a load, and the object's calls wait meanwhile. */
   private static final int ITEMS_PER_TURN = 64;
@@ -325,20 +324,23 @@ public final class OutboxDispatcher {
       activation.outboxEmptied();
       return;
     }
-    if (isWakeNear()) {
+    if (needsNewWake()) {
       requestBookkeeping();
     }
     effects.tick();
     context.loop().after(TICK.toNanos(), this::tick);
   }
 
-  private boolean isWakeNear() {
-    return wakeMillis - shardMillis() < SOONEST_WAKE_MILLIS / 2;
+  /** Whether the wake-up is near, or was set by a clock that is ahead. */
+  private boolean needsNewWake() {
+    long leftMillis = wakeMillis - shardMillis();
+    return leftMillis < SOONEST_WAKE_MILLIS / 2 || leftMillis > OutboxWakes.MOST_KEPT_MILLIS;
   }
 
   private long nextWakeMillis() {
     long stalledMillis = NANOSECONDS.toMillis(context.nanoTime() - progressNanos);
-    return shardMillis() + Math.clamp(stalledMillis / 10, SOONEST_WAKE_MILLIS, LATEST_WAKE_MILLIS);
+    return shardMillis()
+        + Math.clamp(stalledMillis / 10, SOONEST_WAKE_MILLIS, OutboxWakes.LATEST_MILLIS);
   }
 
   private long shardMillis() {
@@ -421,7 +423,7 @@ public final class OutboxDispatcher {
       OutboxHead head = rows.head();
       fill = OutboxAllowance.fillOf(head);
       wakeMillis = head.getWakeMillis();
-      if (head.getItems() > 0 && isWakeNear()) {
+      if (head.getItems() > 0 && needsNewWake()) {
         wakeMillis = nextWakeMillis();
         rows.putHead(head.toBuilder().setWakeMillis(wakeMillis));
       }

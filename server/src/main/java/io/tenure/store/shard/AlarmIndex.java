@@ -30,6 +30,12 @@ final class AlarmIndex {
   private final Table table;
   private byte[] lowerBound = BEFORE_ALL;
 
+  /**
+   * No outbox is woken later than this, apart from those that an {@link OutboxSweep} has yet to
+   * read.
+   */
+  private long outboxBoundMillis = Long.MAX_VALUE;
+
   AlarmIndex(Table table) {
     this.table = table;
   }
@@ -49,11 +55,13 @@ final class AlarmIndex {
         lease.setOutboxMillis(Records.parse(OutboxHead.parser(), write.getValue()).getWakeMillis());
       }
     }
+    raiseOutboxBoundTo(lease.getOutboxMillis());
     move(object, beforeMillis, wakeMillis(lease));
   }
 
   /** Gives an imported object the row that its lease names. */
   void adopt(String object, Lease lease) {
+    raiseOutboxBoundTo(lease.getOutboxMillis());
     move(object, 0, wakeMillis(lease));
   }
 
@@ -84,6 +92,21 @@ final class AlarmIndex {
 
   boolean mayHaveDue(long nowMillis) {
     return millisOf(lowerBound) <= nowMillis;
+  }
+
+  boolean mayHaveOutboxAfter(long millis) {
+    return outboxBoundMillis > millis;
+  }
+
+  /** Returns the former bound. The caller has to read all the rows between the two. */
+  long lowerOutboxBoundTo(long millis) {
+    long formerMillis = outboxBoundMillis;
+    outboxBoundMillis = millis;
+    return formerMillis;
+  }
+
+  void raiseOutboxBoundTo(long millis) {
+    outboxBoundMillis = Math.max(outboxBoundMillis, millis);
   }
 
   /**
@@ -121,7 +144,11 @@ final class AlarmIndex {
     return first[0] != null ? first[0] : AFTER_ALL;
   }
 
-  private static byte[] position(long millis, String object) {
+  static byte[] firstPositionAfter(long millis) {
+    return position(millis + 1, "");
+  }
+
+  static byte[] position(long millis, String object) {
     byte[] name = object.getBytes(UTF_8);
     return ByteBuffer.allocate(Long.BYTES + name.length).putLong(millis).put(name).array();
   }

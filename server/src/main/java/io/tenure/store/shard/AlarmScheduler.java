@@ -51,6 +51,7 @@ final class AlarmScheduler {
   private final AlarmIndex index;
   private final Tenancies tenancies;
   private final WakeUpTargets targets;
+  private final OutboxSweep sweep;
   private final Map<String, Open> open = new LinkedHashMap<>();
 
   /**
@@ -62,11 +63,12 @@ final class AlarmScheduler {
   /** Null unless a search of the index is under way. */
   private Search search;
 
-  AlarmScheduler(Machine.Parts parts, AlarmIndex index, Tenancies tenancies, HostChooser hosts) {
+  AlarmScheduler(Machine.Parts parts, Ledger ledger, HostChooser hosts) {
     this.parts = parts;
     this.loop = parts.loop();
-    this.index = index;
-    this.tenancies = tenancies;
+    this.index = ledger.alarms;
+    this.tenancies = ledger.tenancies;
+    this.sweep = new OutboxSweep(loop, parts.table(), index, ledger.leases);
     this.targets = new WakeUpTargets(hosts);
   }
 
@@ -86,6 +88,9 @@ final class AlarmScheduler {
       search = null;
     }
     searchIfNeeded();
+    if (open.size() <= WINDOW / 2) {
+      sweep.tick(late -> wake(late.stream().filter(it -> !open.containsKey(it)).toList(), 0));
+    }
   }
 
   /** Only the leader calls this. */

@@ -63,12 +63,12 @@ final class Leases {
 
   /** Reads the leases on another thread, as they are now or later. It may also never happen. */
   void readAside(List<String> objects, Consumer<List<Lease>> then) {
-    table.readAside(
-        () ->
-            then.accept(
-                objects.stream()
-                    .map(object -> Records.parse(Lease.parser(), table.get(Rows.lease(object))))
-                    .toList()));
+    table.readAside(() -> then.accept(objects.stream().map(this::readPastTheCache).toList()));
+  }
+
+  /** Any thread may call this. */
+  Lease readPastTheCache(String object) {
+    return Records.parse(Lease.parser(), table.get(Rows.lease(object)));
   }
 
   void put(String object, Lease lease) {

@@ -34,7 +34,7 @@ final class Ledger {
   final ObjectImporter importer;
   final MoveRules moves;
   private final Table table;
-  private final Leases leases;
+  final Leases leases;
   private final Heirs heirs;
 
   Ledger(Table table, int eventsKept, LongSupplier leaseCacheBytes) {

@@ -1,0 +1,111 @@
+package io.tenure.store.shard;
+
+import io.tenure.loop.Loop;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.OutboxWakes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Finds the outboxes whose wake-up is further ahead than any owner puts it. It was set by a wall
+ * clock that is ahead of this leader's, and would keep messages waiting for as long as they differ.
+ *
+ * <p>They are among the future rows of the {@link AlarmIndex}, which the sweep reads a page at a
+ * time. The index knows how late an outbox can be, so with sound clocks only the first sweep reads
+ * anything.
+ */
+final class OutboxSweep {
+  private static final int PAGE_ROWS = 128;
+
+  /** After a page that was lost, and between two sweeps. */
+  private static final long PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Loop loop;
+  private final Table table;
+  private final AlarmIndex index;
+  private final Leases leases;
+
+  /** Where the next page begins, or null between two sweeps. */
+  private byte[] position;
+
+  private long throughMillis;
+  private long nextPageNanos;
+
+  /** The page that is being read, or null. */
+  private Page page;
+
+  OutboxSweep(Loop loop, Table table, AlarmIndex index, Leases leases) {
+    this.loop = loop;
+    this.table = table;
+    this.index = index;
+    this.leases = leases;
+    this.nextPageNanos = loop.nanoTime();
+  }
+
+  /** Reads the next page, if one is due. Only the leader calls this. */
+  void tick(Consumer<List<String>> wake) {
+    long soundMillis = loop.wallMillis() + OutboxWakes.MOST_BELIEVED_MILLIS;
+    if (loop.nanoTime() - nextPageNanos < 0) {
+      return;
+    } else if (position == null && index.mayHaveOutboxAfter(soundMillis)) {
+      position = AlarmIndex.firstPositionAfter(soundMillis);
+      throughMillis = index.lowerOutboxBoundTo(soundMillis);
+    }
+    if (position != null) {
+      nextPageNanos = loop.nanoTime() + PAUSE_NANOS;
+      page = new Page(soundMillis, wake);
+      table.readAside(page);
+    }
+  }
+
+  /** Runs on a reader's thread, since it may wait for the disk. */
+  private final class Page implements Runnable {
+    private final byte[] from = position;
+    private final long toMillis = throughMillis;
+    private final long soundMillis;
+    private final Consumer<List<String>> wake;
+    private final List<String> late = new ArrayList<>();
+    private long latestMillis;
+    private int rows;
+    private byte[] next;
+
+    Page(long soundMillis, Consumer<List<String>> wake) {
+      this.soundMillis = soundMillis;
+      this.wake = wake;
+    }
+
+    @Override
+    public void run() {
+      var _ = index.search(from, this::visit);
+      loop.execute(this::finish);
+    }
+
+    private boolean visit(String object, long millis) {
+      if (millis > toMillis) {
+        return false;
+      } else if (rows++ == PAGE_ROWS) {
+        next = AlarmIndex.position(millis, object);
+        return false;
+      }
+      long outboxMillis = leases.readPastTheCache(object).getOutboxMillis();
+      latestMillis = Math.max(latestMillis, outboxMillis);
+      if (outboxMillis > soundMillis) {
+        late.add(object);
+      }
+      return true;
+    }
+
+    private void finish() {
+      if (equals(page)) {
+        page = null;
+        position = next;
+        nextPageNanos = loop.nanoTime() + (next == null ? PAUSE_NANOS : 0);
+        // A wake-up may be lost, so the next sweep looks again.
+        index.raiseOutboxBoundTo(latestMillis);
+        wake.accept(late);
+      }
+    }
+  }
+}
