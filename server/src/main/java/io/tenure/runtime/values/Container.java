@@ -218,7 +218,7 @@ enum Container {
 
   /** Adds the elements to an empty collection or map, which must keep every one of them. */
   @SuppressWarnings("unchecked")
-  static Object fill(Object container, List<Object> elements) {
+  private static Object fill(Object container, List<Object> elements) {
     int kept;
     if (container instanceof Map<?, ?> map) {
       for (int i = 0; i < elements.size(); i += 2) {

@@ -3,6 +3,7 @@ package io.tenure.runtime.values;
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.Json;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -22,7 +24,8 @@ import java.util.function.Supplier;
 /**
  * Values that travel between objects as JSON, and become Java values again. The reader refuses a
  * member that its type has no place for. But JSON shows no trace of a comparator, nor of a subclass
- * that adds no member, so the writer has to look for those. Any thread may use this.
+ * that adds no member, and a class's own code may change what is written or read. So the writer has
+ * to look for those. Any thread may use this.
  */
 public final class SentValues {
   private final DeclaredTypes types = new DeclaredTypes(/* loader= */ null);
@@ -39,12 +42,13 @@ public final class SentValues {
   /**
    * Checks a value that is to be read as this type.
    *
-   * @param json is asked only if the value has a part that might be lost
+   * @param json is asked only if the value has a part that might be lost or changed
    * @throws UnfitValue if the reader would get another value, and not notice
    */
   public void checkArrival(Object value, Type type, Supplier<ByteString> json) {
-    Set<String> lost = new Traits(value, types.of(type)).found;
-    if (lost.isEmpty()) {
+    var traits = new Traits(value, types.of(type));
+    Set<String> lost = traits.found;
+    if (lost.isEmpty() && !traits.mayBeChanged) {
       return;
     }
     Object copy;
@@ -57,6 +61,10 @@ public final class SentValues {
     lost.removeAll(new Traits(copy, types.of(type)).found);
     if (!lost.isEmpty()) {
       throw new UnfitValue("JSON cannot show that it has " + lost.iterator().next());
+    } else if (SentContents.differ(value, copy, types.of(type))) {
+      throw new UnfitValue(
+          "its JSON is read as another value. Does a getter, a setter, a constructor or an enum's"
+              + " toString change it?");
     }
   }
 
@@ -89,6 +97,10 @@ public final class SentValues {
   /** What a value has that its declared type does not imply. */
   private static final class Traits {
     final Set<String> found = new LinkedHashSet<>();
+
+    /** Whether some part of it is more than a scalar or a container. */
+    boolean mayBeChanged;
+
     private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>(4));
 
     Traits(Object value, DeclaredType declared) {
@@ -114,8 +126,9 @@ public final class SentValues {
         case Object[] elements ->
             Arrays.stream(elements).forEach(element -> visit(element, declared.element(0)));
         case Optional<?> optional -> visit(optional.orElse(null), declared.element(0));
-        case Enum<?> _ -> {}
+        case Enum<?> _ -> mayBeChanged = true;
         default -> {
+          mayBeChanged |= !Scalars.CLASSES.contains(value.getClass()) && !(value instanceof Json);
           if (!ClassLayout.isOfJdk(value.getClass()) && visited.add(value)) {
             visitUserClass(value, declared);
           }
@@ -154,6 +167,9 @@ public final class SentValues {
           && !order.equals(Comparator.naturalOrder())
           && (!order.equals(Comparator.reverseOrder()) || sorts(declared.boxed))) {
         found.add("a %s with a comparator".formatted(declared));
+      }
+      if (container instanceof PriorityQueue && Queue.class.isAssignableFrom(declared.boxed)) {
+        found.add("a PriorityQueue in place of a %s".formatted(declared));
       }
     }
 

@@ -125,7 +125,7 @@ final class ValueReader {
     try {
       return subclass == null
           ? container.build(elements, order, declared.element(0).boxed)
-          : Container.fill(newSubclass(subclass, container, order, declared), elements);
+          : SubclassFiller.fill(newSubclass(subclass, container, order, declared), elements);
     } catch (ClassCastException | NullPointerException e) {
       throw new UnfitValue("the " + nameOf(container.restored) + " cannot take its elements", e);
     }
