@@ -8,6 +8,7 @@ import io.tenure.flow.Limiter;
 import io.tenure.host.outbox.PayloadBudget;
 import io.tenure.host.outbox.ShardClocks;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.runtime.Failures;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.CallRouter;
@@ -28,6 +29,9 @@ public final class Messaging {
   public final PayloadBudget messagePayloads;
 
   public final PayloadBudget effectPayloads;
+
+  /** Logs the messages that wait because this host's jar lacks their type or method. */
+  public final Failures misfits;
 
   public final Counter delivered;
   public final Counter undelivered;
@@ -66,6 +70,7 @@ public final class Messaging {
     this.router = router;
     this.effectThreads = effectThreads;
     this.shardClocks = new ShardClocks(context.loop());
+    this.misfits = new Failures("a message", context::nanoTime);
     MeterRegistry meters = context.meters();
     delivered = meters.counter("tenure.host.messages.delivered");
     undelivered = meters.counter("tenure.host.messages.undelivered");

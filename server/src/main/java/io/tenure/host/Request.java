@@ -15,6 +15,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.Envelope;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
@@ -221,7 +222,18 @@ public final class Request {
             call.getOrigin().getObject(),
             call.hasOrigin() && plan == null,
             /* report= */ null,
-            call.getStringArgumentsList());
+            call.getStringArgumentsList(),
+            reading());
+  }
+
+  private Arguments.Reading reading() {
+    Envelope envelope = call.getOrigin().getEnvelope();
+    if (!call.hasOrigin() || envelope.getIsUnchecked()) {
+      return Arguments.Reading.STRICT;
+    }
+    return envelope.getWaitsForJar()
+        ? Arguments.Reading.AS_STORED_OR_LATER
+        : Arguments.Reading.AS_STORED;
   }
 
   private Optional<Caller> caller() {

@@ -21,6 +21,7 @@ import tools.jackson.core.JsonParser;
  * @param report takes the place of the JSON for a hook that hears of a message or an effect, and is
  *     otherwise null
  * @param strings the names of those from a query that the client means as strings
+ * @param reading what to make of JSON that does not quite fit
  */
 public record Arguments(
     ByteString json,
@@ -30,7 +31,20 @@ public record Arguments(
     String callingObject,
     boolean isResultRead,
     Report report,
-    List<String> strings) {
+    List<String> strings,
+    Reading reading) {
+  /** Another object's jar may be older or newer than this one, so its arguments get more leeway. */
+  public enum Reading {
+    /** Every member of a record is required, unless it is an {@code Optional}. */
+    STRICT,
+
+    /** A member that has been added may be absent, as in a stored value. */
+    AS_STORED,
+
+    /** The same, and a turn that only another jar could run is put off instead of failing. */
+    AS_STORED_OR_LATER
+  }
+
   public Arguments(
       ByteString json,
       boolean fromQuery,
@@ -47,7 +61,16 @@ public record Arguments(
       long socket,
       String callingObject,
       boolean isResultRead) {
-    this(json, fromQuery, caller, socket, callingObject, isResultRead, null, List.of());
+    this(
+        json,
+        fromQuery,
+        caller,
+        socket,
+        callingObject,
+        isResultRead,
+        null,
+        List.of(),
+        Reading.STRICT);
   }
 
   public Arguments(Report report) {
@@ -59,7 +82,8 @@ public record Arguments(
         "",
         /* isResultRead= */ false,
         report,
-        List.of());
+        List.of(),
+        Reading.STRICT);
   }
 
   public Arguments(

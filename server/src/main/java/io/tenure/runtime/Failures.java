@@ -58,6 +58,27 @@ public final class Failures {
     };
   }
 
+  /** Whether this, or one of its causes, says that a turn needs another jar. */
+  static boolean isJarMismatch(Throwable thrown) {
+    try {
+      Throwable cause = thrown;
+      for (int i = 0; i < MAX_UNWRAPS && cause != null; i++, cause = cause.getCause()) {
+        if (cause instanceof Violation violation && violation.isJarMismatch()) {
+          return true;
+        }
+      }
+    } catch (Throwable _) {
+      // The exception's own getCause has thrown, so it names no cause.
+    }
+    return false;
+  }
+
+  /** The outcome for a message that is to be tried again, in the hope of another jar. */
+  public Outcome.Unavailable waitForJar(Throwable thrown, String objectName) {
+    String detail = fail(" waits for a jar that fits it", thrown, objectName).detail();
+    return new Outcome.Unavailable(detail, /* hasCalledOut= */ false);
+  }
+
   private static String detailOf(CallFailed call) {
     return Limits.shorten(String.valueOf(call.getMessage()));
   }

@@ -60,12 +60,14 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     Thread thread = Thread.currentThread();
     ClassLoader hostLoader = thread.getContextClassLoader();
     Throwable thrown = null;
+    boolean isBound = false;
     try {
       thread.setContextClassLoader(type.loader());
       Object[] values =
           arguments.report() == null
               ? method.bind(arguments)
               : new Object[] {argumentFor(arguments.report())};
+      isBound = true;
       state = guarded;
       running = arguments;
       if (target == null) {
@@ -99,7 +101,15 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
       return new Outcome.Failed("the rehearsal was cut short");
     }
     noteEnding(turnState, thrown);
-    return method.failures().outcomeOf(guarded.fault() == null ? thrown : guarded.fault(), name());
+    Throwable failure = guarded.fault() == null ? thrown : guarded.fault();
+    // The sender's jar has bound the same arguments, so only this jar can be at fault if that
+    // fails.
+    boolean waitsForJar =
+        arguments.reading() == Arguments.Reading.AS_STORED_OR_LATER
+            && (isBound ? Failures.isJarMismatch(failure) : failure instanceof RuntimeException);
+    return waitsForJar
+        ? method.failures().waitForJar(failure, name())
+        : method.failures().outcomeOf(failure, name());
   }
 
   private static void noteEnding(TurnState turnState, Throwable thrown) {
@@ -214,14 +224,14 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public void send(ObjectRef<?> receiver, Invocation message) {
-    state().post(Invocations.message(receiver, message));
+    state().post(type.invocations().message(receiver, message));
   }
 
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
   public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout) {
     requireMethod("call another object");
-    return (R) Invocations.call(state(), callee, call, timeout);
+    return (R) type.invocations().call(state(), callee, call, timeout);
   }
 
   @Override

@@ -69,6 +69,13 @@ public final class JsonMapping {
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
+  /**
+   * For what another object sent. Its jar may be older, so a member may be absent, as in a stored
+   * value.
+   */
+  public static final JsonMapper SENT_ARGUMENTS =
+      ARGUMENTS.rebuild().annotationIntrospector(new Introspector()).build();
+
   private JsonMapping() {}
 
   private static class Introspector extends JacksonAnnotationIntrospector {

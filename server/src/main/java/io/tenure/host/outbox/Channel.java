@@ -125,6 +125,8 @@ final class Channel {
             .setCountBefore(before.getCount())
             .setIsOldest(isOldest)
             .setStage(message.getStage())
+            .setIsUnchecked(message.getIsUnchecked())
+            .setWaitsForJar(outbox.shardMillis() < message.getWaitsForJarUntilMillis())
             .setOutboxFill(outbox.fill());
     return Call.newBuilder()
         .setObject(receiver)

@@ -95,7 +95,8 @@ final class Completion implements TurnPlan {
     Outgoing made =
         isEffect()
             ? new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), json)
-            : new Outgoing.Message(item.getReceiver(), item.getMethod(), json);
+            : new Outgoing.Message(
+                item.getReceiver(), item.getMethod(), json, !item.getIsUnchecked());
     report = new Report(made, answer);
   }
 

@@ -8,6 +8,7 @@ import io.tenure.host.Replies;
 import io.tenure.host.TurnPlan;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Violation;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Envelope;
@@ -39,8 +40,9 @@ public final class IncomingMessage implements TurnPlan {
   private ChannelPosition position;
 
   /**
-   * A message that names an unknown type or method comes with that mistake. It is recorded like any
-   * failure, or a host with another jar might yet apply a copy.
+   * A message that names an unknown type or method comes with that mistake. Unless the message is
+   * to wait for another jar, that is recorded like any failure, or such a jar might yet apply a
+   * copy.
    */
   public IncomingMessage(Messaging messaging, Call call, Reply.Builder mistake) {
     this.messaging = messaging;
@@ -59,6 +61,10 @@ public final class IncomingMessage implements TurnPlan {
     }
     if (!envelope.getIsOldest() && (!followsLast() || hasLastFailed())) {
       return Replies.error(Status.POSTPONED, "an earlier message has to be dealt with first");
+    }
+    if (mistake != null && envelope.getWaitsForJar()) {
+      var why = new Violation(OutboxDispatcher.printable(mistake.getValue().toStringUtf8()));
+      return Replies.error(Status.POSTPONED, messaging.misfits.waitForJar(why, receiver).detail());
     }
     if (mistake != null) {
       advance(turn, mistake);

@@ -106,8 +106,11 @@ public final class OutboxDispatcher {
 
   /** Adds the rows for what a turn has sent or started, just before that turn commits. */
   public void append(Turn turn) {
+    // A clock that is behind must not cut a message's wait for another jar short.
+    long sentMillis = Math.max(shardMillis(), context.loop().wallMillis());
     wakeMillis =
-        new OutboxRows(turn).append(turn.posted(), turn.stage(), type(), epoch(), nextWakeMillis());
+        new OutboxRows(turn)
+            .append(turn.posted(), turn.stage(), type(), epoch(), sentMillis, nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();
   }
@@ -341,7 +344,7 @@ public final class OutboxDispatcher {
     return shardMillis() + Math.clamp(stalledMillis / 10, SOONEST_WAKE_MILLIS, LATEST_WAKE_MILLIS);
   }
 
-  private long shardMillis() {
+  long shardMillis() {
     long keyClockMillis = activation.tenancy.keyClock().getNowMillis();
     return messaging.shardClocks.nowMillis(activation.tenancy.shard(), keyClockMillis);
   }

@@ -12,6 +12,7 @@ import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -34,12 +35,24 @@ public record OutboxRows(TurnState state) {
   private static final byte SENT = StateKeys.LAST_SENT;
   private static final byte RECEIVED = StateKeys.LAST_RECEIVED;
 
+  /**
+   * How long after it was sent a message may wait for a jar that fits it, rather than be dropped.
+   * That leaves time to finish a rolling upgrade, or to follow a rollback with a mended jar.
+   */
+  private static final Duration WAIT_FOR_JAR = Duration.ofDays(1);
+
   public OutboxHead head() {
     return parse(OutboxHead.parser(), state.get(StateKeys.OUTBOX_HEAD));
   }
 
-  /** The time counts only if the outbox was empty. Returns the time that is stored. */
-  long append(List<Outgoing> items, int stage, ObjectType type, long epoch, long wakeMillis) {
+  /** The wake-up counts only if the outbox was empty. Returns the one that is stored. */
+  long append(
+      List<Outgoing> items,
+      int stage,
+      ObjectType type,
+      long epoch,
+      long nowMillis,
+      long wakeMillis) {
     OutboxHead.Builder head = head().toBuilder();
     if (head.getItems() == 0) {
       head.setWakeMillis(wakeMillis);
@@ -49,7 +62,12 @@ public record OutboxRows(TurnState state) {
       OutboxItem.Builder row = OutboxItem.newBuilder().setJson(item.json()).setStage(stage);
       row.setId(MessageId.newBuilder().setEpoch(epoch).setNumber(number));
       switch (item) {
-        case Outgoing.Message it -> row.setReceiver(it.receiver()).setMethod(it.method());
+        case Outgoing.Message it -> {
+          row.setReceiver(it.receiver()).setMethod(it.method()).setIsUnchecked(!it.fitsOwnJar());
+          if (it.fitsOwnJar() && !type.hasUndeliveredHook()) {
+            row.setWaitsForJarUntilMillis(nowMillis + WAIT_FOR_JAR.toMillis());
+          }
+        }
         case Outgoing.Effect it -> row.setEffectClass(it.className()).setEffectKey(it.key());
       }
       row.setExpectsHook(

@@ -47,7 +47,7 @@ final class Binder {
         values[index] =
             arguments.fromQuery() && isString
                 ? parameter.readFromQuery(in, arguments.strings().contains(name))
-                : parameter.read(in);
+                : parameter.read(in, arguments.reading());
         given[index] = true;
       }
       if (in.nextToken() != null) {

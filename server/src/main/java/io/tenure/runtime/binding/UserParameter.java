@@ -4,6 +4,7 @@ import io.tenure.api.Json;
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MergedKeys;
+import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
 import java.math.BigInteger;
@@ -40,8 +41,10 @@ final class UserParameter {
   private final Class<?> boxedClass;
   private final boolean textual;
 
-  /** Made when first needed, because making it may run the user's code. */
-  private volatile ObjectReader reader;
+  /** Made when first needed, because making them may run the user's code. */
+  private volatile ObjectReader strictReader;
+
+  private volatile ObjectReader lenientReader;
 
   UserParameter(String name, JavaType declared) {
     this.name = name;
@@ -63,8 +66,8 @@ final class UserParameter {
   }
 
   /** Reads the value that the parser stands at. */
-  Object read(JsonParser in) {
-    Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in);
+  Object read(JsonParser in, Reading reading) {
+    Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, readerFor(reading));
     if (optional) {
       return Optional.ofNullable(value);
     }
@@ -80,13 +83,13 @@ final class UserParameter {
    */
   Object readFromQuery(JsonParser string, boolean isMeantAsString) {
     if (textual || (isMeantAsString && mayBeString())) {
-      return read(string);
+      return read(string, Reading.STRICT);
     }
     try (JsonParser in = JsonMapping.ARGUMENTS.createParser(string.getString())) {
       if (in.nextToken() == null) {
         throw wrongType();
       }
-      Object value = read(in);
+      Object value = read(in, Reading.STRICT);
       if (in.nextToken() != null) {
         throw wrongType();
       }
@@ -100,12 +103,20 @@ final class UserParameter {
     return boxedClass == Object.class || !ClassUtil.isJDKClass(boxedClass);
   }
 
-  private Object readPresent(JsonParser in) {
-    ObjectReader typed = reader;
-    if (typed == null) {
-      typed = JsonMapping.ARGUMENTS.readerFor(type);
-      reader = typed;
+  private ObjectReader readerFor(Reading reading) {
+    if (reading == Reading.STRICT) {
+      if (strictReader == null) {
+        strictReader = JsonMapping.ARGUMENTS.readerFor(type);
+      }
+      return strictReader;
     }
+    if (lenientReader == null) {
+      lenientReader = JsonMapping.SENT_ARGUMENTS.readerFor(type);
+    }
+    return lenientReader;
+  }
+
+  private Object readPresent(JsonParser in, ObjectReader typed) {
     try {
       if (isFloatingPoint() && !in.currentToken().isNumeric()) {
         throw wrongType();

@@ -67,7 +67,7 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
     try {
       return codec.encode(value);
     } catch (UnfitValue e) {
-      throw refusal("cannot store this", e);
+      throw object.state().remember(new Violation(refusal("cannot store this", e), e.getCause()));
     }
   }
 
@@ -80,7 +80,8 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
     try {
       return (T) codec.decode(stored);
     } catch (UnfitValue e) {
-      throw refusal("needs a migration, or the code that wrote it, to be read as", e);
+      String detail = refusal("needs a migration, or the code that wrote it, to be read as", e);
+      throw object.state().remember(Violation.jarMismatch(detail, e.getCause()));
     }
   }
 
@@ -101,15 +102,14 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
           && state.get(other.headKeyLike(headKey)) != null
           && other.hasData(state, name())
           && !own.hasData(state, name())) {
-        throw state.remember(new Violation(describe() + " is stored as a " + other));
+        throw state.remember(Violation.jarMismatch(describe() + " is stored as a " + other, null));
       }
     }
   }
 
-  private Violation refusal(String what, UnfitValue cause) {
-    String detail =
-        "%s %s %s: %s".formatted(describe(), what, codec.current().typeName(), cause.getMessage());
-    return object.state().remember(new Violation(Limits.shorten(detail), cause.getCause()));
+  private String refusal(String what, UnfitValue cause) {
+    return Limits.shorten(
+        "%s %s %s: %s".formatted(describe(), what, codec.current().typeName(), cause.getMessage()));
   }
 
   private String name() {

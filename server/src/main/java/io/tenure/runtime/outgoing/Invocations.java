@@ -13,9 +13,11 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
 import io.tenure.api.spi.ObjectContext.Invocation;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.binding.ArgumentCheck;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.Signatures;
@@ -29,6 +31,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,9 +48,20 @@ public final class Invocations {
   /** It leaves out the names of hooks, and of the calls that only an edge may make. */
   private static final Pattern TYPE_OR_METHOD = Pattern.compile("[\\p{L}\\p{N}_$-]{1,256}");
 
+  /** The codes with which a callee says that a call does not fit its jar. */
+  private static final Set<String> MISFITS =
+      Set.of("bad_request", "unknown_method", "unknown_type");
+
   private record Reference(Class<?> lambda, Class<?> type) {}
 
-  private record Target(Method method, List<String> parameters, List<JavaType> types) {}
+  private record Target(
+      Method method, List<String> parameters, List<JavaType> types, ArgumentCheck check) {
+    static Target of(Method method, Class<?> receiver) {
+      List<String> names = Signatures.parameterNames(method);
+      List<JavaType> types = typesOf(method, receiver);
+      return new Target(method, names, types, new ArgumentCheck(names, types));
+    }
+  }
 
   private final Map<Reference, Target> targets = new ConcurrentHashMap<>();
 
@@ -104,9 +118,7 @@ public final class Invocations {
   private static Map<String, Target> targetsIn(Class<?> type) {
     Map<String, Target> found = new HashMap<>();
     for (Method method : Signatures.callableMethods(type)) {
-      found.put(
-          method.getName(),
-          new Target(method, Signatures.parameterNames(method), typesOf(method, type)));
+      found.put(method.getName(), Target.of(method, type));
     }
     return found;
   }
@@ -127,8 +139,7 @@ public final class Invocations {
 
   private static Target resolve(Serializable methodReference, Class<?> type) {
     try {
-      Method method = MethodReferences.resolve(methodReference, type);
-      return new Target(method, Signatures.parameterNames(method), typesOf(method, type));
+      return Target.of(MethodReferences.resolve(methodReference, type), type);
     } catch (IllegalArgumentException e) {
       throw new Violation(e.getMessage(), e);
     }
@@ -145,15 +156,50 @@ public final class Invocations {
         .toList();
   }
 
-  public static Outgoing.Message message(ObjectRef<?> receiver, Invocation message) {
-    return new Outgoing.Message(
-        nameOf(receiver),
-        checked(message.method()),
-        AcceptedJson.accept(argumentsOf(message), "the input of a message"));
+  public Outgoing.Message message(ObjectRef<?> receiver, Invocation message) {
+    String name = nameOf(receiver);
+    String method = checked(message.method());
+    ByteString json = AcceptedJson.accept(argumentsOf(message), "the input of a message");
+    return new Outgoing.Message(name, method, json, fitsOwnJar(receiver, method, json));
+  }
+
+  private boolean fitsOwnJar(ObjectRef<?> receiver, String method, ByteString json) {
+    return checkFor(receiver, method)
+        .filter(check -> check.refusalOf(json, Reading.STRICT).isEmpty())
+        .isPresent();
+  }
+
+  /** Empty if this jar lacks the type or the method. */
+  private Optional<ArgumentCheck> checkFor(ObjectRef<?> receiver, String method) {
+    return Optional.ofNullable(classesByTypeName.get(receiver.type()))
+        .map(type -> targetsByName.computeIfAbsent(type, Invocations::targetsIn).get(method))
+        .map(Target::check);
+  }
+
+  /**
+   * A call by name may pass a map for a record, and leave out a member by mistake. The callee would
+   * take that for the work of an older jar, so the caller has to refuse it.
+   */
+  private void requireAllMembers(ObjectRef<?> callee, ObjectCall call) {
+    Optional<RuntimeException> refusal =
+        checkFor(callee, call.method())
+            .flatMap(
+                check ->
+                    check
+                        .refusalOf(call.arguments(), Reading.STRICT)
+                        .filter(
+                            _ -> check.refusalOf(call.arguments(), Reading.AS_STORED).isEmpty()));
+    if (refusal.isPresent()) {
+      throw failureOf(call, "bad_request", refusal.get().getMessage());
+    }
+  }
+
+  private static CallFailed failureOf(ObjectCall call, String code, String detail) {
+    return new CallFailed(code, Limits.shorten("calling " + call + ": " + detail));
   }
 
   /** Returns the result, or throws what the object's code is to see. */
-  public static Object call(
+  public Object call(
       GuardedState state, ObjectRef<?> callee, Invocation invocation, Duration timeout) {
     // What this turn has written may yet be rolled back, so no other object may store news of it.
     boolean mayWrite = state.isWritable() && !state.hasWritten();
@@ -166,6 +212,9 @@ public final class Invocations {
             MarkedSets.encode(invocation.arguments(), arguments),
             mayWrite,
             timeout);
+    if (invocation.resultType() == Json.class) {
+      requireAllMembers(callee, call);
+    }
     CallJournal journal = state.callJournal();
     return switch (state.answerTo(call)) {
       case null ->
@@ -182,9 +231,13 @@ public final class Invocations {
                       .formatted(
                           call,
                           state.isWritable() ? "a turn that has written" : "a @ReadOnly method")));
-      case CallAnswer.Failed(var code, var detail) ->
-          throw journal.failedWith(
-              new CallFailed(code, Limits.shorten("calling " + call + ": " + detail)));
+      case CallAnswer.Failed(var code, var detail) -> {
+        CallFailed failure = failureOf(call, code, detail);
+        if (MISFITS.contains(code) && fitsOwnJar(callee, call.method(), arguments)) {
+          failure.initCause(Violation.jarMismatch("the callee's host has another jar", null));
+        }
+        throw journal.failedWith(failure);
+      }
     };
   }
 
@@ -207,7 +260,8 @@ public final class Invocations {
     try {
       return SentValues.read(json, type);
     } catch (UnfitValue e) {
-      throw new Violation(Limits.shorten("the result of " + call + " does not fit its type"), e);
+      throw Violation.jarMismatch(
+          Limits.shorten("the result of " + call + " does not fit its type"), e);
     }
   }
 

@@ -7,8 +7,14 @@ public sealed interface Outgoing {
   /** The message's arguments, or the effect's members. */
   ByteString json();
 
-  /** The receiver is "type/name". */
-  record Message(String receiver, String method, ByteString json) implements Outgoing {}
+  /**
+   * A message.
+   *
+   * @param receiver is "type/name"
+   * @param fitsOwnJar the sender's jar has the method, and would take the arguments
+   */
+  record Message(String receiver, String method, ByteString json, boolean fitsOwnJar)
+      implements Outgoing {}
 
   record Effect(String key, String className, ByteString json) implements Outgoing {}
 }
