@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A message is made by one jar, and arrives at a host that has another. */
+@SuppressWarnings("SameNameButDifferent") // Both jars have the same types.
 class ChangedJarMessagesTest {
   public abstract static class Noting extends DurableObject {
     private final Cell<String> notes = cell("notes", "");
