@@ -7,6 +7,8 @@ It was found by a tester of the operator's tools.
 A record was both stored and sent, by an object without `onUndelivered`. The next jar added a member, which the documents allow. In the runbook's rolling restart, 268 of 536 acknowledged orders never arrived.
 When all nodes stopped together, the new jar dropped 99 of the 101 messages that were waiting (`checks/defects/added-member-drops-messages.js`, without and with `--pending`).
 
+The same tester then showed it for a record that is only stored. An old host took over an object that the new jar had written, and dropped all 20 messages to it (`checks/defects/older-jar-drops-messages.js`).
+
 ## Cause
 
 Arguments from another object were read as strictly as a client's, so every member was required. And whatever a receiver's jar refused was recorded as the message's final failure, although the next host's jar might have taken it.
@@ -31,7 +33,7 @@ An effect's result and the arguments of an undelivered message reach their hooks
 
 ## Tests
 
-`ChangedJarMessagesTest`, and the script in both forms.
+`ChangedJarMessagesTest`, and both scripts.
 
 ## What is open
 
