@@ -105,8 +105,11 @@ public final class OutboxDispatcher {
 
   /** Adds the rows for what a turn has sent or started, just before that turn commits. */
   public void append(Turn turn) {
+    // A clock that is behind must not cut a message's wait for another jar short.
+    long sentMillis = Math.max(shardMillis(), context.loop().wallMillis());
     wakeMillis =
-        new OutboxRows(turn).append(turn.posted(), turn.stage(), type(), epoch(), nextWakeMillis());
+        new OutboxRows(turn)
+            .append(turn.posted(), turn.stage(), type(), epoch(), sentMillis, nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();
   }
@@ -343,7 +346,7 @@ public final class OutboxDispatcher {
         + Math.clamp(stalledMillis / 10, SOONEST_WAKE_MILLIS, OutboxWakes.LATEST_MILLIS);
   }
 
-  private long shardMillis() {
+  long shardMillis() {
     long keyClockMillis = activation.tenancy.keyClock().getNowMillis();
     return messaging.shardClocks.nowMillis(activation.tenancy.shard(), keyClockMillis);
   }
