@@ -35,9 +35,9 @@ An effect's result and the arguments of an undelivered message reach their hooks
 
 `ChangedJarMessagesTest`, and both scripts.
 
-## What is open
+A callee whose jar cannot read its own state now ends its failure with "Another jar may succeed". A message whose turn throws that failure waits too, and has the callee run again in its next attempt.
 
-Each has a test in `ChangedJarMessagesTest` that is expected to fail. In both cases the message comes back to `onUndelivered`, or is logged and dropped.
+## What cannot be fixed
 
-- A message's turn calls an object whose jar cannot read that object's state. The caller sees only `object_failed`, which the callee has recorded under the call's key. If the callee answered that it is unavailable instead, the message would wait without any limit, even if its sender has the hook.
-- A turn's call is applied under one jar, and a further attempt under the next jar repeats it with an added member. Those are other arguments, so the call gets `key_reused`. An alarm gets that in every attempt, unless it catches it. To take the call for the same one would drop that member silently.
+A turn's call is applied under one jar, and a further attempt under the next jar repeats it with an added member. Those are other arguments, so the call gets `key_reused`, and the message comes back or is logged and dropped. An alarm gets that in every attempt, unless it catches it.
+The call has been applied without the member, and cannot be applied again. To take the repeat for the same call would tell the turn that the member had arrived. A test in `ChangedJarMessagesTest` shows this, and is expected to fail.

@@ -47,6 +47,10 @@ final class Neighbours {
         .orElseGet(() -> unknown(call.callee()));
   }
 
+  boolean writes(ObjectCall call) {
+    return owners.apply(call.callee()).filter(it -> !it.isReadOnly(call.method())).isPresent();
+  }
+
   <E extends Effect> void replace(Class<E> type, Function<? super E, ?> replacement) {
     var inputs = new EffectInputs(type.getClassLoader());
     replacements.put(

@@ -5,6 +5,7 @@ import io.tenure.api.Caller;
 import io.tenure.api.Connection;
 import io.tenure.api.Json;
 import io.tenure.api.Presence;
+import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
@@ -17,6 +18,7 @@ import io.tenure.runtime.outgoing.Effects;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.outgoing.Report;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +40,10 @@ final class SimulatedOwner {
   private MemoryState state = new MemoryState();
   private final List<SocketOutput> socketOutputs = new ArrayList<>();
   private final Neighbours neighbours;
+
+  /** For each alarm that has failed, as it is stored for its next attempt. */
+  private final Map<AlarmTable.Entry, AppliedCalls> alarmsCalls = new HashMap<>();
+
   private long socketCount;
   private long epoch = 1;
 
@@ -63,13 +69,17 @@ final class SimulatedOwner {
     this.runsPerTurn = runsPerTurn;
   }
 
-  synchronized Outcome call(String method, String json) {
+  /** Bytes keep half an emoji, which a string would lose on its way to UTF-8. */
+  static ByteString jsonOf(Object value) {
+    return ByteString.copyFrom(JsonMapping.VALUES.writeValueAsBytes(value));
+  }
+
+  synchronized Outcome call(String method, ByteString json) {
     if (!type.methods().contains(method)) {
       return new Outcome.BadArguments(
           "there is no method '%s'; there are %s".formatted(method, new TreeSet<>(type.methods())));
     }
-    var arguments =
-        new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false, caller, callingSocket);
+    var arguments = new Arguments(json, /* fromQuery= */ false, caller, callingSocket);
     if (waking != null) {
       waking.instance.run(method, arguments, waking.state);
       waking = null;
@@ -89,7 +99,7 @@ final class SimulatedOwner {
     activate();
     var arguments =
         new Arguments(json, /* fromQuery= */ false, Optional::empty, 0, sender, !waiting.isEmpty());
-    return switch (runTurn(method, arguments, waiting)) {
+    return switch (runTurn(method, arguments, waiting, new AppliedCalls(neighbours))) {
       case Outcome.Returned(var result) -> new CallAnswer.Returned(result);
       case Outcome.Rejected rejected -> new CallAnswer.Rejected(rejected);
       case Outcome.BadArguments(var detail) -> new CallAnswer.Failed("bad_request", detail);
@@ -154,6 +164,10 @@ final class SimulatedOwner {
     }
   }
 
+  boolean isReadOnly(String method) {
+    return type.readOnlyMethods().contains(method);
+  }
+
   synchronized List<ByteString> events() {
     return state.events();
   }
@@ -163,8 +177,8 @@ final class SimulatedOwner {
     activate();
     String id = "%016x".formatted(++socketCount);
     if (type.hasConnectHook()) {
-      var json = Json.of(Map.of("connection", new Connection(id, parameters))).toString();
-      var arguments = new Arguments(ByteString.copyFromUtf8(json), false, caller, socketCount);
+      ByteString json = jsonOf(Map.of("connection", new Connection(id, parameters)));
+      var arguments = new Arguments(json, false, caller, socketCount);
       Outcome outcome = runTurn(ObjectType.CONNECT_HOOK, arguments);
       if (!(outcome instanceof Outcome.Returned)) {
         return outcome;
@@ -192,8 +206,8 @@ final class SimulatedOwner {
 
   synchronized List<ByteString> messagesTo(String socket) {
     return socketOutputs.stream()
-        .filter(
-            output -> output instanceof SocketOutput.Message && output.sockets().contains(socket))
+        .filter(output -> output.sockets().contains(socket))
+        .takeWhile(SocketOutput.Message.class::isInstance)
         .map(output -> ((SocketOutput.Message) output).json())
         .toList();
   }
@@ -231,10 +245,14 @@ final class SimulatedOwner {
     for (AlarmTable.Entry alarm : alarms.dueAt(nowMillis).stream().limit(1).toList()) {
       alarms.without(alarm.name()).writeTo(state);
       state.commit();
-      Outcome outcome = runTurn(ObjectType.ALARM_HOOK, alarm.arguments());
+      AppliedCalls calls = alarmsCalls.getOrDefault(alarm, new AppliedCalls(neighbours));
+      alarmsCalls.remove(alarm);
+      Outcome outcome = runTurn(ObjectType.ALARM_HOOK, alarm.arguments(), List.of(), calls);
       if (!(outcome instanceof Outcome.Returned)) {
-        alarms.with(alarm.retried(nowMillis, /* jitter= */ 0)).writeTo(state);
+        AlarmTable.Entry retry = alarm.retried(nowMillis, /* jitter= */ 0);
+        alarms.with(retry).writeTo(state);
         state.commit();
+        alarmsCalls.put(retry, calls);
       }
       if (outcome instanceof Outcome.Failed failed) {
         throw new ObjectFailedException(failed.detail());
@@ -283,6 +301,7 @@ final class SimulatedOwner {
     instance = null;
     sockets.clear();
     socketOutputs.clear();
+    alarmsCalls.clear();
   }
 
   private void activate() {
@@ -307,10 +326,11 @@ final class SimulatedOwner {
   }
 
   private Outcome runTurn(String method, Arguments arguments) {
-    return runTurn(method, arguments, List.of());
+    return runTurn(method, arguments, List.of(), new AppliedCalls(neighbours));
   }
 
-  private Outcome runTurn(String method, Arguments arguments, List<String> waiting) {
+  private Outcome runTurn(
+      String method, Arguments arguments, List<String> waiting, AppliedCalls calls) {
     var journal = new CallJournal();
     Outcome outcome;
     for (int wholeRuns = 0; ; ) {
@@ -322,7 +342,7 @@ final class SimulatedOwner {
       state.rollBack();
       instance = type.newInstance(object);
       if (journal.wanted() != null) {
-        journal.answer(neighbours.call(object, waiting, journal.wanted()));
+        journal.answer(calls.answerToWanted(journal, object, waiting));
       }
     }
     if (outcome instanceof Outcome.Returned) {

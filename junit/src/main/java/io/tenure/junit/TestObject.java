@@ -177,7 +177,7 @@ public final class TestObject<T extends DurableObject> {
   }
 
   private ByteString run(String method, Map<String, ?> arguments) {
-    return valueOf(owner.call(method, JsonMapping.VALUES.writeValueAsString(arguments)));
+    return valueOf(owner.call(method, SimulatedOwner.jsonOf(arguments)));
   }
 
   private static ByteString valueOf(Outcome outcome) {

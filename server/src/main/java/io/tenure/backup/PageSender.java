@@ -37,10 +37,11 @@ record PageSender(
    * that, since it may be a moment older than the shard's.
    */
   void sendObjects(Source shard, ExportPage page) throws BackupException, InterruptedException {
+    long begunMillis = Generations.wallMillisOf(layout.map().getGeneration());
     List<ObjectPiece> pieces =
         page.getPiecesList().stream()
             .map(piece -> moved.settled(shard.group(), piece))
-            .map(KeyClockLag.of(page, takenAtMillis)::removeFrom)
+            .map(KeyClockLag.of(page, takenAtMillis, begunMillis)::removeFrom)
             .map(this::inNewGeneration)
             .toList();
     ToIntFunction<ObjectPiece> shardOf =

@@ -104,7 +104,8 @@ public final class Failures {
           count,
           trace(thrown));
     }
-    return new Outcome.Failed(method + what);
+    return new Outcome.Failed(
+        method + what + (isJarMismatch(thrown) ? CallAnswer.NEEDS_OTHER_JAR : ""));
   }
 
   /** The failures since the last that was logged, or 0 if that is too recent. */

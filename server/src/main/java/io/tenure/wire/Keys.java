@@ -1,6 +1,7 @@
 package io.tenure.wire;
 
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /** Idempotency keys. A UUIDv7 carries the time at which it was made; any other key is opaque. */
 public final class Keys {
@@ -10,6 +11,7 @@ public final class Keys {
   public static final int TINY_RESULT_BYTES = 1 << 10;
 
   private static final String SHAPE = "xxxxxxxx-xxxx-7xxx-Vxxx-xxxxxxxxxxxx";
+  private static final int SAVED_WORK_LENGTH = 32;
   private static final int FIRST_DASH = 8;
   private static final int END_OF_TIME = 13;
 
@@ -23,6 +25,11 @@ public final class Keys {
   private static final byte[] VALUES = values();
 
   private Keys() {}
+
+  /** Whether it looks like the key of a call that an alarm, a hook or a message has made. */
+  public static boolean mayBeOfSavedWork(String key) {
+    return key.length() == SAVED_WORK_LENGTH && key.chars().allMatch(HexFormat::isHexDigit);
+  }
 
   /** The key's time in milliseconds since 1970, or {@link #NO_TIME}. */
   public static long timeOf(String key) {

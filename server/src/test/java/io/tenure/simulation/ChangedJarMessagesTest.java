@@ -242,16 +242,14 @@ class ChangedJarMessagesTest {
     assertThat(notesOf("agent/x")).isEqualTo("a;");
   }
 
-  /** Expected to fail: see journal/added-member-drops-messages.md. */
   @Test
-  void messageCallsAnObjectThatCannotReadItsState_itWaits_expectedToFail() {
+  void messageCallsAnObjectThatCannotReadItsState_itWaits() {
     bench.call("depot/x", "store", Map.of());
     changeJar("depot", oldJar);
     order("shop/x", "recall");
 
     changeJar("depot", bench.types);
-    String notes = notesOf("agent/x");
-    assertThatThrownBy(() -> assertThat(notes).isEqualTo("a;")).isInstanceOf(AssertionError.class);
+    assertThat(notesOf("agent/x")).isEqualTo("a;");
   }
 
   /** Expected to fail: see journal/added-member-drops-messages.md. */

@@ -163,9 +163,9 @@ final class CallHistory {
     return journal.fatalCall() >= 0 && accepted.contains(made.get(journal.fatalCall()).call.id());
   }
 
-  /** Whether the last run threw a failure that came from the turn's log. */
-  boolean hasFailedOnLoggedAnswer() {
-    return journal.fatalCall() >= 0 && made.get(journal.fatalCall()).source == Source.LOG;
+  /** Whether the last run threw a failure that an earlier attempt has left. */
+  boolean hasFailedOnLeftover() {
+    return journal.fatalCall() >= 0 && made.get(journal.fatalCall()).isLeftover;
   }
 
   /**

@@ -54,13 +54,25 @@ public final class KeptAnswers {
 
   /** Adds the copy of the commit's key record, if it needs one. */
   public static void addTo(Commit.Builder commit, Call call) {
-    if (!commit.hasKey() || !areKeptFor(call)) {
-      return;
+    if (commit.hasKey() && areKeptFor(call)) {
+      addCopy(commit, call, commit.getKey());
     }
-    ByteString value = commit.getKey().getValue();
+  }
+
+  /**
+   * Adds the copy of a result that is being repeated, if an older host has recorded it without one.
+   */
+  public static void addIfMissing(Commit.Builder commit, Call call, KeyRecord first) {
+    if (first.getStatus() == Status.OK && !first.hasCallNumber() && areKeptFor(call)) {
+      addCopy(commit, call, first);
+    }
+  }
+
+  private static void addCopy(Commit.Builder commit, Call call, KeyRecord record) {
+    ByteString value = record.getValue();
     List<String> names = rowNames(call.getKey(), value.size());
     for (int piece = 0; piece < names.size(); piece++) {
-      KeyRecord.Builder row = piece == 0 ? commit.getKey().toBuilder() : KeyRecord.newBuilder();
+      KeyRecord.Builder row = piece == 0 ? record.toBuilder() : KeyRecord.newBuilder();
       int from = piece * PIECE_BYTES;
       row.setValue(value.substring(from, Math.min(from + PIECE_BYTES, value.size())));
       row.setIsContinued(piece < names.size() - 1);

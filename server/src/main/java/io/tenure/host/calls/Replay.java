@@ -239,7 +239,7 @@ final class Replay {
     boolean isFinal = outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected;
     boolean hasFailed = isFinal || outcome instanceof Outcome.Unavailable;
     // A client can start afresh under another key, but saved work would fail so for ever.
-    if ((isFinal ? isSavedWork : hasFailedOnLoggedTimeout(outcome)) && tryToInsist()) {
+    if ((isFinal ? isSavedWork : isPutOffByLeftover(outcome)) && tryToInsist()) {
       return true;
     }
     if (!inputs.areFresh()) {
@@ -279,8 +279,9 @@ final class Replay {
         : substitution.checked(journal.checked(outcome));
   }
 
-  private boolean hasFailedOnLoggedTimeout(Outcome outcome) {
-    return outcome instanceof Outcome.Unavailable && history.hasFailedOnLoggedAnswer();
+  /** As by a timeout, or by a callee that needed another jar. */
+  private boolean isPutOffByLeftover(Outcome outcome) {
+    return outcome instanceof Outcome.Unavailable && history.hasFailedOnLeftover();
   }
 
   private boolean tryToInsist() {

@@ -182,6 +182,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private Commit.Builder renumbering(Request request, FoundKey seen) {
     Commit.Builder commit = live.nextCommit();
     KeyRecord first = seen.getRecord();
+    if (seen.hasRecord()) {
+      KeptAnswers.addIfMissing(commit, request.call, first);
+    }
     return CallRecords.needsRenumbering(request, first)
         ? commit.setKey(
             first.toBuilder()

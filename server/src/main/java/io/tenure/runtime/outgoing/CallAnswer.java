@@ -21,6 +21,11 @@ public sealed interface CallAnswer {
   /** The code is one of those that the public API names. */
   record Failed(String code, String detail) implements CallAnswer {}
 
+  /**
+   * Ends the detail of a failure that is due to the callee's jar. It is stored with that detail.
+   */
+  String NEEDS_OTHER_JAR = ". Another jar may succeed";
+
   /** The objects are in the order in which they wait for each other. */
   static Failed cycle(List<String> objects) {
     return new Failed(

@@ -233,7 +233,8 @@ public final class Invocations {
                           state.isWritable() ? "a turn that has written" : "a @ReadOnly method")));
       case CallAnswer.Failed(var code, var detail) -> {
         CallFailed failure = failureOf(call, code, detail);
-        if (MISFITS.contains(code) && fitsOwnJar(callee, call.method(), arguments)) {
+        if (detail.endsWith(CallAnswer.NEEDS_OTHER_JAR)
+            || (MISFITS.contains(code) && fitsOwnJar(callee, call.method(), arguments))) {
           failure.initCause(Violation.jarMismatch("the callee's host has another jar", null));
         }
         throw journal.failedWith(failure);

@@ -34,7 +34,7 @@ final class AlarmIndex {
    * No outbox is woken later than this, apart from those that an {@link OutboxSweep} has yet to
    * read.
    */
-  private long outboxBoundMillis = Long.MAX_VALUE;
+  private long outboxBoundMillis = Long.MAX_VALUE - 1;
 
   AlarmIndex(Table table) {
     this.table = table;
@@ -92,6 +92,11 @@ final class AlarmIndex {
 
   boolean mayHaveDue(long nowMillis) {
     return millisOf(lowerBound) <= nowMillis;
+  }
+
+  /** Until it has, nothing is known of its first row. */
+  boolean hasBeenSearched() {
+    return !Arrays.equals(lowerBound, BEFORE_ALL);
   }
 
   boolean mayHaveOutboxAfter(long millis) {

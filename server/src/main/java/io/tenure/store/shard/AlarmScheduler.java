@@ -87,10 +87,10 @@ final class AlarmScheduler {
       index.lowerBoundTo(search.from);
       search = null;
     }
-    searchIfNeeded();
-    if (open.size() <= WINDOW / 2) {
+    if (search == null && open.size() <= WINDOW / 2) {
       sweep.tick(late -> wake(late.stream().filter(it -> !open.containsKey(it)).toList(), 0));
     }
+    searchIfNeeded();
   }
 
   /** Only the leader calls this. */

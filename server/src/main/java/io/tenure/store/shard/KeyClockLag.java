@@ -15,14 +15,20 @@ import java.nio.ByteBuffer;
  *
  * <p>A key clock never makes up for the time that its cluster was stopped, while a new cluster's
  * starts from the wall clock. So a restore moves whatever was dated by the old clock forward by
- * this lag, and it keeps its age. The lag follows from the backup alone, so that a key's mark and
- * its result agree in whatever order and however often they are sent.
+ * this lag, and it keeps its age. The lag follows from the backup and the start of its restore
+ * alone, so that a key's mark and its result agree in whatever order and however often they are
+ * sent.
+ *
+ * @param restedMillis how long the backup has lain. The keys of an alarm's, a hook's or a message's
+ *     calls do not age by that, since their turn may be pending, and d105f5d5 kept no other copy
  */
-public record KeyClockLag(long millis) {
+public record KeyClockLag(long millis, long restedMillis) {
   /** The page must have passed {@link ObjectImporter#objectionTo}. */
-  public static KeyClockLag of(ExportPage page, long backupWallMillis) {
+  public static KeyClockLag of(ExportPage page, long backupWallMillis, long restoreWallMillis) {
     long clockMillis = Records.parse(KeyClock.parser(), page.getKeyClock()).getNowMillis();
-    return new KeyClockLag(clockMillis == 0 ? 0 : Math.max(0, backupWallMillis - clockMillis));
+    return new KeyClockLag(
+        clockMillis == 0 ? 0 : Math.max(0, backupWallMillis - clockMillis),
+        Math.max(0, restoreWallMillis - backupWallMillis));
   }
 
   /** The piece as it would be had its shard's clock not lagged. */
@@ -41,15 +47,17 @@ public record KeyClockLag(long millis) {
   private void redate(ObjectPiece.Row.Builder row) {
     byte[] rowKey = row.getKey().toByteArray();
     switch (RowKey.of(rowKey)) {
-      case RowKey.KeyMarkRow _ -> {
-        long filedMillis = later(row.getValue().asReadOnlyByteBuffer().getLong(), Keys.NO_TIME);
+      case RowKey.KeyMarkRow(String object) -> {
+        String key = row.getKey().substring(Rows.keyMark(object, "").length).toStringUtf8();
+        long filedMillis =
+            later(row.getValue().asReadOnlyByteBuffer().getLong() + restOf(key), Keys.NO_TIME);
         row.setValue(
             ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(filedMillis).array()));
       }
       case RowKey.KeyResultRow(String object, long rowMillis, _) -> {
         String key = RowKey.spelledOutKeyIn(rowKey);
         if (key != null && Keys.timeOf(key) != rowMillis) {
-          long filedMillis = later(rowMillis, Keys.timeOf(key));
+          long filedMillis = later(rowMillis + restOf(key), Keys.timeOf(key));
           row.setKey(ByteString.copyFrom(Rows.markedKeyResult(filedMillis, object, key)));
         } else {
           redateIfMark(row, rowMillis);
@@ -66,6 +74,10 @@ public record KeyClockLag(long millis) {
       long filedMillis = later(record.getFiledMillis(), keyMillis);
       row.setValue(record.toBuilder().setFiledMillis(filedMillis).build().toByteString());
     }
+  }
+
+  private long restOf(String key) {
+    return Keys.mayBeOfSavedWork(key) ? restedMillis : 0;
   }
 
   /** Never the key's own time, where the result could take the row of its mark. */

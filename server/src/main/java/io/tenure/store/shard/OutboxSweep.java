@@ -44,14 +44,15 @@ final class OutboxSweep {
     this.nextPageNanos = loop.nanoTime();
   }
 
-  /** Reads the next page, if one is due. Only the leader calls this. */
+  /** Reads the next page, if one is due. The leader calls this while no search is under way. */
   void tick(Consumer<List<String>> wake) {
     long soundMillis = loop.wallMillis() + OutboxWakes.MOST_BELIEVED_MILLIS;
-    if (loop.nanoTime() - nextPageNanos < 0) {
+    if (loop.nanoTime() - nextPageNanos < 0 || !index.hasBeenSearched()) {
       return;
     } else if (position == null && index.mayHaveOutboxAfter(soundMillis)) {
-      position = AlarmIndex.firstPositionAfter(soundMillis);
       throughMillis = index.lowerOutboxBoundTo(soundMillis);
+      position =
+          index.mayHaveDue(throughMillis) ? AlarmIndex.firstPositionAfter(soundMillis) : null;
     }
     if (position != null) {
       nextPageNanos = loop.nanoTime() + PAUSE_NANOS;

@@ -78,13 +78,31 @@ class KeyClockLagTest {
         .isLessThan(2000);
   }
 
+  @Test
+  void backupHasLainForAWeek_onlyTheCallsOfSavedWorkKeepTheirResults() {
+    String alarmsKey = "0123456789abcdef".repeat(2);
+    List.of(alarmsKey, "opaque").forEach(this::write);
+
+    LoneShard target = restoreAfter(7 * DAY_MILLIS);
+    target.pass(Duration.ofSeconds(35));
+
+    assertThat(find(target, alarmsKey).getRecord().getValue().toStringUtf8()).isEqualTo(alarmsKey);
+    assertThat(find(target, "opaque").getExpired()).isTrue();
+    target.pass(Duration.ofSeconds(35));
+    assertThat(find(target, alarmsKey).getExpired()).isTrue();
+  }
+
   private LoneShard restore() {
+    return restoreAfter(0);
+  }
+
+  private LoneShard restoreAfter(long restedMillis) {
     long backupMillis = source.loop.wallMillis();
-    var target = new LoneShard(WINDOW, backupMillis);
+    var target = new LoneShard(WINDOW, backupMillis + restedMillis);
     List<ExportPage> pages = source.export();
     for (int run = 0; run < 2; run++) {
       for (ExportPage page : pages.reversed()) {
-        KeyClockLag lag = KeyClockLag.of(page, backupMillis);
+        KeyClockLag lag = KeyClockLag.of(page, backupMillis, backupMillis + restedMillis);
         ExportPage.Builder redated = page.toBuilder().clearPieces();
         page.getPiecesList().forEach(piece -> redated.addPieces(lag.removeFrom(piece)));
         assertThat(target.importPage(redated.build()).hasImported()).isTrue();

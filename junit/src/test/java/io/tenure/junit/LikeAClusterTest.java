@@ -1,0 +1,62 @@
+package io.tenure.junit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.Alarm;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Code gets the same answers from the extension as from a cluster. */
+class LikeAClusterTest {
+  @RegisterExtension final TenureExtension tenure = new TenureExtension();
+
+  public static final class Lodge extends DurableObject {
+    private final Cell<Long> charges = cell("charges", 0L);
+
+    public void bill() {
+      setAlarm("bill", now());
+    }
+
+    @Override
+    protected void onAlarm(Alarm alarm) {
+      object(Lodge.class, "guest").call(Lodge::charge);
+      if (alarm.attempt() < 3) {
+        throw new Rejected("not yet");
+      }
+    }
+
+    public void charge() {
+      charges.update(it -> it + 1);
+    }
+
+    @ReadOnly
+    public long charges() {
+      return charges.get();
+    }
+
+    public int firstUnitOf(String text) {
+      return text.charAt(0);
+    }
+  }
+
+  @Test
+  void alarmFailsAfterItsCall_theCallAppliesOnceForEachTimeThatItWasSet() {
+    for (long bills = 1; bills <= 2; bills++) {
+      tenure.object(Lodge.class, "x").call(Lodge::bill);
+      tenure.advance(Duration.ofMinutes(1));
+
+      assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isEqualTo(bills);
+    }
+  }
+
+  @Test
+  void argumentIsHalfAnEmoji_itArrivesAsItIs() {
+    assertThat(tenure.object(Lodge.class, "x").call(Lodge::firstUnitOf, "\ud83d"))
+        .isEqualTo(0xd83d);
+  }
+}
