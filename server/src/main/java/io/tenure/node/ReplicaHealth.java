@@ -136,7 +136,8 @@ final class ReplicaHealth {
     if (what.contains(VOUCH)) {
       return what.replace(VOUCH, VOUCH + " --node " + url);
     }
-    return isStuck
+    boolean saysWhatToDo = what.contains("vouch");
+    return isStuck && !saysWhatToDo
         ? what + " It is getting nowhere. Check this node's log, its disk and its links."
         : what;
   }

@@ -15,6 +15,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.jraft.RaftNode;
 import io.tenure.raft.log.GradualDeleter;
+import io.tenure.raft.log.RaftLog;
 import io.tenure.raft.snapshot.CheckpointFiles;
 import io.tenure.raft.snapshot.CheckpointSchedule;
 import io.tenure.raft.snapshot.LogRetention;
@@ -37,6 +38,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
   private final LogRetention retention;
   final Proposals proposals;
   private final Path tableFolder;
+  private final RaftLog log;
   private final long firstLogIndex;
   private volatile RocksTable table;
   private volatile String leader = "";
@@ -51,13 +53,14 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
       RaftNode raft,
       CheckpointSchedule schedule,
       LogRetention retention,
-      long firstLogIndex) {
+      RaftLog log) {
     this.retention = retention;
     this.context = context;
     this.latch = latch;
     this.raft = raft;
     this.schedule = schedule;
-    this.firstLogIndex = firstLogIndex;
+    this.log = log;
+    this.firstLogIndex = log.getFirstLogIndex();
     this.proposals = new Proposals(raft::propose, System::nanoTime);
     this.tableFolder = context.folder().resolve("table");
     openTable();
@@ -163,6 +166,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
             throw DiskException.damaged("entries are missing between the checkpoint and the log");
           }
           retention.checkpointed(index, CheckpointFiles.sizeBytes(reader));
+          log.checkpointLoaded(index, reader.load().getLastIncludedTerm());
           if (appliedIndex < index) {
             install(reader);
           }

@@ -14,6 +14,7 @@ import io.tenure.raft.jraft.Tuning;
 import io.tenure.raft.log.GroupCommit;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.LogRecords;
+import io.tenure.raft.log.PrecedingTerms;
 import io.tenure.raft.log.RaftLog;
 import io.tenure.raft.log.Slack;
 import io.tenure.raft.log.VoteFile;
@@ -89,12 +90,13 @@ public final class Engine implements AutoCloseable {
     log =
         new RaftLog(
             context.folder().resolve("log"),
+            new PrecedingTerms(context.folder().resolve("meta")),
             Math.clamp(context.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES),
             latch,
             context.shared().background(),
             syncs);
     schedule.stagger(context.group(), members.indexOf(context.self()));
-    applier = new Applier(context, latch, raft, schedule, retention, log.getFirstLogIndex());
+    applier = new Applier(context, latch, raft, schedule, retention, log);
 
     Tuning tuning = new Tuning(calls, electionNanos);
     tuning.setFsm(applier);

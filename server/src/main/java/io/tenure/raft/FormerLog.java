@@ -3,6 +3,7 @@ package io.tenure.raft;
 import com.google.protobuf.ByteString;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.Testimony;
+import io.tenure.raft.log.PrecedingTerms;
 import io.tenure.raft.log.SetAsideLog;
 import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.Folders;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sound log of a replica that was set aside because its checkpoint was beyond repair.
+ * The sound end of the log of a replica that was set aside because it was beyond repair.
  *
  * <p>That log is useless to its own replica, which starts empty. But if a quorum has been emptied,
  * it may have the only copy of the last writes, and a peer that is behind may have all that came
@@ -73,7 +74,7 @@ final class FormerLog implements AutoCloseable {
       Files.delete(markerIn(folder, outdated));
     }
     long committedIndex = new CommitMarkFile(folder, Runnable::run, 0).load().index();
-    try (SetAsideLog log = SetAsideLog.open(folder.resolve("log"))) {
+    try (SetAsideLog log = open(folder)) {
       var end = new Position(log.termAt(log.lastIndex()), log.lastIndex());
       if (end.term() > 0
           && end.index() >= Math.max(checkpointIndex, committedIndex)
@@ -102,7 +103,7 @@ final class FormerLog implements AutoCloseable {
     }
     try {
       if (log == null) {
-        log = SetAsideLog.open(ReplicaFolders.damaged(context.folder()).resolve("log"));
+        log = open(ReplicaFolders.damaged(context.folder()));
       }
       // The peer's log may end with entries that a later leader has replaced.
       long guess = Math.min(theirs.index(), end.get().index());
@@ -111,10 +112,12 @@ final class FormerLog implements AutoCloseable {
       }
       // After several failed leaders the logs may part earlier than their terms show. So retries
       // go through all that the peer does not know to be committed, one batch at a time.
-      long committedIndex = Math.max(testimony.committedIndex(), log.firstIndex());
+      long committedIndex = Math.max(testimony.committedIndex(), Math.max(1, log.firstIndex() - 1));
       long index = isUnchanged ? Math.min(guess, last.retryIndex) : guess;
       long lastSentIndex = sendAfter(index, peer, end.get());
-      sent.put(peer, new Sent(theirs, nowNanos, index == guess ? committedIndex : lastSentIndex));
+      // The term before the log's first entry may be unknown, so that entry has a turn of its own.
+      long nextIndex = index < log.firstIndex() ? log.firstIndex() : lastSentIndex;
+      sent.put(peer, new Sent(theirs, nowNanos, index == guess ? committedIndex : nextIndex));
     } catch (IOException | DiskException e) {
       isUnreadable = true;
       LOG.warn(
@@ -124,10 +127,7 @@ final class FormerLog implements AutoCloseable {
 
   /** Returns the index of the last entry that it has sent. */
   private long sendAfter(long index, ReplicaId peer, Position end) throws IOException {
-    // The term of the entry just before this log is not known. But if the peer has one there that
-    // is of the first entry's term, one leader wrote both, and so the two logs meet.
-    boolean isJustBefore = index > 0 && index == log.firstIndex() - 1;
-    var previous = new Position(log.termAt(isJustBefore ? index + 1 : index), index);
+    var previous = new Position(log.termToMatchAt(index), index);
     if (previous.term() == 0 || log.termAt(end.index()) != end.term()) {
       return index;
     }
@@ -165,6 +165,10 @@ final class FormerLog implements AutoCloseable {
     } catch (IOException e) {
       LOG.warn("Could not close a log: {}", e.toString());
     }
+  }
+
+  private static SetAsideLog open(Path folder) throws IOException {
+    return SetAsideLog.open(folder.resolve("log"), new PrecedingTerms(folder.resolve("meta")));
   }
 
   private static Path markerIn(Path folder, Position end) {

@@ -308,6 +308,7 @@ final class RunningReplica {
             .setIsWitness(gate.mayStand())
             .setIsEmptied(refillMarker.isEmptied())
             .setCommittedIndex(committedIndex())
+            .setCommittedTerm(committedTerm())
             .setAdmitted(voter != null)
             .setFitToLead(voter != null && voter.isFitToLead())
             .setAppliedIndex(engine.raft.lastApplied())
@@ -401,12 +402,17 @@ final class RunningReplica {
         standing(),
         memory,
         committedIndex(),
+        committedTerm(),
         context.incarnations().newest(),
         engine.formerLog.end());
   }
 
   private long committedIndex() {
     return Math.max(engine.raft.committedIndex(), Math.max(committed.indexAtStart(), markedIndex));
+  }
+
+  private long committedTerm() {
+    return engine.raft.termAt(Math.min(committedIndex(), standing().log().index()));
   }
 
   private Standing standing() {

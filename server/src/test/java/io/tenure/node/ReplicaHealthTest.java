@@ -37,6 +37,13 @@ class ReplicaHealthTest {
   }
 
   @Test
+  void aReplicaWaitsForAVouchElsewhere_itDoesNotBlameItsOwnNode() {
+    String advice = "If this lasts, vouch there too.";
+
+    assertThat(watchFor(20, _ -> replica(advice, "", 0)).getFirst().getDetail()).isEqualTo(advice);
+  }
+
+  @Test
   void aReplicaAppliesALongLog_itIsNotStuck() {
     assertThat(watchFor(600, second -> replica("Applying its log.", "a", second)))
         .singleElement()

@@ -2,7 +2,6 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.store.kv.Folders;
 import io.tenure.store.kv.Rocks;
@@ -199,10 +198,7 @@ class DerivedDataTest extends GroupTestBase {
   void sharedFilesOfTheOnlyTwoVotersAreDamaged_theThirdGetsTheirLogs_andPassesThemBack()
       throws IOException {
     cutAllLogs();
-    group.stop("c");
-    group.outlastAPause();
-    group.node("b").stopLeading();
-    await().until(group.node("b")::areReadyToStop);
+    goOnWithTwoVoters();
     group.write("a", 3);
     stopHolders();
     destroyTableFiles();
@@ -219,10 +215,7 @@ class DerivedDataTest extends GroupTestBase {
       throws IOException {
     restartBAndKeepItsDisk();
     cutAllLogs();
-    group.stop("c");
-    group.outlastAPause();
-    group.node("b").stopLeading();
-    await().until(group.node("b")::areReadyToStop);
+    goOnWithTwoVoters();
     group.write("a", 3);
     stopHolders();
     group.rollBack("b");
@@ -372,9 +365,8 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
   }
 
-  /** Expected to fail: see journal/former-log-that-begins-where-a-peers-ends.md. */
   @Test
-  void sharedFilesAreDamaged_andTheLogBeginsATermJustAfterTheThirdsEnds_theyMeet_expectedToFail()
+  void sharedFilesAreDamaged_andTheLogBeginsATermJustAfterTheThirdsEnds_theyMeet()
       throws IOException {
     cutAllLogs();
     fillASegment();
@@ -385,26 +377,76 @@ class DerivedDataTest extends GroupTestBase {
     group.write(group.awaitLeader("a", "b"), 1);
     group.awaitAllSavedOn("a");
     stopHolders();
-    long firstIndex = keepOnlyTheLastSegment("a");
+    keepOnlyTheLastSegment("a");
     destroyTableFiles("a");
     group.wipe("b");
-    List<Long> offers = new CopyOnWriteArrayList<>();
-    group.network.tamper(
-        message -> {
-          if (message instanceof RaftMessage raft && raft.hasFormerEntries()) {
-            offers.add(raft.getFormerEntries().getPrevious().getIndex());
-          }
-          return message;
-        });
 
     group.start("a", "b", "c");
 
-    // This offer shows that no entry is missing between the two logs.
-    await().until(() -> offers.contains(firstIndex - 1));
-    group.awaitWaitingFor("c", "which started empty");
-    group.assertNobodyLeads("a", "b", "c");
-    assertThatThrownBy(() -> assertThat(group.notebook("c").lines).isEqualTo(group.saved))
-        .isInstanceOf(AssertionError.class);
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesAndAnOlderFileOfTheLogAreDamaged_besideAnOldDisk_theRestOfThatLogIsUsed()
+      throws IOException {
+    restartBAndKeepItsDisk();
+    cutAllLogs();
+    fillASegment();
+    group.stop("c");
+    group.write("a", 1);
+    stopHolders();
+    group.rollBack("b");
+    destroyTableFiles("a");
+    Files.write(files("a", "log", ".log").stream().sorted().toList().getFirst(), new byte[] {0});
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesOfOneHolderAreDamaged_andTheOtherIsGoneForGood_vouchingLosesNothing()
+      throws IOException {
+    cutAllLogs();
+    group.network.isolate("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.network.rejoin("c");
+    group.start("a");
+    group.awaitWaitingFor("a", "Waiting to hear from b,");
+
+    assertThat(group.node("a").vouch()).containsExactly(group.id);
+
+    group.awaitLeader("a", "c");
+    group.awaitAllSavedOn("c", "a");
+  }
+
+  @Test
+  void sharedFilesOfOneOfTwoVotersAreDamaged_andTheOthersDiskIsGone_vouchingLosesNothing()
+      throws IOException {
+    cutAllLogs();
+    goOnWithTwoVoters();
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    group.start("a", "c");
+    group.awaitWaitingFor("a", "Waiting to hear from b,");
+    group.node("a").vouch();
+    group.awaitWaitingFor("a", "only c can supply");
+
+    group.start("b");
+
+    await()
+        .until(
+            () -> {
+              Stream.of("b", "c")
+                  .filter(node -> group.status(node).waitingFor().contains("./tenure vouch"))
+                  .forEach(node -> group.node(node).vouch());
+              return Stream.of("a", "b", "c").anyMatch(group::leads);
+            });
+    group.awaitAllSavedOn("c", "a", "b");
   }
 
   /**
@@ -434,6 +476,14 @@ class DerivedDataTest extends GroupTestBase {
     await().until(() -> group.status("b").admitted());
   }
 
+  private void goOnWithTwoVoters() {
+    group.stop("c");
+    group.outlastAPause();
+    group.node("b").stopLeading();
+    await().until(group.node("b")::areReadyToStop);
+    await().untilAsserted(() -> assertThat(group.status("a").voters()).isEqualTo(HOLDERS));
+  }
+
   private void cutAllLogs() {
     while (Stream.of("a", "b", "c")
         .anyMatch(node -> Files.exists(group.folder(node).resolve(FIRST_LOG)))) {
@@ -451,13 +501,11 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("a", "b", "c");
   }
 
-  /** Returns the index of the first entry that is left. */
-  private long keepOnlyTheLastSegment(String node) throws IOException {
+  private void keepOnlyTheLastSegment(String node) throws IOException {
     List<Path> segments = files(node, "log", ".log").stream().sorted().toList();
     for (Path earlier : segments.subList(0, segments.size() - 1)) {
       Files.delete(earlier);
     }
-    return Long.parseLong(segments.getLast().getFileName().toString().replace(".log", ""));
   }
 
   private void makeNoMoreCheckpoints() {

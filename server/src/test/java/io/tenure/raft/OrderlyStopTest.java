@@ -4,6 +4,7 @@ import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,16 +69,31 @@ class OrderlyStopTest extends GroupTestBase {
   }
 
   /** Expected to fail: see journal/stop-during-a-short-pause-stops-every-shard.md. */
-  @Test
-  void theThirdHasOnlyJustBeenLost_theReplicaComesBackAlone_expectedToFail() {
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void theThirdHasOnlyJustBeenLost_theReplicaComesBackAlone_expectedToFail(String restarted) {
     group.stop("c");
-    stopInOrder("b");
+    stopInOrder(restarted);
 
-    group.start("b");
+    group.start(restarted);
 
-    group.awaitWaitingFor("b", "Waiting to hear from c,");
-    assertThatThrownBy(() -> assertThat(group.status("b").admitted()).isTrue())
+    group.awaitWaitingFor(restarted, "Waiting to hear from c,");
+    assertThatThrownBy(() -> assertThat(group.status(restarted).admitted()).isTrue())
         .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void theStopComesStraightAfterALoss_theGroupGoesOnOnceBothAreBack(String restarted) {
+    group.stop("c");
+    group.write("a", 3);
+    stopInOrder(restarted);
+
+    group.start(restarted, "c");
+
+    await().until(() -> group.status("a").voters().size() == 3);
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("b", "c");
   }
 
   @Test
@@ -91,18 +107,28 @@ class OrderlyStopTest extends GroupTestBase {
   @Test
   void bothSurvivorsAreStopping_neitherWaits() {
     group.stop("c");
-
-    group.node("a").stopLeading();
+    group.outlastAPause();
     group.node("b").stopLeading();
+    await().until(() -> group.status("a").voters().size() == 2);
+    group.node("a").stopLeading();
 
-    await().until(() -> group.node("a").areReadyToStop() && group.node("b").areReadyToStop());
+    // Either of them alone would now wait until c votes again.
+    group.start("c");
+    group.awaitWaitingFor("c", "Catching up");
+
+    await()
+        .during(Duration.ofSeconds(2))
+        .until(() -> group.node("a").areReadyToStop() && group.node("b").areReadyToStop());
   }
 
   @Test
   void allStopOneAfterAnother_theyComeBackWithNoOperator() {
     stopInOrder("c");
     group.write("a", 3);
+    group.outlastAPause();
     stopInOrder("a");
+    // Only one of two voters says this.
+    group.awaitWaitingFor("b", "The only other voter, a, is silent");
     stopInOrder("b");
 
     group.start("c", "b", "a");

@@ -94,12 +94,23 @@ final class ProbeRound {
   List<ReplicaId> emptiedQuorum(Stream<ReplicaId> possibleVoters) {
     Position highest = highestAmongVoters();
     List<ReplicaId> quorum = quorumOf(voter -> says(voter, it -> it.mayHaveLostMoreThan(highest)));
-    return quorum.isEmpty()
-        ? Stream.concat(voters(), possibleVoters)
-            .filter(replica -> says(replica, it -> it.canLendTo(highest)))
-            .distinct()
-            .toList()
-        : quorum;
+    return quorum.isEmpty() ? lenders(possibleVoters) : quorum;
+  }
+
+  /** Those that have set a log aside which is higher than every voter's. */
+  List<ReplicaId> lenders(Stream<ReplicaId> possibleVoters) {
+    Position highest = highestAmongVoters();
+    return Stream.concat(voters(), possibleVoters)
+        .filter(replica -> says(replica, it -> it.canLendTo(highest)))
+        .distinct()
+        .toList();
+  }
+
+  /** Where its own log ends, and each of those that it has heard of. */
+  List<Position> logs() {
+    return Stream.concat(Stream.of(own), heard.values().stream())
+        .map(it -> it.standing().log())
+        .toList();
   }
 
   /**
@@ -108,35 +119,39 @@ final class ProbeRound {
    * The third member of a {@link ForgetfulPair} can stand, and counts as a voter here.
    */
   Position highestAmongVoters() {
-    return highestAmong(isPairThat(it -> it.memory() != Memory.COMPLETE) ? members : voterList());
+    return highestAmong(isForgetfulPair() ? members : voterList());
   }
 
   /**
-   * How far the voters' own disks reach, with the logs that they have set aside. An entry that was
-   * committed beyond that shows that they have all forgotten. The third member's log is no remedy,
-   * because commits have not waited for it. If both are emptied, {@link #emptiedQuorum} decides.
+   * Whether the voters' disks may have the entries up to one that is known to be committed. If not,
+   * they have all forgotten. A log of an earlier term lacks that entry, however long it is.
+   *
+   * <p>One of a forgetful pair must have had it, at least in a log that it has set aside. The third
+   * member's log is no remedy, because commits have not waited for it.
    */
-  long lastIndexOfVoters() {
-    long highest = highestAmongVoters().index();
-    if (!isPairThat(it -> it.memory() != Memory.COMPLETE)
-        || isPairThat(it -> it.memory() == Memory.EMPTIED)) {
-      return highest;
-    }
-    long reached =
-        voters()
-            .map(voter -> voter.equals(self) ? own : heard.get(voter))
-            .flatMap(it -> Stream.concat(Stream.of(it.standing().log()), it.formerLog().stream()))
-            .mapToLong(Position::index)
-            .max()
-            .orElseThrow();
-    return Math.min(highest, reached);
+  boolean doVotersReach(Position committed) {
+    Predicate<Position> reaches =
+        log -> log.term() >= committed.term() && log.index() >= committed.index();
+    Predicate<Testimony> hadIt =
+        it -> reaches.test(it.standing().log()) || it.formerLog().filter(reaches).isPresent();
+    return reaches.test(highestAmongVoters())
+        && (!isForgetfulPair() || voters().anyMatch(voter -> says(voter, hadIt)));
   }
 
-  private boolean isPairThat(Predicate<Testimony> what) {
+  /** The peers that have this log or a higher one. Empty if a witness among the voters has it. */
+  List<ReplicaId> doubtfulHoldersOf(Position log) {
+    Predicate<Testimony> holds = it -> !it.standing().log().isBelow(log);
+    Predicate<Testimony> canSupply = holds.and(it -> it.memory() == Memory.COMPLETE);
+    return voters().anyMatch(voter -> says(voter, canSupply))
+        ? List.of()
+        : heard.keySet().stream().filter(peer -> says(peer, holds)).toList();
+  }
+
+  private boolean isForgetfulPair() {
     List<ReplicaId> voters = voterList();
     return voters.size() == 2
         && members.containsAll(voters)
-        && voters.stream().allMatch(voter -> says(voter, what));
+        && voters.stream().noneMatch(voter -> says(voter, it -> it.memory() == Memory.COMPLETE));
   }
 
   private Position highestAmong(List<ReplicaId> replicas) {

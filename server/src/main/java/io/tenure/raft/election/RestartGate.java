@@ -71,6 +71,12 @@ public final class RestartGate {
   static final int PATIENCE_PROBES = 5;
 
   /**
+   * Nor is a log that was set aside, before no log has changed for so many probes. That is time
+   * enough for its entries to be offered twice.
+   */
+  static final int LENDING_PATIENCE_PROBES = 40;
+
+  /**
    * A false word from an operator leaves terms that nobody here has heard of. Skipping at least so
    * many keeps them from being used again, so that the two histories can be told apart.
    */
@@ -87,6 +93,7 @@ public final class RestartGate {
     SILENT_VOTERS,
     SILENT_MEMBERS,
     EMPTIED_QUORUM,
+    LENDING,
     COMMITTED_ENTRIES_MISSING,
     UNCONFIRMED_MAP,
     NONE
@@ -100,8 +107,11 @@ public final class RestartGate {
   private Testimony own;
   private long nonce;
   private int probesThisRound;
+  private List<Position> lastLogs = List.of();
+  private int probesWithSameLogs;
   private long highestTerm;
   private long committedIndex;
+  private long committedTerm;
 
   /**
    * The highest log's term when every member had answered, or -1 until then. Peers that skip terms
@@ -113,6 +123,9 @@ public final class RestartGate {
   private boolean admitted;
   private boolean wasOpenedByOperator;
   private Position floor = Position.EMPTY;
+
+  /** Who had the floor in the last complete round, unless one was fit to supply it. For status. */
+  private List<ReplicaId> doubtfulHolders = List.of();
 
   /**
    * Starts shut.
@@ -194,6 +207,7 @@ public final class RestartGate {
       return List.of();
     }
     probesThisRound++;
+    probesWithSameLogs++;
     return known.stream().filter(peer -> !peer.equals(self)).toList();
   }
 
@@ -227,9 +241,13 @@ public final class RestartGate {
     return admitted && floor.equals(Position.EMPTY);
   }
 
-  /** Whether it waits for emptied voters, so that any log that was set aside may be needed. */
+  /**
+   * Whether any log that was set aside may be needed: it waits for emptied voters, or for silent
+   * ones that an operator may give up.
+   */
   public boolean waitsForLostLogs() {
-    return isProbing() && obstacle() == Obstacle.EMPTIED_QUORUM;
+    return isProbing()
+        && (obstacle() == Obstacle.EMPTIED_QUORUM || (isOverdue() && !round.hasWitnesses()));
   }
 
   /** What keeps it from being a full voter; empty if nothing does. */
@@ -241,7 +259,7 @@ public final class RestartGate {
     if (!admitted) {
       return Optional.of(describe(obstacle()));
     } else if (!isOverdue()) {
-      return Optional.of(catchingUp + ".");
+      return Optional.of(catchingUp + (doubtfulHolders.isEmpty() ? "." : describeHolders()));
     } else if (obstacle() != Obstacle.SILENT_VOTERS) {
       return Optional.of(catchingUp + ", which no voter has any more. " + describe(obstacle()));
     }
@@ -250,6 +268,12 @@ public final class RestartGate {
             + ", which perhaps only %s can supply. If a peer is gone for good,"
                 .formatted(nodesOf(silentVoters()))
             + " run ./tenure vouch to go on without what only it had.");
+  }
+
+  private String describeHolders() {
+    return ", which only %s can supply. If this lasts, vouch there too if its status asks for that,"
+            .formatted(nodesOf(doubtfulHolders))
+        + " upgrade it if it runs an earlier version, and start every voter that is down.";
   }
 
   private String describe(Obstacle obstacle) {
@@ -271,6 +295,9 @@ public final class RestartGate {
                       .formatted(nodesOf(round.emptiedQuorum(members())))
                   + " some writes. Restart one of them with its data. If that is gone for good, run"
                   + " ./tenure vouch to go on with what is left.";
+      case LENDING ->
+          "Going on once the entries that %s set aside have been passed on, as far as they can be."
+              .formatted(nodesOf(round.lenders(members())));
       case COMMITTED_ENTRIES_MISSING ->
           "Entries up to index %d were committed, but no voter's disk has them all. Restart a voter"
                   .formatted(committedIndex)
@@ -299,6 +326,7 @@ public final class RestartGate {
     known.addAll(testimony.standing().voters);
     known.addAll(testimony.standing().oldVoters);
     committedIndex = Math.max(committedIndex, testimony.committedIndex());
+    committedTerm = Math.max(committedTerm, testimony.committedTerm());
     if (!admitted) {
       highestTerm = Math.max(highestTerm, testimony.standing().term);
     }
@@ -306,6 +334,10 @@ public final class RestartGate {
   }
 
   private void advance() {
+    if (!round.logs().equals(lastLogs)) {
+      lastLogs = round.logs();
+      probesWithSameLogs = 0;
+    }
     if (vouched && isOverdue()) {
       known.stream().filter(peer -> !round.hasHeard(peer)).forEach(excused::add);
     }
@@ -344,6 +376,7 @@ public final class RestartGate {
   }
 
   private void beginRound() {
+    doubtfulHolders = round.doubtfulHoldersOf(floor);
     round = new ProbeRound(self, own, placement.wantedVoters());
     nonce++;
     probesThisRound = 0;
@@ -358,10 +391,12 @@ public final class RestartGate {
     } else if (!silentMembers().isEmpty()) {
       return Obstacle.SILENT_MEMBERS;
     } else if (vouched) {
-      return Obstacle.NONE;
+      boolean isLending =
+          probesWithSameLogs <= LENDING_PATIENCE_PROBES && !round.lenders(members()).isEmpty();
+      return isLending ? Obstacle.LENDING : Obstacle.NONE;
     } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum(members()).isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
-    } else if (round.lastIndexOfVoters() < committedIndex) {
+    } else if (!round.doVotersReach(new Position(committedTerm, committedIndex))) {
       return Obstacle.COMMITTED_ENTRIES_MISSING;
     }
     return members().filter(round::hasHeard).allMatch(round::isMapConfirmedAfterHearing)

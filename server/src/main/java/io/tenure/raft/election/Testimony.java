@@ -12,6 +12,7 @@ import java.util.Optional;
  * What a replica tells a {@link RestartGate} about itself.
  *
  * @param committedIndex the highest index that it knows to be committed
+ * @param committedTerm the highest term of an entry that it knows to be committed, or 0
  * @param incarnations the newest {@linkplain Incarnations incarnation} that it knows of each
  *     replica, itself included. Empty if it runs a version that has none.
  * @param formerLog where the log ended that it had before it was emptied, if it knows
@@ -20,12 +21,13 @@ public record Testimony(
     Standing standing,
     Memory memory,
     long committedIndex,
+    long committedTerm,
     Map<ReplicaId, Long> incarnations,
     Optional<Position> formerLog) {
 
   public Testimony(
       Standing standing, Memory memory, long committedIndex, Map<ReplicaId, Long> incarnations) {
-    this(standing, memory, committedIndex, incarnations, Optional.empty());
+    this(standing, memory, committedIndex, 0, incarnations, Optional.empty());
   }
 
   /** How far a replica's log can be taken for all that it ever acknowledged. */
@@ -49,6 +51,7 @@ public record Testimony(
         standing,
         memoryIn(message),
         answer.getCommittedIndex(),
+        answer.getCommittedTerm(),
         Incarnations.numbersIn(message.getIncarnationsList()),
         Optional.of(Position.of(answer.getFormerLogEnd())).filter(_ -> answer.hasFormerLogEnd()));
   }

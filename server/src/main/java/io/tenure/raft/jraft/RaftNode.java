@@ -64,6 +64,9 @@ public final class RaftNode {
   private BallotBox ballots;
   private EntriesInMemory entriesInMemory;
 
+  /** In force until the log names voters again. See {@link #overrideVoters}. */
+  private volatile ConfigurationEntry overridden = new ConfigurationEntry();
+
   public RaftNode(ReplicaId self, int group, LongSupplier savedTerm) {
     this.savedTerm = savedTerm;
     this.self = peer(self);
@@ -133,9 +136,9 @@ public final class RaftNode {
     return settled ? names(voters.getConf()) : List.of();
   }
 
-  /** See {@link JointConsensus}. */
+  /** Among the voters with which it would stand. See {@link JointConsensus}. */
   public boolean isPartialVoter() {
-    ConfigurationEntry voters = newestVoters();
+    ConfigurationEntry voters = log.checkAndSetConfiguration(overridden);
     return !voters.isStable()
         && JointConsensus.isPartial(
             idOf(self), names(voters.getConf()), names(voters.getOldConf()));
@@ -298,8 +301,9 @@ public final class RaftNode {
         return false;
       }
       // JRaft's resetPeers would alter the log's own record, and cannot end a joint configuration.
-      Internals.set(
-          node, "conf", new ConfigurationEntry(present.getId(), wanted, configuration(oldVoters)));
+      var override = new ConfigurationEntry(present.getId(), wanted, configuration(oldVoters));
+      Internals.set(node, "conf", override);
+      overridden = override;
       return true;
     } finally {
       lock.unlock();

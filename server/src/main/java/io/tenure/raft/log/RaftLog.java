@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
@@ -33,6 +34,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   private static final long BEFORE_DELETING_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Segments segments;
+  private final PrecedingTerms precedingTerms;
   private final FailureLatch latch;
   private final Executor background;
   private final GroupCommit syncs;
@@ -49,11 +51,20 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   /** JRaft reads a whole entry to learn its term, and asks for this one's at every heartbeat. */
   private volatile Last last;
 
+  /** A log that a checkpoint has replaced begins just after this entry. */
+  private volatile LogId checkpointEnd = new LogId();
+
   private IOException notSaved;
 
   public RaftLog(
-      Path folder, long segmentBytes, FailureLatch latch, Executor background, GroupCommit syncs) {
+      Path folder,
+      PrecedingTerms precedingTerms,
+      long segmentBytes,
+      FailureLatch latch,
+      Executor background,
+      GroupCommit syncs) {
     this.segments = new Segments(folder, segmentBytes);
+    this.precedingTerms = precedingTerms;
     this.latch = latch;
     this.background = background;
     this.syncs = syncs;
@@ -65,6 +76,10 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     }
     try {
       segments.saveAgain();
+      // A crash may have come before a note, and d105f5d5 made none.
+      for (long index : segments.firstIndexes()) {
+        precedingTerms.note(index, termAt(index), termAt(index - 1));
+      }
     } catch (IOException e) {
       notSaved = e;
     }
@@ -78,6 +93,11 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     if (notSaved != null) {
       throw failure(notSaved);
     }
+  }
+
+  /** Call this before the log is given the entry that follows a checkpoint. */
+  public void checkpointLoaded(long index, long term) {
+    checkpointEnd = new LogId(index, term);
   }
 
   public boolean isStuck() {
@@ -114,6 +134,10 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   @Override
   @SuppressWarnings("deprecation") // Part of the interface, though JRaft no longer calls it.
   public long getTerm(long index) {
+    return termAt(index);
+  }
+
+  private long termAt(long index) {
     LogEntry entry = getEntry(index);
     return entry == null ? 0 : entry.getId().getTerm();
   }
@@ -127,10 +151,22 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   public int appendEntries(List<LogEntry> entries) {
     if (!entries.isEmpty()) {
       syncs.awaitTurn(entries.stream().mapToLong(entry -> entry.getData().remaining()).sum());
-      change(() -> segments.append(entries, syncs));
+      change(() -> append(entries));
       last = new Last(entries.getLast());
     }
     return entries.size();
+  }
+
+  private void append(List<LogEntry> entries) throws IOException {
+    segments.append(entries, syncs);
+    LogId first = entries.getFirst().getId();
+    if (segments.firstIndexes().contains(first.getIndex())) {
+      LogId checkpoint = checkpointEnd;
+      long previous = first.getIndex() - 1;
+      long term = checkpoint.getIndex() == previous ? checkpoint.getTerm() : termAt(previous);
+      precedingTerms.note(first.getIndex(), first.getTerm(), term);
+      precedingTerms.forgetBefore(segments.firstIndex());
+    }
   }
 
   /** Only whole files go, and not at once, so older entries may be back after a restart. */

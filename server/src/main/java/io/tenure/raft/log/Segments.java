@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -49,15 +50,31 @@ final class Segments implements Closeable {
 
   /** Shows every entry to the caller, oldest first. Close this even if it throws. */
   void load(Consumer<LogEntry> each) throws IOException {
+    load(each, /* skipsDamage= */ false);
+  }
+
+  /**
+   * Takes in only the files after the last one that is damaged or missing. The others stay on disk.
+   * Beside such damage, a newest file that ends badly is not taken for merely torn.
+   */
+  void loadSoundEnd() throws IOException {
+    load(_ -> {}, /* skipsDamage= */ true);
+  }
+
+  private void load(Consumer<LogEntry> each, boolean skipsDamage) throws IOException {
     Folders.create(folder);
+    boolean hasSkipped = false;
     for (Path path : Folders.list(folder)) {
       OptionalLong named = firstIndexOf(path);
       if (named.isPresent()) {
         long firstIndex = named.getAsLong();
         if (!segments.isEmpty() && nextIndex() != firstIndex) {
-          throw DiskException.damaged(
-              "entry %d in %s is missing, or does not match its checksum"
-                  .formatted(nextIndex(), folder));
+          if (!skipsDamage) {
+            throw damageAtTheEnd();
+          }
+          hasSkipped = true;
+          closeFiles();
+          segments.clear();
         }
         open(firstIndex).load(each);
       }
@@ -66,12 +83,19 @@ final class Segments implements Closeable {
       open(1);
     }
     long unsoundBytes = Files.size(newest().path) - newest().sizeBytes();
-    if (unsoundBytes > 0) {
+    if (unsoundBytes > 0 && hasSkipped) {
+      throw damageAtTheEnd();
+    } else if (unsoundBytes > 0) {
       LOG.warn("Dropping {} torn or damaged bytes at the end of {}", unsoundBytes, newest().path);
     }
     // The last process may have died before it synced these, and we are about to vouch for them.
     newest().truncateFrom(nextIndex());
     Folders.sync(folder);
+  }
+
+  private DiskException damageAtTheEnd() {
+    return DiskException.damaged(
+        "entry %d in %s is missing, or does not match its checksum".formatted(nextIndex(), folder));
   }
 
   /**
@@ -85,6 +109,11 @@ final class Segments implements Closeable {
 
   long firstIndex() {
     return segments.firstKey();
+  }
+
+  /** Where each file begins. */
+  Set<Long> firstIndexes() {
+    return segments.keySet();
   }
 
   long nextIndex() {
@@ -138,6 +167,10 @@ final class Segments implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
+    closeFiles();
+  }
+
+  private void closeFiles() throws IOException {
     for (Segment segment : segments.values()) {
       segment.close();
     }

@@ -12,21 +12,25 @@ import java.util.List;
 /** Reads a log that no replica runs on. One thread may use it. */
 public final class SetAsideLog implements Closeable {
   private final Segments segments;
+  private final PrecedingTerms precedingTerms;
 
-  private SetAsideLog(Segments segments) {
+  private SetAsideLog(Segments segments, PrecedingTerms precedingTerms) {
+    this.precedingTerms = precedingTerms;
     this.segments = segments;
   }
 
-  /** Reads all of it, and throws if it is damaged. */
-  public static SetAsideLog open(Path folder) throws IOException {
+  /**
+   * Reads all of it. It begins after its last damaged file, and this throws if its end is in doubt.
+   */
+  public static SetAsideLog open(Path folder, PrecedingTerms precedingTerms) throws IOException {
     Segments segments = new Segments(folder, Long.MAX_VALUE);
     try {
-      segments.load(_ -> {});
+      segments.loadSoundEnd();
     } catch (IOException | RuntimeException e) {
       segments.close();
       throw e;
     }
-    return new SetAsideLog(segments);
+    return new SetAsideLog(segments, precedingTerms);
   }
 
   /** The entries of {@link #recordsAfter}, up to the first that is damaged. */
@@ -55,6 +59,16 @@ public final class SetAsideLog implements Closeable {
   public long termAt(long index) throws IOException {
     LogEntry entry = segments.read(index);
     return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  /**
+   * The term that a peer's entry at this index must have for the two logs to meet there, or 0 if
+   * they cannot. They can also meet just before this log's first entry.
+   */
+  public long termToMatchAt(long index) throws IOException {
+    return index > 0 && index == firstIndex() - 1
+        ? precedingTerms.before(index + 1, termAt(index + 1))
+        : termAt(index);
   }
 
   /**

@@ -291,7 +291,7 @@ class RestartGateTest {
     gate = start("b", FOUNDED, standing(2, 2, 10, "ab", ""));
     Optional<Position> formerLog = Optional.of(new Position(2, 20));
     hear("a", EMPTY);
-    hear("c", new Testimony(EMPTY, Memory.EMPTIED, 0, Map.of(), formerLog));
+    hear("c", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog));
 
     assertThat(gate.askForMap()).isFalse();
     assertThat(gate.waitsForLostLogs()).isTrue();
@@ -311,7 +311,7 @@ class RestartGateTest {
     Optional<Position> formerLog = Optional.of(new Position(2, 20));
     hear("a", EMPTY);
     hear("c", standing(2, 2, 10, "abc", ""));
-    var leaving = new Testimony(EMPTY, Memory.EMPTIED, 0, Map.of(), formerLog);
+    var leaving = new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog);
     gate.heard(new ReplicaId("d", 1), gate.nonce(), leaving);
 
     assertThat(gate.askForMap()).isFalse();
@@ -336,6 +336,77 @@ class RestartGateTest {
 
     assertThat(gate.askForMap()).isFalse();
     assertThat(gate.waitingFor().orElseThrow()).contains("up to index 20 were committed");
+  }
+
+  @Test
+  void theThirdKnowsOfCommitsInALaterTerm_aLongTailOfAnEarlierTermIsNoRemedy() {
+    gate = start("b", FOUNDED, standing(2, 2, 30, "abc", ""));
+    hear("c", hasCommitted(standing(3, 3, 20, "ab", "")));
+    hear("a", EMPTY);
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitingFor().orElseThrow()).contains("up to index 20 were committed");
+  }
+
+  @Test
+  void aLearnerKnowsOfCommitsInALaterTerm_aLongTailOfAnEarlierTermIsNoRemedy() {
+    hear("d", hasCommitted(standing(3, 3, 8, "abc", "")));
+    hear("a", restarted(standing(2, 2, 10, "abc", "")));
+    hear("c", standing(2, 2, 10, "abc", ""));
+
+    assertThat(gate.askForMap()).isFalse();
+  }
+
+  @Test
+  void twoVotersAreEmptied_andTheThirdKnowsOfCommitsBeyondTheLogThatWasSetAside_itStaysShut() {
+    gate = start("b", FOUNDED, EMPTY);
+    Optional<Position> formerLog = Optional.of(new Position(2, 10));
+    hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
+    hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog));
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitingFor().orElseThrow()).contains("up to index 20 were committed");
+  }
+
+  @Test
+  void onlyTheThirdHasItsFloor_itSendsTheOperatorThere() {
+    gate = start("b", FOUNDED, standing(2, 2, 10, "ab", ""));
+    hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
+    hear("a", EMPTY);
+
+    gate.vouch();
+
+    assertThat(gate.waitingFor().orElseThrow()).contains("only c can", "vouch there", "upgrade");
+  }
+
+  @Test
+  void operatorVouchesWhileALogThatWasSetAsideIsPassedOn_itGoesOnOnlyOnceThatHasEnded() {
+    hear(
+        "a",
+        new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), Optional.of(new Position(2, 999))));
+    assertThat(gate.vouch()).isTrue();
+
+    for (int index = 11; index <= 100; index++) {
+      hear("c", standing(2, 2, index, "abc", ""));
+      gate.nextProbes();
+    }
+    assertThat(gate.waitingFor().orElseThrow()).contains("that a set aside");
+
+    for (int probe = 0; probe <= RestartGate.LENDING_PATIENCE_PROBES; probe++) {
+      gate.nextProbes();
+    }
+    assertThat(gate.floor()).isEqualTo(new Position(2, 100));
+  }
+
+  @Test
+  void oneOfTwoVotersIsVouchedForWithoutItsPartner_theThirdsLogIsStillItsFloor() {
+    gate = start("b", FOUNDED, EMPTY);
+    hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
+
+    gate.vouch();
+    probeUntilOverdue();
+
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
   }
 
   @Test
@@ -386,6 +457,13 @@ class RestartGateTest {
 
   private static Testimony witness(Standing standing) {
     return new Testimony(standing, Memory.COMPLETE, 0, Map.of());
+  }
+
+  /** The peer has restarted, and knows that all of its log is committed. */
+  private static Testimony hasCommitted(Standing standing) {
+    Position log = standing.log();
+    return new Testimony(
+        standing, Memory.UNPROVEN, log.index(), log.term(), Map.of(), Optional.empty());
   }
 
   private static Testimony restarted(Standing standing) {

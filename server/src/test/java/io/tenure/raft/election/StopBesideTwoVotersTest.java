@@ -37,6 +37,16 @@ class StopBesideTwoVotersTest {
     assertThat(isReadyAmong(A, B)).isTrue();
   }
 
+  @Test
+  void theOtherSurvivorIsStoppingToo_itDoesNotWaitForAChangeOfVoters() {
+    probeAndHear(A);
+    assertThat(isReadyAmong(A, B, C)).isFalse();
+
+    stop.noticeFrom(A, 0);
+
+    assertThat(isReadyAmong(A, B, C)).isTrue();
+  }
+
   private void probeAndHear(ReplicaId peer) {
     stop.nextProbes(WANTED);
     stop.heard(peer);

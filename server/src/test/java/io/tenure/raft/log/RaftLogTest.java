@@ -35,6 +35,7 @@ class RaftLogTest {
   private static final int SEGMENT_BYTES = 50;
 
   @TempDir Path folder;
+  @TempDir Path meta;
   private final List<Throwable> failures = new ArrayList<>();
   private final List<Runnable> background = new ArrayList<>();
   private RaftLog log;
@@ -225,6 +226,77 @@ class RaftLogTest {
     assertThat(log.getLastLogIndex()).isEqualTo(6);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void olderFilesAreGone_theTermBeforeTheLogIsStillKnown(long nextTerm) throws IOException {
+    log.appendEntry(data(7, nextTerm));
+
+    assertThat(termBeforeTheNewestFile()).isEqualTo(1);
+  }
+
+  @Test
+  void aCheckpointHasReplacedTheLog_itsTermIsKnownBeforeTheLog() throws IOException {
+    log.checkpointLoaded(20, 3);
+    log.reset(21);
+    log.appendEntry(data(21, 5));
+
+    assertThat(termBeforeTheNewestFile()).isEqualTo(3);
+  }
+
+  @Test
+  void anEarlierVersionHasBegunAFileWithANewTerm_theNextStartNotesTheTermBefore()
+      throws IOException {
+    log.appendEntry(data(7, 2));
+    Files.delete(Folders.list(meta).getFirst());
+
+    reopen();
+
+    assertThat(termBeforeTheNewestFile()).isEqualTo(1);
+  }
+
+  @Test
+  void entriesOnBothSidesOfAFilesBeginningAreReplaced_theOldNoteDoesNotCount() throws IOException {
+    log.appendEntry(data(7, 2));
+    log.truncateSuffix(5);
+    log.appendEntry(data(6, 3));
+    log.appendEntry(data(7, 3));
+
+    assertThat(termBeforeTheNewestFile()).isEqualTo(3);
+  }
+
+  @Test
+  void anOlderFileIsDamaged_theLogThatIsSetAsideBeginsAfterIt() throws IOException {
+    log.close();
+    Files.write(file(1), flipped(Files.readAllBytes(file(1)), 30));
+
+    try (SetAsideLog setAside = SetAsideLog.open(folder, new PrecedingTerms(meta))) {
+      assertThat(List.of(setAside.firstIndex(), setAside.lastIndex())).containsExactly(5L, 6L);
+    }
+    assertThat(Folders.list(folder)).hasSize(3);
+  }
+
+  @Test
+  void theNewestFileIsDamagedAsWellAsAnOlderOne_nobodyCanSayWhereTheLogEnded() throws IOException {
+    log.close();
+    for (Path file : List.of(file(1), file(2))) {
+      byte[] bytes = Files.readAllBytes(file);
+      Files.write(file, flipped(bytes, bytes.length - 1));
+    }
+
+    assertThatThrownBy(() -> SetAsideLog.open(folder, new PrecedingTerms(meta)))
+        .matches(RaftLogTest::isDamage);
+  }
+
+  private long termBeforeTheNewestFile() throws IOException {
+    log.close();
+    while (Folders.list(folder).size() > 1) {
+      Files.delete(file(0));
+    }
+    try (SetAsideLog setAside = SetAsideLog.open(folder, new PrecedingTerms(meta))) {
+      return setAside.termToMatchAt(setAside.firstIndex() - 1);
+    }
+  }
+
   private void reopen() {
     log.close();
     open();
@@ -234,7 +306,8 @@ class RaftLogTest {
     FailureLatch latch = new FailureLatch(failures::add);
     GroupCommit syncs =
         new GroupCommit(latch, Thread::startVirtualThread, () -> 0, () -> true, Duration.ZERO);
-    log = new RaftLog(folder, SEGMENT_BYTES, latch, background::add, syncs);
+    log =
+        new RaftLog(folder, new PrecedingTerms(meta), SEGMENT_BYTES, latch, background::add, syncs);
     configurations = new ConfigurationManager();
     LogStorageOptions options = new LogStorageOptions();
     options.setConfigurationManager(configurations);

@@ -1,0 +1,120 @@
+package io.tenure.raft;
+
+import static io.tenure.raft.Group.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.store.kv.Folders;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.Call;
+import io.tenure.wire.Timeouts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * The only voters are a and b, and all three replicas are down. The third has all of the log of a,
+ * whose last entry never reached b. The disk of a is then emptied.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class ForgetfulPairTest {
+  private static final String TAIL = "never committed";
+
+  private Group group;
+
+  @BeforeEach
+  void leaveATailOnTheThird(@TempDir Path root) throws IOException {
+    group = new Group(root);
+    group.shrinkAfter = Duration.ofSeconds(3);
+    group.found();
+    group.stop("c");
+    await().until(() -> group.status("a").voters().size() == 2);
+    group.write("a", 3);
+    group.awaitAllSavedOn("b");
+    Path log = Folders.list(group.folder("a").resolve("log")).getLast();
+    long committedBytes = Files.size(log);
+    group.network.isolate("b");
+    group.notebook("a").propose(TAIL);
+    await().until(() -> Files.size(log) > committedBytes);
+    group.stop("a", "b");
+    Folders.delete(group.folder("c").resolve("log"));
+    Files.move(log.getParent(), group.folder("c").resolve("log"));
+    group.wipe("a");
+    group.shrinkAfter = Duration.ofHours(1);
+  }
+
+  @AfterEach
+  void stop() {
+    group.close();
+  }
+
+  @Test
+  void allStart_theThirdAsksAsAPartialVoter_andPassesItsLogOn() {
+    List<Call> preVotes = new CopyOnWriteArrayList<>();
+    group.network.tamper(
+        message -> {
+          if (message instanceof RaftMessage raft && isPreVoteOfTheThird(raft.getCall())) {
+            preVotes.add(raft.getCall());
+          }
+          return message;
+        });
+
+    group.start("a", "b", "c");
+
+    group.saved.add(TAIL);
+    group.awaitAllSavedOn("a", "b", "c");
+    assertThat(preVotes.getFirst().getFromPartialVoter()).isTrue();
+  }
+
+  @Test
+  void theThirdHasBeenRetired_andAllHaveOldMaps_itDoesNotVoteItselfBackIn() {
+    group.coordinators = new CompletableFuture<>();
+    group.start("a", "b", "c");
+    group.awaitWaitingFor("a", "Waiting for the coordinators");
+    var withoutC =
+        new Placement(
+            group.id,
+            List.of("a", "b", "d"),
+            true,
+            2,
+            List.of(),
+            Map.of("d", 1),
+            1,
+            Timeouts.DEFAULT);
+
+    // Even a confirmation of the third's old map lets in only the third.
+    group.tell(withoutC, "a", "b");
+    group.coordinators.complete(null);
+    group.awaitWaitingFor("c", "gets its vote back");
+    group.assertNobodyLeads("a", "b", "c");
+    group.start(withoutC, "d");
+
+    await().until(() -> group.status("a").voters().equals(withoutC.members()));
+    group.awaitAllSavedOn("a", "b", "d");
+    assertThat(group.status("c").leader()).isEmpty();
+  }
+
+  private static boolean isPreVoteOfTheThird(Call call) {
+    try {
+      if (call.getKind() != Call.Kind.VOTE) {
+        return false;
+      }
+      RequestVoteRequest request = RequestVoteRequest.parseFrom(call.getBody());
+      return request.getPreVote() && request.getServerId().startsWith("c:");
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
