@@ -8,6 +8,11 @@
  * Each leader writes one entry. A log is then the set of its entries' terms, one bit for each, and
  * comparing two logs as numbers orders them as Raft does.
  *
+ * LAST_WORD is a design that was not built. When B is stopped in order, it leaves its term and log
+ * with A, and the next start of B that hears A needs no answer from C. With TRUE_VOUCH, B may
+ * come back from such a stop with its own disk, and go on at an operator's word with C alone.
+ * Each is safe by itself, but together they are not.
+ *
  * ./check runs this as it is, and with each rule that is under an #ifdef taken out.
  */
 
@@ -47,6 +52,13 @@ bool admitted = true;
 byte fencedTerm, floor;
 byte heard, highestHeard; /* in this round of probes */
 
+#if defined(LAST_WORD) || defined(TRUE_VOUCH)
+#define ORDERLY_STOPS
+mtype = { none, justLeft, kept, given };
+mtype word = none;
+byte wordTerm, wordLog;
+#endif
+
 #define takesPart(r) (r != B || admitted)
 
 /* RestartGate.mayStand */
@@ -74,6 +86,8 @@ byte heard, highestHeard; /* in this round of probes */
 #define hasHeardEnough true
 #elif defined(HEAR_ONE_PEER)
 #define hasHeardEnough (heard != 0)
+#elif defined(LAST_WORD)
+#define hasHeardEnough (has(heard, A) && has(heard, C) || word == given)
 #else
 #define hasHeardEnough (has(heard, A) && has(heard, C))
 #endif
@@ -116,6 +130,12 @@ inline endRound() {
 #endif
   printf("B is let in: term %d, log %d, floor %d\n", term[B], lastTerm[B], floor);
   admitted = true; heard = 0; highestHeard = 0;
+#ifdef LAST_WORD
+  word = (word == given -> none : word);
+#endif
+#ifdef ORDERLY_STOPS
+  word = (word == justLeft -> kept : word);
+#endif
   dropFloorIfReached()
 }
 
@@ -144,7 +164,26 @@ inline chooseDisk() {
 active proctype Gate() {
   do
   :: d_step { admitted -> restart() }
+#ifdef ORDERLY_STOPS
+  :: d_step { mayStand(B) -> word = justLeft; wordTerm = term[B]; wordLog = lastTerm[B]; restart() }
+#endif
+#ifdef TRUE_VOUCH
+  :: d_step {
+       word == justLeft && heard == only(C) ->
+       printf("B has its own disk, and is vouched for\n");
+       lastTerm[B] = wordLog; fencedTerm = max(fencedTerm, term[B]); endRound()
+     }
+#endif
+#ifdef LAST_WORD
+  :: d_step {
+       !admitted && (word == justLeft || word == kept) ->
+       hear(A, max(term[A], wordTerm), max(lastTerm[A], wordLog));
+       word = given; wordTerm = 0; wordLog = 0
+     }
+  :: d_step { isProbing && word != justLeft && word != kept -> hear(A, term[A], lastTerm[A]) }
+#else
   :: d_step { isProbing -> hear(A, term[A], lastTerm[A]) }
+#endif
   :: d_step { isProbing -> hear(C, term[C], lastTerm[C]) }
 #ifdef NO_NONCE
   /* The answer to a probe of its very first start. */

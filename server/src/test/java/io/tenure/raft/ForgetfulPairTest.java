@@ -10,8 +10,10 @@ import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.Timeouts;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * The only voters are a and b, and all three replicas are down. The third has all of the log of a,
- * whose last entry never reached b. The disk of a is then emptied.
+ * whose last entry never reached b. A power cut has taken it from a too.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class ForgetfulPairTest {
@@ -43,6 +45,7 @@ class ForgetfulPairTest {
     await().until(() -> group.status("a").voters().size() == 2);
     group.write("a", 3);
     group.awaitAllSavedOn("b");
+    await().until(() -> logBytes("a") == logBytes("b"));
     Path log = Folders.list(group.folder("a").resolve("log")).getLast();
     long committedBytes = Files.size(log);
     group.network.isolate("b");
@@ -50,8 +53,11 @@ class ForgetfulPairTest {
     await().until(() -> Files.size(log) > committedBytes);
     group.stop("a", "b");
     Folders.delete(group.folder("c").resolve("log"));
-    Files.move(log.getParent(), group.folder("c").resolve("log"));
-    group.wipe("a");
+    Folders.create(group.folder("c").resolve("log"));
+    Files.copy(log, group.folder("c").resolve("log").resolve(log.getFileName()));
+    try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
+      file.truncate(committedBytes);
+    }
     group.shrinkAfter = Duration.ofHours(1);
   }
 
@@ -76,6 +82,20 @@ class ForgetfulPairTest {
     group.saved.add(TAIL);
     group.awaitAllSavedOn("a", "b", "c");
     assertThat(preVotes.getFirst().getFromPartialVoter()).isTrue();
+  }
+
+  /** Nobody can tell this from a third that is behind, beside an old disk of b. */
+  @Test
+  void aVoterIsEmptied_theyWaitForItsDisk_orForAVouchThere() throws IOException {
+    group.wipe("a");
+
+    group.start("a", "b", "c");
+
+    group.awaitWaitingFor("a", "Waiting for the disks of a,");
+    group.assertNobodyLeads("a", "b", "c");
+    assertThat(group.node("a").vouch()).containsExactly(group.id);
+    group.saved.add(TAIL);
+    group.awaitAllSavedOn("a", "b", "c");
   }
 
   @Test
@@ -104,6 +124,10 @@ class ForgetfulPairTest {
     await().until(() -> group.status("a").voters().equals(withoutC.members()));
     group.awaitAllSavedOn("a", "b", "d");
     assertThat(group.status("c").leader()).isEmpty();
+  }
+
+  private long logBytes(String node) throws IOException {
+    return Files.size(Folders.list(group.folder(node).resolve("log")).getLast());
   }
 
   private static boolean isPreVoteOfTheThird(Call call) {

@@ -132,10 +132,24 @@ final class ProbeRound {
   boolean doVotersReach(Position committed) {
     Predicate<Position> reaches =
         log -> log.term() >= committed.term() && log.index() >= committed.index();
-    Predicate<Testimony> hadIt =
-        it -> reaches.test(it.standing().log()) || it.formerLog().filter(reaches).isPresent();
-    return reaches.test(highestAmongVoters())
-        && (!isForgetfulPair() || voters().anyMatch(voter -> says(voter, hadIt)));
+    return reaches.test(highestAmongVoters()) && (!isForgetfulPair() || hasAnyVoterHad(reaches));
+  }
+
+  /**
+   * The emptied voters of a forgetful pair whose third member has more than either of them. The
+   * third may have forgotten that those entries were committed, so the other voter may be old.
+   */
+  List<ReplicaId> emptiedBelowTheThird() {
+    Position highest = highestAmongVoters();
+    return isForgetfulPair() && !hasAnyVoterHad(log -> !log.isBelow(highest))
+        ? voters().filter(voter -> says(voter, it -> it.memory() == Memory.EMPTIED)).toList()
+        : List.of();
+  }
+
+  private boolean hasAnyVoterHad(Predicate<Position> log) {
+    Predicate<Testimony> hasHad =
+        it -> log.test(it.standing().log()) || it.formerLog().filter(log).isPresent();
+    return voters().anyMatch(voter -> says(voter, hasHad));
   }
 
   /** The peers that have this log or a higher one. Empty if a witness among the voters has it. */

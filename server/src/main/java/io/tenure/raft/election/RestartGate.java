@@ -95,6 +95,7 @@ public final class RestartGate {
     EMPTIED_QUORUM,
     LENDING,
     COMMITTED_ENTRIES_MISSING,
+    EMPTIED_BELOW_THE_THIRD,
     UNCONFIRMED_MAP,
     NONE
   }
@@ -291,10 +292,8 @@ public final class RestartGate {
           areAllLogsEmpty()
               ? "The group has held data, but every replica's disk is empty. Restore them, or run"
                   + " ./tenure vouch to start again with nothing."
-              : "Waiting for the disks of %s, which started empty and may have had the only copies of"
-                      .formatted(nodesOf(round.emptiedQuorum(members())))
-                  + " some writes. Restart one of them with its data. If that is gone for good, run"
-                  + " ./tenure vouch to go on with what is left.";
+              : describeEmptied(round.emptiedQuorum(members()));
+      case EMPTIED_BELOW_THE_THIRD -> describeEmptied(round.emptiedBelowTheThird());
       case LENDING ->
           "Going on once the entries that %s set aside have been passed on, as far as they can be."
               .formatted(nodesOf(round.lenders(members())));
@@ -308,6 +307,13 @@ public final class RestartGate {
               + orVouch;
       case NONE -> "";
     };
+  }
+
+  private static String describeEmptied(List<ReplicaId> voters) {
+    return "Waiting for the disks of %s, which started empty and may have had the only copies of"
+            .formatted(nodesOf(voters))
+        + " some writes. Restart one of them with its data. If that is gone for good, run"
+        + " ./tenure vouch to go on with what is left.";
   }
 
   private static String nodesOf(List<ReplicaId> replicas) {
@@ -398,6 +404,8 @@ public final class RestartGate {
       return Obstacle.EMPTIED_QUORUM;
     } else if (!round.doVotersReach(new Position(committedTerm, committedIndex))) {
       return Obstacle.COMMITTED_ENTRIES_MISSING;
+    } else if (!round.emptiedBelowTheThird().isEmpty()) {
+      return Obstacle.EMPTIED_BELOW_THE_THIRD;
     }
     return members().filter(round::hasHeard).allMatch(round::isMapConfirmedAfterHearing)
         ? Obstacle.NONE

@@ -369,6 +369,16 @@ class RestartGateTest {
   }
 
   @Test
+  void theThirdIsAheadOfBothButKnowsOfNoCommits_itWaitsForTheDiskThatWasEmptied() {
+    gate = start("b", FOUNDED, standing(2, 2, 10, "ab", ""));
+    hear("c", restarted(standing(2, 2, 20, "ab", "")));
+    hear("a", EMPTY);
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitingFor().orElseThrow()).contains("disks of a,");
+  }
+
+  @Test
   void onlyTheThirdHasItsFloor_itSendsTheOperatorThere() {
     gate = start("b", FOUNDED, standing(2, 2, 10, "ab", ""));
     hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
