@@ -177,7 +177,8 @@ active proctype Gate() {
 #ifdef LAST_WORD
   :: d_step {
        !admitted && (word == justLeft || word == kept) ->
-       hear(A, max(term[A], wordTerm), max(lastTerm[A], wordLog));
+       wordTerm = max(term[A], wordTerm); wordLog = max(lastTerm[A], wordLog);
+       hear(A, wordTerm, wordLog);
        word = given; wordTerm = 0; wordLog = 0
      }
   :: d_step { isProbing && word != justLeft && word != kept -> hear(A, term[A], lastTerm[A]) }
