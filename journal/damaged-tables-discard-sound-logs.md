@@ -24,7 +24,7 @@ The folder is still set aside if the log is damaged after the checkpoint. Once t
 Its log is still sound in those last two cases, and a peer that is behind may have all that came before. Together they are a whole copy, which the group now uses.
 
 - The replica notes where its log ended (`FormerLog`). It no longer counts as emptied once some voter's log is as high, so two such replicas beside one that is up to date need no operator.
-- While the group waits for an emptied quorum, the replica sends a peer the entries that it lacks. The peer takes them like a late append, and acknowledges nothing (`LentEntries`).
+- While the group waits for an emptied quorum, or [for a silent voter](vouch-gives-up-a-former-log.md), the replica sends a peer the entries that it lacks. The peer takes them like a late append, and acknowledges nothing (`LentEntries`).
 - If the two were the only voters, the third then has the log but no vote. It stands as a partial voter, and passes the log back (`ForgetfulPair`). The model found this case.
 
 ## What remains impossible

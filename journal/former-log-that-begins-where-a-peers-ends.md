@@ -12,15 +12,23 @@ Entries are sent with the index and term of the entry before them, so that the p
 
 ## Fix
 
-The sender names the term of its first entry instead. If the peer's entry is of that term, one leader wrote both, and the logs match. The peer's check is unchanged, and there is no cost.
+At first the sender named the term of its first entry instead. If the peer's entry is of that term, one leader wrote both, and the logs match. That left the case in which the first entry also begins a term.
+
+So whenever a file of the log begins with a new term, the replica now notes the term before it (`PrecedingTerms`). It takes that term from the older file, or from the checkpoint that has replaced the log. Each start makes any note that is missing, which covers the files that d105f5d5 wrote.
+A peer whose later entries were never committed is also offered the log from its very beginning. The peer's check is unchanged.
+
+## Cost
+
+One empty file in `meta`, and one sync, for each file of the log that begins with a term. d105f5d5 ignores those files.
 
 ## What is left
 
-If the former log's first entry also happens to be the first of a term, the two logs have no term in common, and nothing shows that they match. The group then waits, as it does for logs that do not meet.
+No note can be made for the oldest file of a log that d105f5d5 has cut, since that version deleted the entry before it. Until this version has cut the log again, a peer's log must end inside that file, or just before it in the same term.
+Otherwise the peer's last entry may be one that a later leader has replaced, and nothing on either disk rules that out. Its note of what is committed does not, since that may be newer than its log if the files were copied one by one. `DerivedDataTest` demands the wait.
 
 ## Tests
 
-`DerivedDataTest.sharedFilesAreDamaged_andTheLogBeginsJustAfterTheThirdsEnds_theyStillMeet` failed before.
-The test after it, which is expected to fail, shows what is left.
+`DerivedDataTest.sharedFilesAreDamaged_andTheLogBeginsJustAfterTheThirdsEnds_theyStillMeet` failed before the first fix, and `…andTheLogBeginsATermJustAfterTheThirdsEnds_theyMeet` before the second.
+`RaftLogTest` covers the checkpoint, the files of d105f5d5, and a note whose entries have been replaced.
 
-A second tester checked the argument, and damaged two of three disks at random under load, with no wrong answer. Those runs are not known to have hit the exact boundary, which only the test above shows.
+A second tester checked the first fix, and damaged two of three disks at random under load, with no wrong answer. Those runs are not known to have hit the exact boundary, which only the tests above show.

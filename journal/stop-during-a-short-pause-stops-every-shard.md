@@ -24,7 +24,7 @@ A model with one forgetful disk held. A tester who tried to break the fix then f
   The gate and the operator's instructions rely on a rule of `TwoVoters`: nothing is committed without a replica whose log ends with two voters. The farewell broke it, and the model had too few disk faults to show that.
 - **b's own last vote could elect a among three,** after which b's restart waited for c.
 
-We also weighed letting a repeat b's last term and log end to b's gate, in place of c's answer. That word is false if b has been let in without a meanwhile, which `vouch` allows, or if a has been replaced. We did not build or model it.
+We also weighed letting a repeat b's last term and log end to b's gate, in place of c's answer. [A model has since shown](#why-it-is-not-fixed) that this loses writes too.
 
 ## What is open
 
@@ -32,6 +32,17 @@ The threshold only chooses between two waits. Neither loses a write.
 
 - **The third had been silent for 7 s or more, and returns while the stopped replica is away.** The group waits for the stopped one. d105f5d5 went on, if the third had not restarted and had been silent for under 45 s.
 - **The third was lost less than 7 s before the stop.** The restarted replica waits for it, as on d105f5d5. A leader counts from its own election, so a change of leader adds to those 7 s.
+
+## Why it is not fixed
+
+When b exits, within 10 s of the signal, nobody knows whether b or c will return first. To end both waits, a must be able to go on with either of them.
+
+If a may go on with c, then c is still a voter, or becomes one without b. The second way was the farewell. In the first, b must be let in among three voters without an answer from c. All that can stand in for that answer is what b has left with a, since b's own disk may be old.
+Now take two runs. In one, b stops and restarts beside a. In the other, b stops, c returns and a is cut off. b restarts with its own disk and is vouched for, and b and c commit a write. Then b is restored to the disk of its stop, and reaches a but not c.
+a and b have the same files and get the same messages in both runs. If they go on in the first, they lose the write in the second.
+
+`models/restart.pml` holds with `LAST_WORD` and with `TRUE_VOUCH`, and finds the second run with both. So the last word would make a `vouch` for a current disk unsafe in later starts too, where P6 gives up only the one start.
+This does not prove that no fix exists. The word could lapse after a time that `vouch` waits out, but then writes would be safe only by the clocks. Or `vouch` could be forbidden until the silent peer's process has ended, which nobody can check in a region that is cut off. We took neither.
 
 ## Cost
 
@@ -42,5 +53,7 @@ The second of those waits, which the earlier fix had removed.
 `checks/defects/stop-during-a-short-pause-stops-every-shard.js` failed before, and passes. `OrderlyStopTest.theThirdHasOnlyPaused_…` has the same case, and two cases there that are expected to fail show what is open.
 The tests that rely on a stop to shrink the group now let the third be silent for 10 s first.
 `two-empty-disks-after-a-farewell-lose-writes.js` and `last-vote-of-a-stopping-voter-strands-its-restart.js` showed the faults of the attempt.
+
+A reviewer found four tests weaker than before, and they are strict again. `bothSurvivorsAreStopping_neitherWaits` now has a third that either would wait for, and fails without its rule. `allStopOneAfterAnother_…` goes through two voters, and two cases of `DerivedDataTest` assert that they have two. A stop straight after a loss is tried for the leader as well.
 
 A second tester found no trace of the farewell in the code, and restarted each survivor by SIGTERM 10 s after each node's loss, with no wait. That tester also judged the four changed tests right: each still reaches two voters, and the earlier stop that they no longer show is one of the expected failures.

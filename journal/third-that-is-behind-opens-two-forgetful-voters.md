@@ -14,7 +14,7 @@ Commits had not waited for c, so its log says nothing of where they ended.
 
 ## Fix
 
-Beside two voters, that test goes by the voters' own logs and those that they have set aside (`ProbeRound.lastIndexOfVoters`). The third's log still sets the floor, so a log that was lent to it comes back, and a `vouch` goes on from it.
+Beside two voters, that test goes by the voters' own logs and those that they have set aside (`ProbeRound.doVotersReach`). The third's log still sets the floor, so a log that was lent to it comes back, and a `vouch` goes on from it.
 This only adds waiting to the rules that `models/moves.pml` checks. That model has no index of commits, so it did not see the loss.
 
 ## Cost
@@ -26,3 +26,4 @@ Two voters with old disks wait for a newer disk or for `vouch`, even if the thir
 `RestartGateTest.theThirdKnowsOfCommits…` fails without the fix. `checks/defects/third-that-is-behind-opens-two-forgetful-voters.js` showed the loss, and now passes.
 
 The second tester reran that script, also with a third that stays up, and the shard waited and lost nothing. To give the missing writes up, an operator must `vouch` at all three replicas, and each of them asks for that.
+A later review found [three more such cases](third-that-is-behind-in-three-more-ways.md).

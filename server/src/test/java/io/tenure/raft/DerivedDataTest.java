@@ -368,22 +368,26 @@ class DerivedDataTest extends GroupTestBase {
   @Test
   void sharedFilesAreDamaged_andTheLogBeginsATermJustAfterTheThirdsEnds_theyMeet()
       throws IOException {
-    cutAllLogs();
-    fillASegment();
-    group.stop("c");
-    group.network.isolate("a");
-    await().until(() -> !group.leads("a"));
-    group.network.rejoin("a");
-    group.write(group.awaitLeader("a", "b"), 1);
-    group.awaitAllSavedOn("a");
-    stopHolders();
-    keepOnlyTheLastSegment("a");
-    destroyTableFiles("a");
-    group.wipe("b");
+    leaveOnlyALogThatBeginsATerm();
 
     group.start("a", "b", "c");
 
     group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  /** As if d105f5d5 had cut it: see journal/former-log-that-begins-where-a-peers-ends.md. */
+  @Test
+  void sharedFilesAreDamaged_andTheTermBeforeTheLogIsNotKnown_theThirdIsNotElected()
+      throws IOException {
+    leaveOnlyALogThatBeginsATerm();
+    for (Path note : files("a", "meta", "follows-term")) {
+      Files.delete(note);
+    }
+
+    group.start("a", "b", "c");
+
+    group.awaitWaitingFor("c", "which started empty");
+    group.assertNobodyLeads("a", "b", "c");
   }
 
   @Test
@@ -465,6 +469,22 @@ class DerivedDataTest extends GroupTestBase {
 
     group.awaitWaitingFor("c", "which started empty");
     group.assertNobodyLeads("a", "b", "c");
+  }
+
+  /** It is on a, whose other files are damaged, and begins just after the end of the log of c. */
+  private void leaveOnlyALogThatBeginsATerm() throws IOException {
+    cutAllLogs();
+    fillASegment();
+    group.stop("c");
+    group.network.isolate("a");
+    await().until(() -> !group.leads("a"));
+    group.network.rejoin("a");
+    group.write(group.awaitLeader("a", "b"), 1);
+    group.awaitAllSavedOn("a");
+    stopHolders();
+    keepOnlyTheLastSegment("a");
+    destroyTableFiles("a");
+    group.wipe("b");
   }
 
   private void restartBAndKeepItsDisk() throws IOException {
