@@ -442,14 +442,10 @@ class DerivedDataTest extends GroupTestBase {
 
     group.start("b");
 
-    await()
-        .until(
-            () -> {
-              Stream.of("b", "c")
-                  .filter(node -> group.status(node).waitingFor().contains("./tenure vouch"))
-                  .forEach(node -> group.node(node).vouch());
-              return Stream.of("a", "b", "c").anyMatch(group::leads);
-            });
+    for (String node : List.of("b", "c")) {
+      group.awaitWaitingFor(node, "were committed");
+      group.node(node).vouch();
+    }
     group.awaitAllSavedOn("c", "a", "b");
   }
 

@@ -102,7 +102,7 @@ class ForgetfulPairTest {
   void theThirdHasBeenRetired_andAllHaveOldMaps_itDoesNotVoteItselfBackIn() {
     group.coordinators = new CompletableFuture<>();
     group.start("a", "b", "c");
-    group.awaitWaitingFor("a", "Waiting for the coordinators");
+    List.of("a", "b", "c").forEach(it -> group.awaitWaitingFor(it, "Waiting for the coordinators"));
     var withoutC =
         new Placement(
             group.id,
