@@ -2,7 +2,6 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.store.kv.Folders;
 import io.tenure.store.kv.Rocks;
@@ -199,10 +198,7 @@ class DerivedDataTest extends GroupTestBase {
   void sharedFilesOfTheOnlyTwoVotersAreDamaged_theThirdGetsTheirLogs_andPassesThemBack()
       throws IOException {
     cutAllLogs();
-    group.stop("c");
-    group.outlastAPause();
-    group.node("b").stopLeading();
-    await().until(group.node("b")::areReadyToStop);
+    goOnWithTwoVoters();
     group.write("a", 3);
     stopHolders();
     destroyTableFiles();
@@ -219,10 +215,7 @@ class DerivedDataTest extends GroupTestBase {
       throws IOException {
     restartBAndKeepItsDisk();
     cutAllLogs();
-    group.stop("c");
-    group.outlastAPause();
-    group.node("b").stopLeading();
-    await().until(group.node("b")::areReadyToStop);
+    goOnWithTwoVoters();
     group.write("a", 3);
     stopHolders();
     group.rollBack("b");
@@ -372,39 +365,88 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
   }
 
-  /** Expected to fail: see journal/former-log-that-begins-where-a-peers-ends.md. */
   @Test
-  void sharedFilesAreDamaged_andTheLogBeginsATermJustAfterTheThirdsEnds_theyMeet_expectedToFail()
+  void sharedFilesAreDamaged_andTheLogBeginsATermJustAfterTheThirdsEnds_theyMeet()
       throws IOException {
-    cutAllLogs();
-    fillASegment();
-    group.stop("c");
-    group.network.isolate("a");
-    await().until(() -> !group.leads("a"));
-    group.network.rejoin("a");
-    group.write(group.awaitLeader("a", "b"), 1);
-    group.awaitAllSavedOn("a");
-    stopHolders();
-    long firstIndex = keepOnlyTheLastSegment("a");
-    destroyTableFiles("a");
-    group.wipe("b");
-    List<Long> offers = new CopyOnWriteArrayList<>();
-    group.network.tamper(
-        message -> {
-          if (message instanceof RaftMessage raft && raft.hasFormerEntries()) {
-            offers.add(raft.getFormerEntries().getPrevious().getIndex());
-          }
-          return message;
-        });
+    leaveOnlyALogThatBeginsATerm();
 
     group.start("a", "b", "c");
 
-    // This offer shows that no entry is missing between the two logs.
-    await().until(() -> offers.contains(firstIndex - 1));
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  /** As if d105f5d5 had cut it: see journal/former-log-that-begins-where-a-peers-ends.md. */
+  @Test
+  void sharedFilesAreDamaged_andTheTermBeforeTheLogIsNotKnown_theThirdIsNotElected()
+      throws IOException {
+    leaveOnlyALogThatBeginsATerm();
+    for (Path note : files("a", "meta", "follows-term")) {
+      Files.delete(note);
+    }
+
+    group.start("a", "b", "c");
+
     group.awaitWaitingFor("c", "which started empty");
     group.assertNobodyLeads("a", "b", "c");
-    assertThatThrownBy(() -> assertThat(group.notebook("c").lines).isEqualTo(group.saved))
-        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void sharedFilesAndAnOlderFileOfTheLogAreDamaged_besideAnOldDisk_theRestOfThatLogIsUsed()
+      throws IOException {
+    restartBAndKeepItsDisk();
+    cutAllLogs();
+    fillASegment();
+    group.stop("c");
+    group.write("a", 1);
+    stopHolders();
+    group.rollBack("b");
+    destroyTableFiles("a");
+    Files.write(files("a", "log", ".log").stream().sorted().toList().getFirst(), new byte[] {0});
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesOfOneHolderAreDamaged_andTheOtherIsGoneForGood_vouchingLosesNothing()
+      throws IOException {
+    cutAllLogs();
+    group.network.isolate("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.network.rejoin("c");
+    group.start("a");
+    group.awaitWaitingFor("a", "Waiting to hear from b,");
+
+    assertThat(group.node("a").vouch()).containsExactly(group.id);
+
+    group.awaitLeader("a", "c");
+    group.awaitAllSavedOn("c", "a");
+  }
+
+  @Test
+  void sharedFilesOfOneOfTwoVotersAreDamaged_andTheOthersDiskIsGone_vouchingLosesNothing()
+      throws IOException {
+    cutAllLogs();
+    goOnWithTwoVoters();
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    group.start("a", "c");
+    group.awaitWaitingFor("a", "Waiting to hear from b,");
+    group.node("a").vouch();
+    group.awaitWaitingFor("a", "only c can supply");
+
+    group.start("b");
+
+    for (String node : List.of("b", "c")) {
+      group.awaitWaitingFor(node, "were committed");
+      group.node(node).vouch();
+    }
+    group.awaitAllSavedOn("c", "a", "b");
   }
 
   /**
@@ -425,6 +467,22 @@ class DerivedDataTest extends GroupTestBase {
     group.assertNobodyLeads("a", "b", "c");
   }
 
+  /** It is on a, whose other files are damaged, and begins just after the end of the log of c. */
+  private void leaveOnlyALogThatBeginsATerm() throws IOException {
+    cutAllLogs();
+    fillASegment();
+    group.stop("c");
+    group.network.isolate("a");
+    await().until(() -> !group.leads("a"));
+    group.network.rejoin("a");
+    group.write(group.awaitLeader("a", "b"), 1);
+    group.awaitAllSavedOn("a");
+    stopHolders();
+    keepOnlyTheLastSegment("a");
+    destroyTableFiles("a");
+    group.wipe("b");
+  }
+
   private void restartBAndKeepItsDisk() throws IOException {
     group.write("a", 1);
     group.awaitAllSavedOn("b");
@@ -432,6 +490,14 @@ class DerivedDataTest extends GroupTestBase {
     group.backUp("b");
     group.start("b");
     await().until(() -> group.status("b").admitted());
+  }
+
+  private void goOnWithTwoVoters() {
+    group.stop("c");
+    group.outlastAPause();
+    group.node("b").stopLeading();
+    await().until(group.node("b")::areReadyToStop);
+    await().untilAsserted(() -> assertThat(group.status("a").voters()).isEqualTo(HOLDERS));
   }
 
   private void cutAllLogs() {
@@ -451,13 +517,11 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("a", "b", "c");
   }
 
-  /** Returns the index of the first entry that is left. */
-  private long keepOnlyTheLastSegment(String node) throws IOException {
+  private void keepOnlyTheLastSegment(String node) throws IOException {
     List<Path> segments = files(node, "log", ".log").stream().sorted().toList();
     for (Path earlier : segments.subList(0, segments.size() - 1)) {
       Files.delete(earlier);
     }
-    return Long.parseLong(segments.getLast().getFileName().toString().replace(".log", ""));
   }
 
   private void makeNoMoreCheckpoints() {
