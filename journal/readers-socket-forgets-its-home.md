@@ -11,7 +11,7 @@ A room took the region from the first of the sockets that were joining. [A reade
 ## Fix
 
 The room takes the region of the member whose call ends its vacancy, or else that of the first joiner who may write (`Room.homeFor`).
-If that member's region does not exist, the room forgets it and uses the edge's own, so that it cannot keep the others from their object.
+If that member's region does not exist, [its call is refused](socket-with-an-unknown-home-creates-an-object.md).
 
 ## Cost
 

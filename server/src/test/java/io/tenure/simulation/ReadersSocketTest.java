@@ -183,15 +183,41 @@ class ReadersSocketTest {
   }
 
   @Test
-  void itWasLetInWithARegionThatDoesNotExistAndThenWrites_theRoomStillGetsAnOwner() {
-    join("c", READER);
+  void itWasLetInWithARegionThatDoesNotExistAndThenWrites_onlyThatCallIsRefused() {
+    SimSocket other = join("c", READER);
     SimSocket socket = join("nowhere", READER);
     bench.world.runFor(3000);
 
+    socket.seat.call("read", ByteString.EMPTY, "", READER, results::add);
     socket.seat.call("append", MARK_JSON, "", WRITER, results::add);
+    socket.seat.call("read", ByteString.EMPTY, "", READER, results::add);
     bench.world.runFor(3000);
 
-    assertThat(results).map(Result::code).containsExactly(Code.OK);
+    assertThat(results).map(Result::code).containsExactly(Code.OK, Code.BAD_REQUEST, Code.OK);
+    assertThat(results.get(1).mayHaveApplied()).isFalse();
+    assertThat(stored).isEmpty();
+
+    other.seat.call("append", MARK_JSON, "", WRITER, results::add);
+    bench.world.runFor(3000);
+    assertThat(bench.cluster.regionOf(NAME)).isEqualTo("c");
+    assertThat(socket.marks).containsOnlyKeys(1L);
+  }
+
+  @Test
+  void itsRegionDoesNotExistButTheNameHasJustBeenUsed_itsWriteAppliesBeforeItsNextRead() {
+    join("c", READER);
+    SimSocket socket = join("nowhere", READER);
+    bench.world.runFor(3000);
+    // The room must not learn of the object before the socket writes.
+    bench.cluster.network.loses = it -> it instanceof Question asked && asked.hasConfirmHome();
+    bench.call(NAME, "append", MARK);
+
+    bench.cluster.network.loses = _ -> false;
+    socket.seat.call("append", MARK_JSON, "", WRITER, results::add);
+    socket.seat.call("read", ByteString.EMPTY, "", READER, results::add);
+    bench.world.runFor(3000);
+
+    assertThat(results).map(it -> it.value().toStringUtf8()).containsExactly("2", "[7,7]");
   }
 
   @Test

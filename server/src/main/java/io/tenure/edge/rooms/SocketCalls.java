@@ -99,6 +99,8 @@ final class SocketCalls {
         call.sendOrShare();
       } else if (room.isVacant() && invocation.caller().getReadOnly()) {
         vacantReads.start(seat, call);
+      } else if (room.isVacant() && router.isUnknownRegion(seat.home)) {
+        vacantReads.refuseUnlessInUse(seat, call);
       } else if (room.isVacant()) {
         room.createFor(seat);
       }

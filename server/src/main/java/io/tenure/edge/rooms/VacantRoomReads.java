@@ -21,6 +21,7 @@ import java.util.SequencedMap;
  */
 final class VacantRoomReads {
   private static final class Read {
+    /** Null for a call that is {@linkplain VacantRoomReads#refuseUnlessInUse never sent}. */
     RoutedCall attempt;
 
     /** Null until there is an answer that may be passed on. */
@@ -40,8 +41,7 @@ final class VacantRoomReads {
 
   /** The call's token may only read, so it does no harm to run it twice. */
   void start(RoomMember seat, PendingCall call) {
-    var read = new Read();
-    bySeat.computeIfAbsent(seat, _ -> new LinkedHashMap<>()).put(call, read);
+    Read read = enqueue(seat, call);
     read.attempt =
         new RoutedCall(
             router,
@@ -57,6 +57,31 @@ final class VacantRoomReads {
               }
             });
     read.attempt.startWithinAnotherCall();
+  }
+
+  /**
+   * The call would create the object, in a region that does not exist. As over HTTP, that is no
+   * mistake if the name has come into use.
+   */
+  void refuseUnlessInUse(RoomMember seat, PendingCall call) {
+    Read read = enqueue(seat, call);
+    router.homes.confirm(
+        room.object,
+        () -> !call.isFinished(),
+        home -> {
+          if (home != 0) {
+            room.needOwner();
+          } else {
+            read.result = Result.refusal(Code.BAD_REQUEST, router.unknownRegionDetail());
+            passOnAnswers(seat);
+          }
+        });
+  }
+
+  private Read enqueue(RoomMember seat, PendingCall call) {
+    var read = new Read();
+    bySeat.computeIfAbsent(seat, _ -> new LinkedHashMap<>()).put(call, read);
+    return read;
   }
 
   /** Any call of the room has been answered. If it is still here, it has run out of time. */
@@ -76,7 +101,7 @@ final class VacantRoomReads {
   }
 
   private static void cancel(Read read) {
-    if (!read.attempt.isFinished()) {
+    if (read.attempt != null && !read.attempt.isFinished()) {
       read.attempt.fail(Code.UNAVAILABLE, "the answer is no longer wanted");
     }
   }

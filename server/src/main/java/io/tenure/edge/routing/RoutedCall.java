@@ -127,7 +127,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     if (home != 0) {
       router.guesses.score(object(), home, /* wasGuessed= */ false);
       settle(home);
-    } else if (asksForUnknownRegion()) {
+    } else if (router.isUnknownRegion(invocation.home())) {
       // The region matters only for a new name, and one replica's miss does not prove it new.
       router.homes.confirm(object(), () -> !isFinished(), this::settleOrRefuseRegion);
     } else {
@@ -137,16 +137,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     }
   }
 
-  private boolean asksForUnknownRegion() {
-    return !invocation.home().isEmpty()
-        && !router.context.layout().regions().contains(invocation.home());
-  }
-
   private void settleOrRefuseRegion(int home) {
     if (home != 0) {
       settle(home);
     } else {
-      fail(Code.BAD_REQUEST, "Tenure-Home must be one of " + router.context.layout().regions());
+      fail(Code.BAD_REQUEST, router.unknownRegionDetail());
     }
   }
 

@@ -20,7 +20,7 @@ public final class Router {
   public final Hints hints;
   public final Limiter recentEvents;
   public final ReadQueue eventFetches;
-  final Homes homes;
+  public final Homes homes;
   public final Hosts hosts;
   public final Rosters rosters;
   final Candidates candidates;
@@ -80,5 +80,14 @@ public final class Router {
         parked.remove(tenancy).forEach(RoutedCall::route);
       }
     }
+  }
+
+  /** Whether a client's {@code Tenure-Home} names a region that the cluster does not have. */
+  public boolean isUnknownRegion(String home) {
+    return !home.isEmpty() && !context.layout().regions().contains(home);
+  }
+
+  public String unknownRegionDetail() {
+    return "Tenure-Home must be one of " + context.layout().regions();
   }
 }
