@@ -144,6 +144,40 @@ class StateTest {
   }
 
   @Test
+  void mapIsCountedAndClearedInAnObjectThatDoesNotExist_storesNothing() {
+    turn(
+        s -> {
+          assertThat(s.map.size()).isZero();
+          s.delete();
+          s.map.clear();
+        });
+    assertThat(state.entries).isEmpty();
+
+    turn(s -> s.map.put("a", 1));
+    turn(
+        s -> {
+          s.delete();
+          assertThat(s.map.size()).isZero();
+          s.map.clear();
+          s.neighbour.clear();
+        });
+    assertThat(state.entries).isEmpty();
+  }
+
+  @Test
+  void mapIsCountedClearedAndFilledInANewObject_itKeepsCount() {
+    turn(
+        s -> {
+          assertThat(s.map.size()).isZero();
+          s.map.clear();
+          s.map.put("a", 1);
+        });
+    state.entries.tailMap(StateKeys.LAZY).clear();
+
+    turn(s -> assertThat(s.map.size()).isOne());
+  }
+
+  @Test
   void sizeOfAnEmptyMap_isKeptOnceTheObjectExists() {
     turn(s -> s.map.put("a", (int) s.map.size()));
     turn(s -> assertThat(s.neighbour.size()).isZero());

@@ -109,6 +109,10 @@ public final class GuardedState implements TurnState {
     deferred.put(key, value);
   }
 
+  boolean isDeferred(ByteString key) {
+    return deferred.containsKey(key);
+  }
+
   @Override
   public void delete(ByteString key) {
     admitWrite(key.size());

@@ -119,11 +119,14 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
 
   @Override
   public void clear() {
-    if (hasCount(state().get(headKey))) {
+    GuardedState state = state();
+    // A count that is deferred is 0 already, and storing it would bring the object into being.
+    ByteString head = state.isDeferred(headKey) ? null : state.get(headKey);
+    if (hasCount(head)) {
       setCount(0);
     }
-    state().clear(prefix, end());
-    if (state().get(headKey) != null) {
+    state.clear(prefix, end());
+    if (head != null) {
       recordFingerprint();
     }
   }
