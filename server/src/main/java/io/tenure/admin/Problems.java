@@ -72,10 +72,16 @@ final class Problems {
           "No coordinator answers, so this node has asked the others itself. Until two of the"
               + " three coordinators are back, no node can join or leave, and nothing is repaired.");
     }
+    List<Node> edges =
+        nodes.stream().filter(it -> it.roles().contains("edge") && !isSilent(it.id())).toList();
     if (groups.stream().noneMatch(group -> group.kind().equals("shard") && group.founded())) {
       failures.add("There are no shards yet. They need stores in three regions.");
-    } else if (nodes.stream().noneMatch(it -> it.roles().contains("edge") && !isSilent(it.id()))) {
+    } else if (edges.isEmpty()) {
       failures.add("No edge is running, so no object can be called. Start one.");
+    } else if (edges.stream().noneMatch(edge -> edge.is("serving"))) {
+      failures.add(
+          "Every edge that is running is draining or drained, so a load balancer finds none."
+              + " Start one, or see ./tenure drain --cancel.");
     }
     tellDown(
         group -> living(group) < 2,

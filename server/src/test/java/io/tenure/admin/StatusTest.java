@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Overview.Sighting;
 import io.tenure.wire.ReplicaTrouble;
@@ -134,6 +135,19 @@ class StatusTest {
 
     assertThat(status().ok()).isFalse();
     assertThat(text()).contains("No edge is running");
+  }
+
+  @Test
+  void everyEdgeButOneIsDrained_itIsAFailureOnceThatOneIsSilent() {
+    overview.getMapBuilder().getNodesBuilderList().stream()
+        .filter(node -> node.getId().startsWith("e-") && !node.getId().equals("e-7"))
+        .forEach(node -> node.setState(NodeInfo.State.DRAINING));
+    assertThat(status().ok()).isTrue();
+
+    silence("e-7"::equals);
+
+    assertThat(status().ok()).isFalse();
+    assertThat(text()).contains("Every edge that is running is draining or drained");
   }
 
   @Test
