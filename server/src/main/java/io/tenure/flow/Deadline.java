@@ -20,6 +20,9 @@ import io.tenure.wire.Call;
 public final class Deadline {
   public static final Deadline NEVER = new Deadline(null, 0, 0, 0);
 
+  /** A sender waits half a second beyond a call's time, and wall clocks may differ by a second. */
+  private static final long WALL_CLOCK_SLACK_MILLIS = 1500;
+
   /** The latest reading of one sender's clock. */
   public static final class SenderClock {
     private volatile long latestNanos;
@@ -61,6 +64,17 @@ public final class Deadline {
     this.senderNanos = senderNanos;
     this.ownNanos = ownNanos;
     this.cutoffNanos = cutoffNanos;
+  }
+
+  /**
+   * Whether the moment at which the sender gives the call up is still ahead by the receiver's wall
+   * clock, and no further than it can be. If it is further, the sender's estimate of that clock is
+   * too high, and would hide a delay on the way.
+   */
+  public static boolean fitsWallClock(Call call, long wallMillis) {
+    long givenUpMillis = call.getGivenUpWallMillis();
+    long latestMillis = wallMillis + call.getTimeLeftMillis() + WALL_CLOCK_SLACK_MILLIS;
+    return givenUpMillis == 0 || (givenUpMillis >= wallMillis && givenUpMillis <= latestMillis);
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.flow.Deadline;
 import io.tenure.host.alarms.WakeUps;
 import io.tenure.host.calls.DeadlockProbe;
 import io.tenure.host.calls.KeptAnswers;
@@ -297,7 +298,7 @@ public final class Host implements Receiver {
       return;
     }
     long wallMillis = context.loop().wallMillis();
-    if (call.getGivenUpWallMillis() != 0 && wallMillis > call.getGivenUpWallMillis()) {
+    if (!Deadline.fitsWallClock(call, wallMillis)) {
       // Either clock may be wrong. If the edge still waits, it sends the call again by this one.
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(wallMillis));
       return;

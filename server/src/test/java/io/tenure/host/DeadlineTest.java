@@ -138,16 +138,27 @@ class DeadlineTest {
     assertNothingWasAdded();
   }
 
+  @Test
+  void theHostsWallClockIsAMinuteBehind_aDelayedFirstCallNeverRuns() {
+    delayAFirstCall(15_000, /* hostBehindMillis= */ 60_000);
+
+    assertNothingWasAdded();
+  }
+
   /** Expected to fail: see journal/dropped-call-runs-later.md. */
   @Test
-  void theHostsWallClockIsAMinuteBehind_aDelayedFirstCallNeverRuns_expectedToFail() {
-    Call.Builder call = callWith(9500).setGivenUpWallMillis(loop.wallMillis() + 10_000);
-    loop.jumpWallClock(-60_000);
-    loop.runFor(15_000);
-    host.take(call.build());
-    loop.runFor(2000);
+  void aFirstCallIsDelayedByAsMuchAsTheHostsWallClockIsBehind_itNeverRuns_expectedToFail() {
+    delayAFirstCall(15_000, /* hostBehindMillis= */ 15_000);
 
     assertThatThrownBy(this::assertNothingWasAdded).isInstanceOf(AssertionError.class);
+  }
+
+  private void delayAFirstCall(long delayMillis, long hostBehindMillis) {
+    Call.Builder call = callWith(9500).setGivenUpWallMillis(loop.wallMillis() + 10_000);
+    loop.jumpWallClock(-hostBehindMillis);
+    loop.runFor(delayMillis);
+    host.take(call.build());
+    loop.runFor(2000);
   }
 
   private void assertNothingWasAdded() {

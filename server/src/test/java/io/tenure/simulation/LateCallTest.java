@@ -20,7 +20,7 @@ class LateCallTest {
   private final Workbench bench = new Workbench(1, Till.class);
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 11_000, 600_000})
+  @ValueSource(longs = {-600_000, 0, 11_000, 600_000})
   void anEdgesFirstCallWaitsForPausedHosts_itNeverRunsAndLaterCallsDo(long hostsAheadMillis) {
     bench.world.runFor(5000);
     bench.cluster.hosts.forEach(host -> host.setWallError(hostsAheadMillis));
@@ -38,6 +38,28 @@ class LateCallTest {
     bench.cluster.hosts.forEach(SimNode::thaw);
     bench.world.runFor(10_000);
 
+    assertThat(bench.call(TILL, "total", Map.of()).asLong()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8000, 15_000, 600_000})
+  void theHostsClocksAreBehind_anEdgeLearnsThatBeforeItsCallRuns(long behindMillis) {
+    bench.world.runFor(5000);
+    bench.cluster.edges.forEach(edge -> edge.setWallError(0));
+    bench.cluster.hosts.forEach(host -> host.setWallError(-behindMillis));
+    List<Call> sent = new ArrayList<>();
+    bench.cluster.network.tap =
+        message -> {
+          if (message instanceof Call call) {
+            sent.add(call);
+          }
+        };
+
+    bench.call(TILL, "add", Map.of());
+
+    // The attempt that ran says when it is given up by its host's clock, so a delay would show.
+    long hostMillis = SimNode.trueWallMillis(bench.world) - behindMillis;
+    assertThat(sent.getLast().getGivenUpWallMillis()).isBetween(hostMillis, hostMillis + 10_000);
     assertThat(bench.call(TILL, "total", Map.of()).asLong()).isOne();
   }
 

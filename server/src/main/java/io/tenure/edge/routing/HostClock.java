@@ -9,7 +9,8 @@ import io.tenure.wire.Reply;
  * not run long after its client was answered.
  *
  * <p>That takes wall clocks, which may be wrong. So the host only turns such a call back, with a
- * reading of its clock. If the call is still wanted it is sent again, by that reading.
+ * reading of its clock, as it does one that seems to have too much time. If the call is still
+ * wanted it is sent again, by that reading.
  */
 final class HostClock {
   private final Loop loop;
