@@ -281,7 +281,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       var answer = KeepAlive.newBuilder().setAnswer(true).setRival(keepAlive.getRival());
       send(Frame.of(keepAlive.getPadding().isEmpty() ? answer.build() : padded(answer)));
     } else if (keepAlive.getRival() != 0) {
-      transport.incumbencyOf(peer).dismiss(keepAlive.getRival());
+      transport.incumbencyOf(peer).turnAway(keepAlive.getRival());
     }
   }
 

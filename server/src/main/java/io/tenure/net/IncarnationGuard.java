@@ -27,7 +27,8 @@ import java.util.concurrent.Future;
  * <p>In a partition, two processes may each be heard by some of their peers. If all went by who
  * came first, both would be dismissed. So the one that started later is never dismissed for having
  * been out of reach, and once it is {@linkplain Hello#getIsEstablished established} it displaces
- * the other. Wrong clocks can only change which of the two is left.
+ * the other, even at a node that has already turned it away in the other's favour. Wrong clocks can
+ * only change which of the two is left.
  */
 final class IncarnationGuard {
   enum Verdict {
@@ -67,14 +68,21 @@ final class IncarnationGuard {
   private static final int MOST_REMEMBERED = 64;
 
   private final List<Claim> admitted = new ArrayList<>();
-  private final SequencedSet<Long> dismissed = new LinkedHashSet<>();
+  private final SequencedSet<Long> replaced = new LinkedHashSet<>();
+
+  /** Those that asked while another process was connected and answered. */
+  private final SequencedSet<Long> turnedAway = new LinkedHashSet<>();
+
   private final SequencedMap<Long, Future<?>> searchesByNewcomer = new LinkedHashMap<>();
   private OptionalLong incumbent = OptionalLong.empty();
   private long incumbentSinceNanos;
   private long incumbentStartedMillis;
 
   Verdict judge(Claim claim) {
-    if (dismissed.contains(claim.process())) {
+    if (claim.isEstablished() && startedLater(claim.startedMillis(), incumbentStartedMillis)) {
+      turnedAway.remove(claim.process());
+    }
+    if (replaced.contains(claim.process()) || turnedAway.contains(claim.process())) {
       return Verdict.DISMISSED;
     }
     boolean mayBeStale = wouldReplace(claim) && claim.sinceNanos() - incumbentSinceNanos < 0;
@@ -103,25 +111,30 @@ final class IncarnationGuard {
     if (incumbent.isPresent() && !wouldReplace(claim)) {
       return OptionalLong.empty();
     }
-    OptionalLong replaced =
+    OptionalLong predecessor =
         startedLater(incumbentStartedMillis, claim.startedMillis())
             ? OptionalLong.empty()
             : incumbent;
-    replaced.ifPresent(this::dismiss);
+    predecessor.ifPresent(process -> remember(process, replaced));
     incumbent = OptionalLong.of(claim.process());
     incumbentSinceNanos = nowNanos;
     incumbentStartedMillis = claim.startedMillis();
-    return replaced;
+    return predecessor;
   }
 
   void ended(Claim claim) {
     admitted.remove(claim);
   }
 
-  void dismiss(long process) {
-    dismissed.add(process);
-    if (dismissed.size() > MOST_REMEMBERED) {
-      dismissed.removeFirst();
+  /** A connected process has answered the challenge that named this rival. */
+  void turnAway(long rival) {
+    remember(rival, turnedAway);
+  }
+
+  private static void remember(long process, SequencedSet<Long> among) {
+    among.add(process);
+    if (among.size() > MOST_REMEMBERED) {
+      among.removeFirst();
     }
   }
 

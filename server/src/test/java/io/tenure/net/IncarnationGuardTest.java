@@ -218,9 +218,34 @@ class IncarnationGuardTest {
     assertThat(transport.ownClaim.isEstablished(laterNanos)).isTrue();
   }
 
-  /** Expected to fail: see journal/two-processes-one-id.md. */
+  /** A node that is cut off from the first process has since dismissed that one, and said so. */
   @Test
-  void newTwinReachesANodeThatIsCutOffFromTheRunningProcess_oneOfThemIsLeft_expectedToFail() {
+  void twinIsTurnedAwayButReplacesTheRunningProcessElsewhere_itIsTheOneThatIsLeft() {
+    Peer running = established(FIRST);
+    new Peer().greet(SECOND);
+    running.answerChallenge();
+
+    Peer twin = new Peer().say(hello(SECOND).setIsEstablished(true).build());
+
+    assertThat(twin.isHeard()).isTrue();
+    assertThat(running.isHeard()).isFalse();
+    assertThat(isDismissed(FIRST)).isTrue();
+    assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
+  }
+
+  @Test
+  void processWasHeardAndThenReplaced_itStaysDismissedThoughItIsEstablishedAndTheLatest() {
+    established(SECOND).channel.close();
+    established(3).channel.close();
+    established(FIRST);
+
+    assertThat(new Peer().say(hello(SECOND).setIsEstablished(true).build()).isHeard()).isFalse();
+    assertThat(isDismissed(SECOND)).isTrue();
+  }
+
+  /** Expected to fail: see journal/twin-reaches-a-node-without-a-link.md. */
+  @Test
+  void newTwinHearsItsDismissalBeforeItIsToldOfItsPredecessor_oneOfThemIsLeft_expectedToFail() {
     Peer connected = established(FIRST);
     new Peer().greet(SECOND);
     connected.answerChallenge();
