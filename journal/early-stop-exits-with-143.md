@@ -12,7 +12,7 @@ The node began to handle the signal only once it had opened its files and ports.
 
 ## Fix
 
-It handles the signal as soon as it has read its flags. Until it has started it has nothing to hand over, and exits with 0 at once.
+It handles the signal from the first line of `main` on (`EarlyStop`). The first fix began only after the flags were read, which takes most of a second on a busy machine. Until it has started it has nothing to hand over, and exits with 0 at once.
 No program can handle a signal that comes while its JVM is still booting.
 
 ## Cost
@@ -21,6 +21,6 @@ None.
 
 ## Tests
 
-`RefusalsTest.nodeIsStoppedWhileItStarts…` holds a node in its start, and fails without the fix.
+`RefusalsTest.nodeIsStoppedWhileItStarts…` holds a node while it reads its flags and while it starts, and fails without the fix.
 
-A second tester sent SIGTERM to a restarting node and SIGINT to a new one at eleven moments of their start, under load. On a busy machine they exited with 0 from 1.1 s on, and still with 143 or 130 at 0.7 s and before. Both started afterwards, no write was lost, and a start that fails still exits with 1 or 2, so the fix holds.
+After the first fix, a second tester sent SIGTERM to a restarting node and SIGINT to a new one at eleven moments of their start, under load. On a busy machine they exited with 0 from 1.1 s on, and still with 143 or 130 at 0.7 s and before. Both started afterwards, no write was lost, and a start that fails still exits with 1 or 2, so the fix holds.

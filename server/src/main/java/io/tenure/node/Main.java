@@ -32,12 +32,26 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Reading the flags takes several times as long as the JVM's own start.
+    if (args.length > 0 && args[0].equals("node")) {
+      EarlyStop.enable();
+    }
+    int exitCode;
+    try {
+      exitCode = run(args);
+    } finally {
+      EarlyStop.disable();
+    }
+    System.exit(exitCode);
+  }
+
+  private static int run(String[] args) {
     // The JVM has put U+FFFD for bytes that it could not decode, so two names could have become
     // one.
     if (String.join("", args).contains("\ufffd")) {
       System.err.println(
           "tenure: an argument is not valid text in this locale; set LC_ALL to suit it");
-      System.exit(CommandLine.ExitCode.USAGE);
+      return CommandLine.ExitCode.USAGE;
     }
     var commands =
         new CommandLine(new Main())
@@ -51,6 +65,6 @@ public final class Main {
                   System.err.printf("%s: %s (see --help)%n", command, mistake.getMessage());
                   return CommandLine.ExitCode.USAGE;
                 });
-    System.exit(commands.execute(args));
+    return commands.execute(args);
   }
 }

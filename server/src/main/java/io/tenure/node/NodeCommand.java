@@ -39,18 +39,14 @@ final class NodeCommand implements Callable<Integer> {
 
   /** The future completes only if the cluster refuses the node, with the reason. */
   private CompletableFuture<String> start() {
-    Runtime runtime = Runtime.getRuntime();
-    // A node that is still starting has nothing to hand over.
-    Thread earlyStop = new Thread(() -> runtime.halt(0), "stop");
-    runtime.addShutdownHook(earlyStop);
     try {
       options.check();
       Node node = new Node(options);
       CompletableFuture<String> refusal = node.start();
-      runtime.addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
       return refusal;
     } finally {
-      runtime.removeShutdownHook(earlyStop);
+      EarlyStop.disable();
     }
   }
 

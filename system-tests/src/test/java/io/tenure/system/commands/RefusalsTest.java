@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that must not start anything, tried beside a cluster that must not notice. */
 @Order(2)
@@ -126,11 +127,15 @@ class RefusalsTest {
   }
 
   /** The node cannot finish starting, because it reads its secret from a pipe that stays empty. */
-  @Test
-  void nodeIsStoppedWhileItStarts_exitsWithZero() throws Exception {
-    Path pipe = folder.resolve("secret");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeIsStoppedWhileItStarts_exitsWithZero(boolean isReadingItsFlags) throws Exception {
+    Path pipe = folder.resolve("pipe-" + isReadingItsFlags);
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-    List<String> arguments = node(Map.of("--jwt-secret-file", pipe.toString()));
+    List<String> arguments =
+        isReadingItsFlags
+            ? List.of("node", "@" + pipe)
+            : node(Map.of("--jwt-secret-file", pipe.toString()));
 
     try (Program program = Program.tenure(folder.resolve("output.log"), arguments);
         var _ = Files.newOutputStream(pipe)) {
