@@ -52,6 +52,7 @@ class SchedulesTest {
                 RarePath.VOTERS_CHANGED,
                 RarePath.FORMER_VOTER_SEATED_AGAIN,
                 RarePath.DRAIN_CANCELLED,
+                RarePath.NODE_STOPPED_IN_ORDER,
                 RarePath.LOG_TAIL_DROPPED,
                 RarePath.DISK_EMPTIED,
                 RarePath.DISK_ROLLED_BACK,

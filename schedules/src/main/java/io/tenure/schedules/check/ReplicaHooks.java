@@ -43,6 +43,10 @@ public final class ReplicaHooks {
     observer.replicaOf(log).ifPresent(replica -> replica.group.appended(replica, entries));
   }
 
+  public static void stopsInOrder() {
+    observer.trace.count(RarePath.NODE_STOPPED_IN_ORDER);
+  }
+
   public static void dropsTail() {
     observer.trace.count(RarePath.LOG_TAIL_DROPPED);
   }

@@ -76,6 +76,10 @@ public final class JdkHooks {
     Scheduler.currentProcess().addShutdownHook(hook);
   }
 
+  public static boolean removeShutdownHook(Runtime runtime, Thread hook) {
+    return Scheduler.currentProcess().removeShutdownHook(hook);
+  }
+
   /** A real thread would run beside the simulated ones, and corrupt the scheduler. */
   public static void refuseRealThread(Thread thread) {
     if (Thread.currentThread().isVirtual() && !thread.getName().startsWith("Cleaner-")) {

@@ -64,13 +64,17 @@ public final class SimulatedProcess {
     start(
         "shutdown",
         () -> {
-          shutdownHooks.forEach(Runnable::run);
+          List.copyOf(shutdownHooks).forEach(Runnable::run);
           exit(143);
         });
   }
 
   void addShutdownHook(Thread hook) {
     shutdownHooks.add(hook);
+  }
+
+  boolean removeShutdownHook(Thread hook) {
+    return shutdownHooks.remove(hook);
   }
 
   /** Only one of its own threads may call this, which then never returns. */

@@ -71,6 +71,7 @@ final class Patches {
         redirectCalls(SERVER, "java/lang/System.exit", jdk("exit")),
         redirectCalls(SERVER, "java/lang/Runtime.halt", jdk("halt")),
         redirectCalls(SERVER, "java/lang/Runtime.addShutdownHook", jdk("addShutdownHook")),
+        redirectCalls(SERVER, "java/lang/Runtime.removeShutdownHook", jdk("removeShutdownHook")),
         unlockStaticMethods(SERVER),
         interceptMethod(
             "java/util/concurrent/ThreadPoolExecutor", "execute(", jdk("runOnNewThread")),
@@ -118,6 +119,7 @@ final class Patches {
     String log = JRAFT + "storage/impl/LogManagerImpl";
     return List.of(
         redirectCalls(SERVER, ".*/Machine\\$Factory.create", replica("createMachine")),
+        watchMethod("io/tenure/node/Node", "handOver(", replica("stopsInOrder")),
         watchMethod(RAFT_NODE, "init(Lcom/", replica("opens")),
         watchMethod(RAFT_NODE, "shutdown(Lcom/", replica("closes")),
         watchMethod(RAFT_NODE, "becomeLeader(", replica("becomesLeader")),
