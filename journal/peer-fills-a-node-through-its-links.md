@@ -27,6 +27,7 @@ It now adds 64 bytes for each nested message, element of a list and unknown fiel
 A host's key can still slow a store down. All peers share the thread that decodes frames, and each shard's mailbox and log, and none has a share of its own.
 Counting the decoded size bounds the memory, and not the delay: under the script's batches of many fields the slowest honest write took 0.69 s before and 0.64 s after, in one run each. An earlier run had seen 3.8 s.
 A lower bound on the number of fields would not do, since one honest turn may write hundreds of thousands, and a host may send such turns without pause. It would take fair shares of all three, which is a new mechanism on the path of every write.
+A reserve for each sender in a full mailbox was weighed too. It would save an honest batch from being dropped, but not from waiting behind the flood, and with hundreds of mailboxes it would need a budget of its own.
 `MailboxTest.oneHostFloodsAShard_…` shows it for the mailbox, and is expected to fail. Revoke the certificate of a peer that does this.
 
 ## Cost
