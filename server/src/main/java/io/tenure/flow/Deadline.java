@@ -74,7 +74,8 @@ public final class Deadline {
   public static boolean fitsWallClock(Call call, long wallMillis) {
     long givenUpMillis = call.getGivenUpWallMillis();
     long latestMillis = wallMillis + call.getTimeLeftMillis() + WALL_CLOCK_SLACK_MILLIS;
-    return givenUpMillis == 0 || (givenUpMillis >= wallMillis && givenUpMillis <= latestMillis);
+    boolean isTooFar = call.getTimeLeftMillis() != 0 && givenUpMillis > latestMillis;
+    return givenUpMillis == 0 || (givenUpMillis >= wallMillis && !isTooFar);
   }
 
   /**
