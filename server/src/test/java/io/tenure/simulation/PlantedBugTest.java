@@ -11,6 +11,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,12 +55,12 @@ class PlantedBugTest {
 
   @Test
   void withSharesThatExcludeNobody_someSeedRunsTwoCopies(@TempDir Path scratch) throws Exception {
-    assertBreaks(
-        Simulation.class,
-        PlantedBug.SHARE_NOT_EXCLUSIVE,
-        "P0",
-        Simulation.FIRST_SEED_WITH_SHARES,
-        scratch);
+    assertBreaks(ShareRace.class, PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", 1, scratch);
+  }
+
+  @Test
+  void withNoBug_theRaceForSharesRunsNoTwoCopies() {
+    assertThat(LongStream.rangeClosed(1, 50).mapToDouble(ShareRace::run).sum()).isPositive();
   }
 
   @ParameterizedTest
