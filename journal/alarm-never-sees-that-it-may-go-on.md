@@ -13,11 +13,7 @@ A run with fresh inputs was dropped at its first new call, even if all the appli
 ## Fix
 
 Such a run is now rehearsed like any other, and dropped if that shows it to leave out an applied call. Otherwise the call is sent, and its inputs join those in the log.
-If the rehearsal shows nothing, the call is sent too, unless the run with the old inputs threw a callee's rejection or failure. That turn is only waiting for its callee.
-
-## Cost
-
-Take a turn that chooses its callee by the clock or by a read, cannot go on without that call's real result, and then throws an exception of its own. It may now call both objects, which is logged.
+At first the call was sent even if the rehearsal showed nothing, which [booked fees several times](alarm-that-throws-books-in-every-attempt.md).
 
 ## Tests
 

@@ -23,7 +23,7 @@ One rule now holds for every attempt, whatever has led it another way. It does n
 
 ## Cost
 
-- Availability: such an alarm or hook fails in every attempt, until it is cleared or set again. That includes some whose later call undid nothing, as when two callees both send a message to one counter. A footprint of over 32 objects overlaps all others.
+- Availability: such an alarm or hook fails in every attempt, until it is cleared or set again. That includes some whose later call undid nothing, as when two callees both call one counter. A footprint of over 32 objects overlaps all others.
 - Format: replies to objects, key records and logs have a further field, which older nodes ignore. A callee on an older host reports no footprint.
 
 ## What cannot be fixed

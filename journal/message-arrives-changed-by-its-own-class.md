@@ -25,3 +25,5 @@ Such an argument or result is written and read once more by its sender. A turn t
 ## Tests
 
 `ValuesWithCodeTest.valueWouldArriveChanged…` fails without the fix, and the script exits with 0.
+
+Another tester found that the first comparison passed over arrays of primitives and a user's own collections, and called `equals` with a string (`checks/defects/comparison-of-a-sent-copy-errs.js`). Those are mended, and are cases of the same test.

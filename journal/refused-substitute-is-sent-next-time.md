@@ -16,7 +16,7 @@ So after a crash it protected only an alarm or a hook that caught `key_reused`.
 
 A turn that wants a substitute although its state is the same does not mean to go another way. The log now marks it as *erratic*, and its calls stay defended whatever it throws. The state is the same for as long as the write barrier's row is there.
 
-An alarm may still give up by `alarm.attempt()`. Before it refuses a call, the host rehearses the turn under the number of the attempt that made the earlier one. If the turn then does not want the new call, it goes by that number, and the call is sent at once.
+An alarm may still give up by `alarm.attempt()`. Before it refuses a call, the host rehearses the turn under the number of the attempt that made the earlier one. If the turn then makes the earlier call, it goes by that number, and the call is sent at once.
 `models/replay.pml` breaks if a refusal counts as the code's own throw.
 
 ## Cost
@@ -32,3 +32,5 @@ Nor is a call defended after which the code has thrown by itself. The usual cure
 ## Tests
 
 `RepeatedInputsTest.nextOwnerChoosesAnotherCalleeAndCatchesNothing…` fails without the fix for all four kinds of turn. `FurtherAttemptsTest.alarmGivesUpAfterTimeouts…` still passes. The script exits with 0, or with 2 if both owners happen to list the set alike.
+
+Another tester had an alarm report its retries by an additional call, which passed for giving up. The rehearsal under the earlier number now has to show the earlier call: see `RepeatedInputsTest.…AndTheAttemptsNumberAddsACall…`.

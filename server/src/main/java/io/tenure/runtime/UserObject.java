@@ -9,6 +9,7 @@ import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.Fields;
@@ -60,14 +61,12 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     Thread thread = Thread.currentThread();
     ClassLoader hostLoader = thread.getContextClassLoader();
     Throwable thrown = null;
-    boolean isBound = false;
     try {
       thread.setContextClassLoader(type.loader());
       Object[] values =
           arguments.report() == null
               ? method.bind(arguments)
               : new Object[] {argumentFor(arguments.report())};
-      isBound = true;
       state = guarded;
       running = arguments;
       if (target == null) {
@@ -102,11 +101,12 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     }
     noteEnding(turnState, thrown);
     Throwable failure = guarded.fault() == null ? thrown : guarded.fault();
-    // The sender's jar has bound the same arguments, so only this jar can be at fault if that
-    // fails.
+    // The sender's jar has bound the same arguments, so only this jar can be at fault if they do
+    // not
+    // fit. A value's own constructor may refuse it for other reasons.
     boolean waitsForJar =
         arguments.reading() == Arguments.Reading.AS_STORED_OR_LATER
-            && (isBound ? Failures.isJarMismatch(failure) : failure instanceof RuntimeException);
+            && (failure instanceof ArgumentMismatch || Failures.isJarMismatch(failure));
     return waitsForJar
         ? method.failures().waitForJar(failure, name())
         : method.failures().outcomeOf(failure, name());

@@ -95,6 +95,16 @@ class ChangedJarMessagesTest {
       FAST
     }
 
+    record Offer(String id) {
+      static volatile boolean hasExpired;
+
+      Offer {
+        if (hasExpired) {
+          throw new IllegalArgumentException("the offer has expired");
+        }
+      }
+    }
+
     private static final Line LINE = new Line("a", "fragile", 2, Optional.empty());
 
     public static class Shop extends Noting {
@@ -104,6 +114,10 @@ class ChangedJarMessagesTest {
           case "member" -> depot.send(Depot::ship, LINE);
           case "member by name" -> object("depot", "x").send("ship", Map.of("line", LINE));
           case "constant" -> depot.send(Depot::hurry, Speed.FAST);
+          case "expires" -> {
+            depot.send(Depot::consider, new Offer("a"));
+            Offer.hasExpired = true;
+          }
           case "method" -> depot.send(Depot::wrap);
           case "stored value" -> depot.send(Depot::recall);
           case "too few members" -> depot.send("ship", Map.of("line", Map.of("id", "a")));
@@ -148,6 +162,10 @@ class ChangedJarMessagesTest {
 
       public void hurry(Speed speed) {
         note(speed.name());
+      }
+
+      public void consider(Offer offer) {
+        note(offer.id());
       }
 
       public void wrap() {
@@ -277,6 +295,14 @@ class ChangedJarMessagesTest {
   @ValueSource(strings = {"too few members", "null", "misspelt"})
   void messageDoesNotFitItsOwnJar_itFailsWithoutWaiting(String how) {
     order("shop/x", how);
+
+    assertThat(notesOf("depot/x")).isEqualTo("next;");
+  }
+
+  @Test
+  void argumentsOwnConstructorRefusesItOnArrival_laterMessagesDoNotWait() {
+    NewJar.Offer.hasExpired = false;
+    order("shop/x", "expires");
 
     assertThat(notesOf("depot/x")).isEqualTo("next;");
   }

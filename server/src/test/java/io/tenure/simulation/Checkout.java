@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import io.tenure.api.Alarm;
+import io.tenure.api.CallFailed;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ObjectRef;
@@ -35,6 +36,7 @@ public final class Checkout extends DurableObject {
           case "has the desk give it back, and charges nothing" -> bookForFree();
           case "unless booked at the desk" -> bookAtTheDeskUnlessBooked();
           case "closes the desk on a rejection" -> bookOrCloseTheDeskOnRejection();
+          case "does not wait for the desk" -> bookOrGiveBackInAHurry();
           case "charges first" -> chargeAndThenBook();
           case "tells the desk twice" -> chargeWhileTheDeskIsClosed();
           case "unless cancelled" -> bookUnlessCancelled();
@@ -136,6 +138,19 @@ public final class Checkout extends DurableObject {
     }
     if (charges) {
       at("wallet").call(Checkout::take);
+    }
+    return "booked";
+  }
+
+  private String bookOrGiveBackInAHurry() {
+    at("seat").call(Checkout::take);
+    if (!isReady.get()) {
+      try {
+        at("desk").within(Duration.ofSeconds(1)).call(Checkout::giveSeatBack);
+      } catch (CallFailed _) {
+        // The desk will finish by itself.
+      }
+      throw new IllegalStateException("the order is on hold");
     }
     return "booked";
   }

@@ -57,6 +57,9 @@ public final class Chooser extends DurableObject {
     if (alarm.name().equals("order")) {
       at("payer").call(Chooser::bill);
     } else {
+      if (alarm.attempt() > 1 && way.get().startsWith("reports retries")) {
+        chargeTo("third");
+      }
       bill();
     }
   }
@@ -114,7 +117,8 @@ public final class Chooser extends DurableObject {
       case "one more" ->
           (value.get() == 0 ? List.of("first") : List.of("second", "first"))
               .forEach(this::chargeTo);
-      case "any", "any, uncaught" -> chargeTo(shuffledSet().iterator().next());
+      case "any", "any, uncaught", "reports retries, uncaught" ->
+          chargeTo(shuffledSet().iterator().next());
       case "each" -> shuffledSet().forEach(this::chargeTo);
       case "each that is open" ->
           shuffledSet().stream().filter(it -> at(it).call(Chooser::isOpen)).forEach(this::chargeTo);

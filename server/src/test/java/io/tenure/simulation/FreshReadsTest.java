@@ -3,7 +3,12 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.edge.Code;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +68,33 @@ class FreshReadsTest {
     assertThat(count("seat")).isOne();
     assertThat(count("wallet")).isOne();
     assertThat(status()).isEqualTo("booked");
+  }
+
+  @Test
+  void deskGaveTheSeatBackAndItsAnswerWasLost_theAlarmDoesNotBelieveInTheSeat() {
+    bench.call(ORDER, "setReady", Map.of("to", false));
+    bench.home = "c";
+    bench.call("checkout/desk", "setReady", Map.of("to", true));
+    Set<Long> ids = new HashSet<>();
+    bench.cluster.network.loses =
+        message -> {
+          if (message instanceof Call call && call.getMethod().equals("giveSeatBack")) {
+            ids.add(call.getId());
+          }
+          return message instanceof Reply reply
+              && reply.getFootprintCount() > 0
+              && ids.contains(reply.getId());
+        };
+    bench.call(ORDER, "begin", Map.of("way", "does not wait for the desk"));
+    bench.world.runFor(700_000);
+    assertThat(count("seat")).isZero();
+
+    while (bench.await(ORDER, "setReady", Map.of("to", true), "").code() != Code.OK) {
+      bench.world.runFor(10_000);
+    }
+    bench.world.runFor(700_000);
+
+    assertThat(status()).isEqualTo("new");
   }
 
   /** Expected to fail: see journal/alarm-believes-in-a-call-that-it-took-back.md. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log of a turn's earlier calls does not keep a sound further attempt from finishing. */
@@ -110,14 +111,29 @@ class FurtherAttemptsTest {
         .hasMessageContaining("OBJECT_FAILED");
   }
 
-  @Test
-  void freshClockChoosesAnotherAccountAndUsesItsReceipt_onlyOneIsPaid() {
-    setReady("bob", false);
-    begin("chooses and checks");
+  @ParameterizedTest
+  @CsvSource({
+    "chooses and checks, bob",
+    "chooses and throws, payer",
+    "'chooses, asks and tells', bob"
+  })
+  void freshClockChoosesAnotherAccount_onlyOneIsPaid(String way, String late) {
+    setReady(late, false);
+    begin(way);
     bench.world.runFor(20_000);
-    setReady("bob", true);
+    setReady(late, true);
 
     assertFinishesWithPayments(1, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"asks whom to pay", "reports each"})
+  void freshReadAddsACallBeforeSeveralAppliedOnes_eachIsAppliedOnce(String way) {
+    setReady("ann", false);
+    begin(way);
+    setReady("ann", true);
+
+    assertFinishesWithPayments(1, 1, 1);
   }
 
   @Test

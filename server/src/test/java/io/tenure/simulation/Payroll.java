@@ -55,6 +55,21 @@ public final class Payroll extends DurableObject {
           throw new IllegalStateException("bob is not ready");
         }
       }
+      case "chooses and throws" -> {
+        Receipt _ = at(isInTime() ? "ann" : "cy").call(Payroll::pay);
+        if (!isReady.get()) {
+          throw new IllegalStateException("the payer is not ready");
+        }
+      }
+      case "chooses, asks and tells" -> {
+        Receipt _ = at(isInTime() ? "ann" : "cy").call(Payroll::pay);
+        boolean isBobReady = at("bob").call(Payroll::isReady);
+        at("audit").call(Payroll::tryToPay);
+        if (!isBobReady) {
+          throw new IllegalStateException("bob is not ready");
+        }
+      }
+      case "asks whom to pay", "reports each" -> payAnnIfReadyAndThen(way);
       case "unless paid" -> {
         if (at("ann").call(Payroll::payments) == 0) {
           accounts.forEach(it -> at(it).call(Payroll::pay));
@@ -97,6 +112,31 @@ public final class Payroll extends DurableObject {
       default -> throw new IllegalArgumentException(way);
     }
     isDone.set(true);
+  }
+
+  private void payAnnIfReadyAndThen(String way) {
+    boolean isAnnReady = at("ann").call(Payroll::isReady);
+    if (isAnnReady) {
+      at("ann").call(Payroll::pay);
+    }
+    if (way.equals("reports each")) {
+      List.of("bob", "cy").forEach(it -> at(it).call(Payroll::payAndReport));
+    } else {
+      at("desk").call(Payroll::assign).forEach(it -> at(it).call(Payroll::pay));
+    }
+    if (!isAnnReady) {
+      throw new IllegalStateException("ann is not ready");
+    }
+  }
+
+  public List<String> assign() {
+    payments.update(it -> it + 1);
+    return List.of("bob", "cy");
+  }
+
+  public void payAndReport() {
+    Receipt _ = pay();
+    at("audit").send(Payroll::tryToPay);
   }
 
   private void payThoseThatAreReady(List<String> accounts, boolean usesReceipts) {

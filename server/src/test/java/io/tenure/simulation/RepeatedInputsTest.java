@@ -373,6 +373,14 @@ class RepeatedInputsTest {
   }
 
   @Test
+  void nextOwnerChoosesAnotherCalleeAndTheAttemptsNumberAddsACall_onlyOneIsCharged() {
+    beginAndLoseTheAnswerOf("first", "alarm", "reports retries, uncaught");
+    failOver("alarm");
+
+    assertThat(charges()).containsExactly(1L, 0L);
+  }
+
+  @Test
   void writeMakesAClientsRetryChooseAnotherCallee_thatCallIsRefused() {
     beginAndLoseTheAnswerOf("first", "client", "state");
     setValue("payer", 1);

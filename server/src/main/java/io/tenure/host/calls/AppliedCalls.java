@@ -52,7 +52,12 @@ final class AppliedCalls {
   /** A call that is here already keeps its place and its fingerprint. */
   void add(CallId call, boolean hasOvertaken, int attempt) {
     byId.putIfAbsent(
-        call.id(), call.logged().setHasOvertaken(hasOvertaken).setAttempt(attempt).build());
+        call.id(),
+        call.logged()
+            .setHasOvertaken(hasOvertaken)
+            .setAttempt(attempt)
+            .setIsUnanswered(true)
+            .build());
     setOptional(call.id(), false);
   }
 
@@ -63,12 +68,16 @@ final class AppliedCalls {
   }
 
   /** Adds to what is known of the call's footprint. */
-  void hasReached(CallId call, List<Long> objects) {
+  void hasReached(CallId call, List<Long> objects, boolean hasTimedOut) {
     byId.computeIfPresent(
         call.id(),
         (_, it) -> {
           Stream<Long> all = Stream.concat(it.getFootprintList().stream(), objects.stream());
-          return it.toBuilder().clearFootprint().addAllFootprint(Footprint.bounded(all)).build();
+          return it.toBuilder()
+              .clearFootprint()
+              .addAllFootprint(Footprint.bounded(all))
+              .setIsUnanswered(hasTimedOut && it.getIsUnanswered())
+              .build();
         });
   }
 
@@ -151,7 +160,10 @@ final class AppliedCalls {
     Stream.Builder<Long> found = Stream.builder();
     for (LoggedCall call : byId.values()) {
       Footprint footprint = Footprint.of(call);
-      if (isLater.test(call.getId()) && earlier.stream().anyMatch(footprint::overlaps)) {
+      // Code that passes over a call's timeout, and then throws, may have been cleaning up.
+      Footprint feared =
+          call.getIsUnanswered() && call.getPrecedesThrow() ? Footprint.UNKNOWN : footprint;
+      if (isLater.test(call.getId()) && earlier.stream().anyMatch(feared::overlaps)) {
         found.add(call.getId());
       }
       if (isEarlier.test(call.getId())) {

@@ -56,6 +56,7 @@ final class CallHistory {
       Footprint footprint,
       Source source,
       boolean hasFailed,
+      boolean hasTimedOut,
       boolean isLeftover,
       boolean mayHaveChanged,
       boolean isKeyUsed) {}
@@ -116,7 +117,16 @@ final class CallHistory {
           reply.getStatus() == Status.KEY_REUSED || reply.getStatus() == Status.KEY_EXPIRED;
       boolean isLeftover = hasFailed && (reply.getIsRepeat() || source == Source.LOG) && !isKeyUsed;
       var footprint = Footprint.of(call.callee(), reply.getFootprintList());
-      made.add(new Made(call, footprint, source, hasFailed, isLeftover, mayHaveChanged, isKeyUsed));
+      made.add(
+          new Made(
+              call,
+              footprint,
+              source,
+              hasFailed,
+              isTimeout(answer),
+              isLeftover,
+              mayHaveChanged,
+              isKeyUsed));
       journal.answer(answer);
     }
   }
@@ -148,7 +158,7 @@ final class CallHistory {
         || isTimeout(answer);
   }
 
-  private static boolean isTimeout(CallAnswer answer) {
+  static boolean isTimeout(CallAnswer answer) {
     return answer instanceof CallAnswer.Failed(var code, _) && code.equals(CallAnswer.TIMEOUT);
   }
 
@@ -199,7 +209,10 @@ final class CallHistory {
     Predicate<Made> mayUndo =
         call ->
             before.stream()
-                .anyMatch(it -> it.mayHaveChanged && it.footprint.overlaps(call.footprint));
+                .anyMatch(
+                    it ->
+                        it.mayHaveChanged
+                            && (call.hasTimedOut || it.footprint.overlaps(call.footprint)));
     List<Made> later =
         made.stream()
             .skip(index + 1)

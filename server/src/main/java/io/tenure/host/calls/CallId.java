@@ -21,6 +21,10 @@ record CallId(long id, long fingerprint, long callee) {
         idOf(call, occurrence), Fingerprints.unorderedOf(call), Hashes.of(call.callee()));
   }
 
+  static CallId of(LoggedCall call) {
+    return new CallId(call.getId(), call.getFingerprint(), call.getCallee());
+  }
+
   /** For all the calls of one run. */
   static List<CallId> ofAll(List<ObjectCall> calls) {
     Map<Long, Long> counts = new HashMap<>();

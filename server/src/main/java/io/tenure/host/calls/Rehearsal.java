@@ -1,14 +1,17 @@
 package io.tenure.host.calls;
 
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Finds out whether a turn would go on to certain calls, without making any. Results have to be
- * invented, and the turn may stop early because of one. So if a run with zeros and nulls does not
- * show the calls, another follows with ones.
+ * Finds out whether a turn would go on to certain calls, without making any. Repeats and reads get
+ * the answers that they had before. Other results have to be invented, and the turn may stop early
+ * because of one. So if a run with zeros and nulls does not show the calls, another follows with
+ * ones.
  */
 final class Rehearsal {
   enum Finding {
@@ -21,15 +24,17 @@ final class Rehearsal {
   }
 
   private final CallJournal journal;
+  private final CallJournal.KnownAnswers known;
   private final Predicate<List<CallId>> showsTheCalls;
   private boolean isSecondRun;
   private boolean hasSeenTheEnd;
 
-  /** The predicate is given all the calls of a run, including those that have been answered. */
-  Rehearsal(CallJournal journal, Predicate<List<CallId>> showsTheCalls) {
+  Rehearsal(
+      CallJournal journal, Map<CallId, CallAnswer> answers, Predicate<List<CallId>> showsTheCalls) {
     this.journal = journal;
+    this.known = (call, occurrence) -> answers.get(CallId.of(call, occurrence));
     this.showsTheCalls = showsTheCalls;
-    journal.beginRehearsal(/* inventsOnes= */ false);
+    journal.beginRehearsal(known, /* inventsOnes= */ false);
   }
 
   Finding after(Outcome outcome) {
@@ -39,7 +44,7 @@ final class Rehearsal {
       return Finding.FOLLOWS;
     } else if (hasInvented && !isSecondRun) {
       isSecondRun = true;
-      journal.beginRehearsal(/* inventsOnes= */ true);
+      journal.beginRehearsal(known, /* inventsOnes= */ true);
       return Finding.NOT_YET;
     }
     return hasSeenTheEnd ? Finding.LEFT_OUT : Finding.NOTHING;

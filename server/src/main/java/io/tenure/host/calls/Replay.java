@@ -15,6 +15,7 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.StoredAnswer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,8 +30,8 @@ import java.util.stream.Stream;
  * RunInputs} that led to it. A further attempt is given the same inputs. Others, such as the
  * object's state, may still differ, and the {@link SubstitutionCheck} looks after that.
  *
- * <p>An attempt that has failed runs again with fresh inputs. Such a run is dropped if it would
- * make a call in the place of one of the {@link AppliedCalls}. It is also dropped if it wants a new
+ * <p>An attempt that has failed runs again with fresh inputs. Such a run is dropped unless it would
+ * repeat all of the {@link AppliedCalls}, besides any new one. It is also dropped if it wants a new
  * call before it has repeated one that may have undone another. No rehearsal can excuse that, since
  * an invented result may be what leads it to the undoing call. {@code models/replay.pml} checks
  * these rules.
@@ -64,8 +65,8 @@ final class Replay {
   /** What a rehearsal has shown about a new call, until that is wanted again. Otherwise null. */
   private Finding shown;
 
-  /** Whether the run with the logged inputs threw what a callee had answered. */
-  private boolean hasFailedOnCall;
+  /** The latest that each call has had in any run of this attempt. */
+  private final Map<CallId, CallAnswer> answers = new HashMap<>(0);
 
   /** Whether an earlier run or attempt may have applied the call that is under way. */
   private boolean wasSentBefore;
@@ -133,28 +134,28 @@ final class Replay {
     } else if (awaited.isEmpty()) {
       return Verdict.SEND;
     } else if (finding == null) {
-      rehearse(leadsTo(awaited), it -> showUnlessMeant(call, awaited.getFirst(), it));
+      rehearse(call, leadsTo(awaited), it -> showUnlessMeant(call, awaited, it));
       return Verdict.RUN_AGAIN;
     }
     return finding == Finding.LEFT_OUT ? substitution.refuseSubstitute() : Verdict.SEND;
   }
 
   /**
-   * An alarm that makes the call only because of its attempt's number knows that earlier attempts
-   * have failed. A further rehearsal, under the number of the earlier call, tells whether it does.
+   * An alarm that leaves a call out only because of its attempt's number knows that earlier
+   * attempts have failed. A further rehearsal, under the number that made that call, tells whether
+   * it does.
    */
-  private void showUnlessMeant(CallId call, long earlierCall, Finding finding) {
+  private void showUnlessMeant(CallId call, List<Long> awaited, Finding finding) {
     shown = finding;
-    if (finding == Finding.LEFT_OUT
-        && alarm != null
-        && alarm.number() != applied.attemptOf(earlierCall)) {
-      int index = history.ids().size();
-      alarm.pretendToBe(applied.attemptOf(earlierCall));
+    int earlierNumber = applied.attemptOf(awaited.getFirst());
+    if (finding == Finding.LEFT_OUT && alarm != null && alarm.number() != earlierNumber) {
+      alarm.pretendToBe(earlierNumber);
       rehearse(
-          calls -> calls.size() > index && calls.get(index).id() == call.id(),
-          isMadeAnyway -> {
+          call,
+          leadsTo(awaited),
+          asBefore -> {
             alarm.pretendToBe(0);
-            if (isMadeAnyway != Finding.FOLLOWS) {
+            if (asBefore == Finding.FOLLOWS) {
               applied.attemptHasThrown();
             }
           });
@@ -166,27 +167,20 @@ final class Replay {
     if (awaited.isEmpty()) {
       return Verdict.SEND;
     }
-    // A turn that only waits for a callee to recover is not worth the risk of a second call.
     if (applied.has(call.id())
         || applied.mayHaveUndoneAnother(awaited)
-        || finding == Finding.LEFT_OUT
-        || (finding == Finding.NOTHING && hasFailedOnCall)) {
+        || (finding != null && finding != Finding.FOLLOWS)) {
       history.startOver(inputs.advance(/* mayBeFresh= */ true));
       return Verdict.RUN_AGAIN;
     } else if (finding == null) {
-      rehearse(leadsTo(awaited), it -> shown = it);
+      rehearse(call, leadsTo(awaited), it -> shown = it);
       return Verdict.RUN_AGAIN;
     }
     return Verdict.SEND;
   }
 
-  /** With the real answer to one of the earlier attempt's reads, it might go the same way too. */
-  private Predicate<List<CallId>> leadsTo(List<Long> awaited) {
-    int answered = history.ids().size();
-    return calls -> {
-      List<Long> ids = calls.stream().skip(answered).map(CallId::id).toList();
-      return ids.containsAll(awaited) || inputs.hasLoggedAnswerToAnyOf(ids);
-    };
+  private static Predicate<List<CallId>> leadsTo(List<Long> awaited) {
+    return calls -> calls.stream().map(CallId::id).toList().containsAll(awaited);
   }
 
   private void addToLog(CallId call) {
@@ -217,8 +211,9 @@ final class Replay {
       } else if (reply.getStatus() == Status.OK) {
         applied.confirm(call);
       }
-      applied.hasReached(call, reply.getFootprintList());
+      applied.hasReached(call, reply.getFootprintList(), CallHistory.isTimeout(answer));
     }
+    answers.put(call, answer);
     wasSentBefore = false;
     if (applied.areAllIn(Stream.concat(history.ids().stream(), Stream.of(call.id())).toList())) {
       journal.dropUnusedClockReadings();
@@ -241,9 +236,6 @@ final class Replay {
     // A client can start afresh under another key, but saved work would fail so for ever.
     if ((isFinal ? isSavedWork : isPutOffByLeftover(outcome)) && tryToInsist()) {
       return true;
-    }
-    if (!inputs.areFresh()) {
-      hasFailedOnCall = journal.fatalCall() >= 0;
     }
     boolean hasStrayed =
         inputs.areFresh()
@@ -289,7 +281,10 @@ final class Replay {
     if (found != null && found.required().isEmpty()) {
       insistOrAccept(found, Finding.FOLLOWS);
     } else if (found != null) {
-      rehearse(calls -> calls.containsAll(found.required()), it -> insistOrAccept(found, it));
+      rehearse(
+          found.call(),
+          calls -> calls.containsAll(found.required()),
+          it -> insistOrAccept(found, it));
     }
     return found != null;
   }
@@ -304,8 +299,13 @@ final class Replay {
     }
   }
 
-  private void rehearse(Predicate<List<CallId>> showsTheCalls, Consumer<Finding> then) {
-    rehearsal = new Rehearsal(journal, showsTheCalls);
+  /** The rehearsal takes this call to succeed. */
+  private void rehearse(
+      CallId call, Predicate<List<CallId>> showsTheCalls, Consumer<Finding> then) {
+    Map<CallId, CallAnswer> known = inputs.loggedAnswers();
+    known.putAll(answers);
+    known.remove(call);
+    rehearsal = new Rehearsal(journal, known, showsTheCalls);
     afterRehearsal = then;
   }
 }

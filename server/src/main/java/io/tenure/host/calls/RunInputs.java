@@ -6,6 +6,7 @@ import io.tenure.wire.CallLog;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.LoggedCall;
 import io.tenure.wire.StoredAnswer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -89,8 +90,10 @@ final class RunInputs {
     return stored == null ? null : StoredAnswers.answerIn(stored);
   }
 
-  boolean hasLoggedAnswerToAnyOf(List<Long> ids) {
-    return loggedAnswers.stream().anyMatch(it -> ids.contains(it.getId()));
+  Map<CallId, CallAnswer> loggedAnswers() {
+    Map<CallId, CallAnswer> all = new HashMap<>();
+    loggedAnswers.forEach(it -> all.put(CallId.of(it), StoredAnswers.answerIn(it.getAnswer())));
+    return all;
   }
 
   void note(CallId call, CallAnswer answer) {

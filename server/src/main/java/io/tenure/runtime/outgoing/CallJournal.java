@@ -16,8 +16,9 @@ import java.util.stream.Stream;
  * turn again from the start. That run must make the same calls in the same order, so it is also
  * given the same readings of the clock.
  *
- * <p>In a <em>rehearsal</em> the run is not cut short. Its further calls are only noted, and return
- * invented results. That shows the host which calls would follow, and the run is then thrown away.
+ * <p>In a <em>rehearsal</em> the run is not cut short. Its calls are only noted, and get answers
+ * that are known or else invented. That shows the host which calls it would make, and the run is
+ * then thrown away.
  *
  * <p>One run uses it at a time, and between runs only the host does.
  */
@@ -36,6 +37,14 @@ public final class CallJournal {
     }
   }
 
+  /** What a rehearsal is told of a call. The turn's thread asks this. */
+  public interface KnownAnswers {
+    /**
+     * Null if a result has to be invented. So many calls of that method of that object came before.
+     */
+    CallAnswer answerTo(ObjectCall call, long occurrence);
+  }
+
   private record Thrown(Throwable failure, int call) {}
 
   private final List<Answered> answered = new ArrayList<>(0);
@@ -52,6 +61,7 @@ public final class CallJournal {
   /** Null unless this is a rehearsal. */
   private List<ObjectCall> rehearsed;
 
+  private KnownAnswers known;
   private boolean inventsOnes;
   private boolean hasInventedResult;
 
@@ -69,7 +79,8 @@ public final class CallJournal {
   }
 
   /** See {@link InventedResults} for the two kinds. */
-  public void beginRehearsal(boolean inventsOnes) {
+  public void beginRehearsal(KnownAnswers known, boolean inventsOnes) {
+    this.known = known;
     this.inventsOnes = inventsOnes;
     rehearsed = new ArrayList<>();
   }
@@ -83,10 +94,9 @@ public final class CallJournal {
     return hasInventedResult;
   }
 
-  /** Returns all the calls of the rehearsal, beginning with those that have been answered. */
+  /** Returns the calls of the rehearsal. */
   public List<ObjectCall> endRehearsal() {
-    List<ObjectCall> calls =
-        Stream.concat(answered.stream().map(Answered::call), rehearsed.stream()).toList();
+    List<ObjectCall> calls = rehearsed;
     rehearsed = null;
     return calls;
   }
@@ -104,9 +114,12 @@ public final class CallJournal {
 
   /** How many calls of the same method of the same object came before the wanted one. */
   public long earlierCallsLikeWanted() {
-    return answered.stream()
-        .map(Answered::call)
-        .filter(it -> it.callee().equals(wanted.callee()) && it.method().equals(wanted.method()))
+    return countLike(wanted, answered.stream().map(Answered::call));
+  }
+
+  private static long countLike(ObjectCall call, Stream<ObjectCall> earlier) {
+    return earlier
+        .filter(it -> it.callee().equals(call.callee()) && it.method().equals(call.method()))
         .count();
   }
 
@@ -191,10 +204,10 @@ public final class CallJournal {
 
   /**
    * Throws {@link TurnState.NotLoaded} if the call has yet to be made. In a rehearsal it returns
-   * null then.
+   * null if the answer is not known.
    */
   public CallAnswer answerTo(ObjectCall call) {
-    if (nextCall < answered.size()) {
+    if (!isRehearsal() && nextCall < answered.size()) {
       Answered earlier = answered.get(nextCall++);
       if (!earlier.call.isSameAs(call)) {
         throw new Violation(
@@ -205,15 +218,16 @@ public final class CallJournal {
       return earlier.answer;
     }
     long resultBytes = answered.stream().mapToLong(Answered::resultBytes).sum();
-    int calls = answered.size() + (isRehearsal() ? rehearsed.size() : 0);
+    int calls = isRehearsal() ? rehearsed.size() : answered.size();
     if (calls == MAX_CALLS || resultBytes > Limits.RESULT_BYTES) {
       throw new Violation(
           "a turn may make %d calls, with %d MiB of results"
               .formatted(MAX_CALLS, Limits.RESULT_BYTES >> 20));
     }
     if (isRehearsal()) {
+      long occurrence = countLike(call, rehearsed.stream());
       rehearsed.add(call);
-      return null;
+      return known.answerTo(call, occurrence);
     }
     wanted = wanted != null ? wanted : call;
     throw new TurnState.NotLoaded();

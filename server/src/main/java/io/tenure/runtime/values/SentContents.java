@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.tenure.api.Json;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +60,7 @@ final class SentContents {
   private Object of(Object value, DeclaredType declared) {
     if (isJson(declared.boxed)) {
       return Part.NOT_COMPARED;
-    } else if (value == null || value.equals("")) {
+    } else if (value == null || "".equals(value) || isEmptyArray(value)) {
       return Part.NOTHING;
     } else if (!declared.boxed.isInstance(value)) {
       hasStandIn = true;
@@ -73,6 +74,10 @@ final class SentContents {
       case Map.Entry<?, ?> entry -> ofEntry(entry, declared);
       default -> ofSingle(value, declared);
     };
+  }
+
+  private static boolean isEmptyArray(Object value) {
+    return value.getClass().isArray() && Array.getLength(value) == 0;
   }
 
   private static boolean isJson(Class<?> type) {
@@ -109,6 +114,8 @@ final class SentContents {
       case ClassLayout.Scalar _ -> actual == declared.boxed ? value : Part.NOT_COMPARED;
       case ClassLayout.Constants _ -> value;
       case ClassLayout.Converted _ when declared.layout() instanceof ClassLayout.Converted ->
+          ByteBuffer.wrap(ValueWriter.contentsOf(value, declared));
+      case ClassLayout.ArrayOf _ when actual == declared.boxed ->
           ByteBuffer.wrap(ValueWriter.contentsOf(value, declared));
       case Struct struct -> ofMembers(value, struct, declared);
       default -> Part.NOT_COMPARED;

@@ -113,6 +113,7 @@ public final class SentValues {
       if (declared.boxed == Object.class || !declared.boxed.isInstance(value)) {
         return;
       }
+      mayBeChanged |= !ClassLayout.isOfJdk(declared.boxed) && declared.boxed != Json.class;
       switch (value) {
         case Collection<?> elements -> {
           noteOrder(value, declared);
@@ -128,7 +129,10 @@ public final class SentValues {
         case Optional<?> optional -> visit(optional.orElse(null), declared.element(0));
         case Enum<?> _ -> mayBeChanged = true;
         default -> {
-          mayBeChanged |= !Scalars.CLASSES.contains(value.getClass()) && !(value instanceof Json);
+          mayBeChanged |=
+              ClassLayout.of(value.getClass()) instanceof ClassLayout.Converted
+                  ? !(value instanceof Json)
+                  : !ClassLayout.isOfJdk(value.getClass());
           if (!ClassLayout.isOfJdk(value.getClass()) && visited.add(value)) {
             visitUserClass(value, declared);
           }

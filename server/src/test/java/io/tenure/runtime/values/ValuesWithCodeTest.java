@@ -104,8 +104,38 @@ class ValuesWithCodeTest {
 
   record Others(BigDecimal price, BigInteger large, UUID id, URI link, Locale locale, float part) {}
 
+  @SuppressWarnings("ArrayRecordComponent")
+  record Percents(double[] values) {
+    Percents {
+      values = new double[] {values[0] / 100};
+    }
+  }
+
+  static final class Blob {
+    private byte[] data;
+
+    public byte[] getData() {
+      return data == null ? new byte[0] : data;
+    }
+
+    @Override
+    @SuppressWarnings("EqualsUnsafeCast")
+    public boolean equals(Object other) {
+      return other != null && ((Blob) other).data == null;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
+  }
+
   static List<Object> changed() {
+    var attributes = new Attributes();
+    attributes.put("title", "a & b");
     return List.of(
+        attributes,
+        new Percents(new double[] {50}),
         new Login(),
         new Card(),
         new Comment("a & b"),
@@ -119,6 +149,7 @@ class ValuesWithCodeTest {
     var named = new Profile();
     named.name = "ann";
     return List.of(
+        new Blob(),
         new Comment("a and b"),
         new Profile(),
         new Session("ann", "secret"),

@@ -1,0 +1,23 @@
+# An undoing call that had timed out had no footprint
+
+It was found by a tester who tried to break [the footprints of calls](call-undone-through-another-object.md).
+
+## How it showed
+
+An alarm booked a seat, had a desk give it back, passed over that call's timeout, and threw. A write changed its state, and it saved "done" with no seat (`checks/defects/undoing-call-that-timed-out-has-no-footprint.js`).
+
+## Cause
+
+Only a reply tells a footprint. Without one, the call counted as having changed the desk alone.
+
+## Fix
+
+Until it has a final answer, a call after which the code has thrown counts as having reached any object.
+
+## Cost
+
+A turn that passes over a timeout, throws, and later leaves out that call while it repeats an earlier one, fails in every attempt. If it lets the timeout end its attempt, it may still leave the call out.
+
+## Tests
+
+`FreshReadsTest.deskGaveTheSeatBackAndItsAnswerWasLost…` fails without the fix, and the script exits with 0.
