@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * The code of a value's own class must not change it on its way to storage or to another object.
  */
-@SuppressWarnings({"UnusedVariable", "serial", "NonApiType", "JavaUtilDate"})
+@SuppressWarnings({"UnusedVariable", "serial", "NonApiType", "JavaUtilDate", "NullOptional"})
 class ValuesWithCodeTest {
   static final class Login {
     private String password = "hash(secret)";
