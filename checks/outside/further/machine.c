@@ -1,0 +1,97 @@
+// Preloaded into a node. It shifts the wall clock, and notes what each sync has made durable, so that a power loss can drop all else.
+// MACHINE is a folder: `clock` holds the shift in ms, `synced` gets the notes, and `files` keeps a link to each file that a note names.
+// While the file MAINS exists no sync returns. If `fuse` holds "COUNT TEXT", the COUNTth sync of a path with TEXT in it creates MAINS.
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+
+static const char *machine, *mains, *data;
+static volatile int64_t *shift_millis;
+static int notes = -1, matches;
+
+static int open_own(const char *name, int flags) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s/%s", machine, name);
+  return open(path, flags | O_CLOEXEC, 0644);
+}
+
+__attribute__((constructor)) static void begin(void) {
+  machine = getenv("MACHINE"), mains = getenv("MAINS"), data = getenv("MACHINE_DATA");
+  int clock = open_own("clock", O_RDONLY);
+  shift_millis = mmap(0, 8, PROT_READ, MAP_SHARED, clock, 0);
+  close(clock);
+  notes = open_own("synced", O_WRONLY | O_APPEND | O_CREAT);
+}
+
+int clock_gettime(clockid_t id, struct timespec *time) {
+  static int (*real)(clockid_t, struct timespec *);
+  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+  int result = real(id, time);
+  if (id == CLOCK_REALTIME && shift_millis && *shift_millis) {
+    int64_t nanos = time->tv_sec * 1000000000LL + time->tv_nsec + *shift_millis * 1000000;
+    time->tv_sec = nanos / 1000000000, time->tv_nsec = nanos % 1000000000;
+  }
+  return result;
+}
+
+static int identify(int at, const char *name, int flags, struct statx *it, char *id) {
+  if (statx(at, name, flags, STATX_BASIC_STATS | STATX_BTIME, it)) return 0;
+  return sprintf(id, "%llu-%lld", it->stx_ino, it->stx_btime.tv_sec * 1000000000LL + it->stx_btime.tv_nsec);
+}
+
+static void list(int folder, FILE *note) {
+  DIR *entries = fdopendir(openat(folder, ".", O_RDONLY | O_DIRECTORY));
+  if (!entries) return;
+  for (struct dirent *entry; (entry = readdir(entries));) {
+    struct statx it;
+    char id[64], kept[4096];
+    if (entry->d_name[0] == '.' || !identify(folder, entry->d_name, 0, &it, id)) continue;
+    snprintf(kept, sizeof kept, "%s/files/%s", machine, id);
+    if (S_ISREG(it.stx_mode)) linkat(folder, entry->d_name, AT_FDCWD, kept, 0);
+    fprintf(note, " %c/%s/%s", S_ISDIR(it.stx_mode) ? 'd' : 'f', id, entry->d_name);
+  }
+  closedir(entries);
+}
+
+static void blow_if_due(const char *path) {
+  char fuse[256] = "", text[256];
+  int file = open_own("fuse", O_RDONLY), count;
+  if (file < 0) { matches = 0; return; }
+  if (read(file, fuse, 255) > 0 && sscanf(fuse, "%d %s", &count, text) == 2 && strstr(path, text) && __sync_add_and_fetch(&matches, 1) == count) {
+    int out = open(mains, O_WRONLY | O_CREAT, 0644);
+    dprintf(out, "%s", path);
+    close(out);
+  }
+  close(file);
+}
+
+static int sync_file(int file) {
+  char link[64], path[4096] = "", id[64], *line;
+  struct statx it;
+  size_t length;
+  sprintf(link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) < 0 || strncmp(path, data, strlen(data)) || !identify(file, "", AT_EMPTY_PATH, &it, id)) return 0;
+  FILE *note = open_memstream(&line, &length);
+  fprintf(note, "%s %llu", id, it.stx_size);
+  if (S_ISDIR(it.stx_mode)) list(file, note);
+  fprintf(note, "\n");
+  fclose(note);
+  blow_if_due(path);
+  usleep(2000 + (random() % 50 ? 0 : 30000));
+  while (!access(mains, F_OK)) sleep(1);
+  if (write(notes, line, length) != (ssize_t) length) abort();
+  free(line);
+  return 0;
+}
+
+int fsync(int file) { return sync_file(file); }
+int fdatasync(int file) { return sync_file(file); }
