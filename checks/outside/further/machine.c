@@ -78,10 +78,12 @@ static int sync_file(int file) {
   char link[64], path[4096] = "", id[64], *line;
   struct statx it;
   size_t length;
+  struct timespec began;
+  clock_gettime(CLOCK_MONOTONIC, &began);
   sprintf(link, "/proc/self/fd/%d", file);
   if (readlink(link, path, sizeof path - 1) < 0 || strncmp(path, data, strlen(data)) || !identify(file, "", AT_EMPTY_PATH, &it, id)) return 0;
   FILE *note = open_memstream(&line, &length);
-  fprintf(note, "%s %llu", id, it.stx_size);
+  fprintf(note, "%s %lld %llu", id, began.tv_sec * 1000000LL + began.tv_nsec / 1000, it.stx_size);
   if (S_ISDIR(it.stx_mode)) list(file, note);
   fprintf(note, "\n");
   fclose(note);

@@ -19,10 +19,10 @@ function markSynced(node) {
   fs.rmSync(`${machine}/files`, { recursive: true, force: true });
   for (const folder of [`${machine}/files`, node.data]) fs.mkdirSync(folder, { recursive: true });
   (function visit(folder) {
-    notes.push([idOf(folder), 0, ...listing(folder)].join(' '));
+    notes.push([idOf(folder), 0, 0, ...listing(folder)].join(' '));
     for (const [kind, id, name] of listing(folder).map(entry => entry.split('/'))) {
       if (kind === 'd') visit(`${folder}/${name}`);
-      else if (!fs.existsSync(`${machine}/files/${id}`)) { fs.linkSync(`${folder}/${name}`, `${machine}/files/${id}`); notes.push(`${id} ${fs.statSync(`${folder}/${name}`).size}`); }
+      else if (!fs.existsSync(`${machine}/files/${id}`)) { fs.linkSync(`${folder}/${name}`, `${machine}/files/${id}`); notes.push(`${id} 0 ${fs.statSync(`${folder}/${name}`).size}`); }
     }
   })(node.data);
   fs.writeFileSync(`${machine}/synced`, `${notes.join('\n')}\n`);
@@ -30,8 +30,12 @@ function markSynced(node) {
 
 /** Leaves what a disk may hold after a power loss. `names` says which unsynced changes to folders survive: none, all, or those of some folders. */
 function dropUnsynced(node, names, dice) {
-  const machine = machineOf(node), synced = new Map(), present = new Map(), made = new Map(), dropped = { bytes: 0, folders: 0 };
-  for (const line of fs.readFileSync(`${machine}/synced`, 'utf8').split('\n').slice(0, -1)) { const [id, size, ...entries] = line.split(' '); synced.set(id, { size: Number(size), entries }); }
+  const machine = machineOf(node), synced = new Map(), present = new Map(), made = new Map(), dropped = { bytes: 0, folders: 0, overtaken: 0 };
+  for (const line of fs.readFileSync(`${machine}/synced`, 'utf8').split('\n').slice(0, -1)) {
+    const [id, began, size, ...entries] = line.split(' ');
+    if (synced.get(id)?.began > Number(began)) dropped.overtaken++; // syncs of one file may end out of order
+    else synced.set(id, { began: Number(began), size: Number(size), entries });
+  }
   for (const name of ['.', ...fs.readdirSync(node.data, { recursive: true })]) present.set(idOf(`${node.data}/${name}`), `${node.data}/${name}`);
   (function rebuild(id, to) {
     const old = synced.get(id)?.entries ?? [], recent = present.has(id) ? listing(present.get(id)) : old;
