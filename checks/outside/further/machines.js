@@ -165,7 +165,7 @@ module.exports = ({ cluster, client, dice, say, spares, expect, usual, kill, sta
       const ready = twin.start();
       cluster.edges.push(twin);
       await Promise.race([ready, chance(0.4) ? seconds(3, 8) : seconds(60)]);
-      const then = pick(['nothing', 'restart', 'cut', 'freeze']);
+      const then = pick(['nothing', 'restart', 'restart', 'cut', 'cut', 'freeze']);
       say(`${then} for ${peer.id}, and ${node.id} wakes`);
       if (then === 'restart') { await kill(peer); peer.start(); twin.freeze(); await seconds(4); }
       if (then === 'cut') cluster.cut([peer], [node, third]);
