@@ -7,6 +7,7 @@ Most files here say why a part of Tenure is built as it is. The others each tell
 
 A † marks one of which some part is still among the [known issues](../docs/known-issues.md). That page also has the open bugs that have no file here.
 
+- [Adding a member to a record dropped acknowledged messages](added-member-drops-messages.md) †
 - [An alarm took effect on a call that it had taken back](alarm-believes-in-a-call-that-it-took-back.md) †
 - [An alarm could not give up once one of its calls had been applied](alarm-cannot-give-up.md) †
 - [An alarm was charged with failures although it had never run](alarm-counts-attempts-that-never-ran.md)
@@ -15,8 +16,9 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An alarm that had thrown once forgot what it had read, and got `key_reused` for good](alarm-forgets-what-it-read.md) †
 - [An alarm was told that a call had succeeded, although other arguments had been applied](alarm-is-told-that-other-arguments-were-applied.md) †
 - [A failing alarm never sees a change in an object that it has read and then called](alarm-never-sees-its-callee-change.md) †
-- [An alarm failed for ever if fresh inputs added a call before an applied one](alarm-never-sees-that-it-may-go-on.md) †
+- [An alarm failed for ever if fresh inputs added a call before an applied one](alarm-never-sees-that-it-may-go-on.md)
 - [An alarm or a hook that was tried again after the key window never succeeded](alarm-outlasts-its-calls-key.md)
+- [An alarm that chose its callee by the clock, and threw, made its call in every attempt](alarm-that-throws-books-in-every-attempt.md)
 - [An HTTP/2 connection stalled, and the cause was in the client](an-http2-connection-stalled.md)
 - [Another call ran under the key of a turn that was half done](another-call-runs-under-a-half-done-key.md)
 - [Some arguments were accepted and arrived changed](argument-arrives-changed.md)
@@ -30,13 +32,15 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A busy object got one turn in each pass of a slow loop](busy-object-gets-one-turn-in-each-pass.md)
 - [A merely busy object stayed limited long after its host had stalled](busy-object-stays-limited-after-a-stall.md)
 - [A turn that chose its callee by the clock had its one call applied twice](call-chosen-by-the-clock-applies-twice.md) †
-- [The log of a half-done alarm outlives its object's deletion](call-log-outlives-a-deletion.md) †
+- [The log of a half-done alarm outlives its object's deletion](call-log-outlives-a-deletion.md)
 - [A call that had timed out at the output gate ended its host](call-timed-out-at-the-gate-ends-a-host.md)
+- [An alarm relied on a call that it had undone through another object](call-undone-through-another-object.md) †
 - [A call that passed a set got `key_reused` after a failover](call-with-a-set-dies-in-a-failover.md)
 - [A further attempt took its calls to two objects for one call](calls-to-two-objects-are-taken-for-one.md)
 - [A cancelled drain started again by itself](cancelled-drain-starts-again.md)
 - [The schedules' check of catching up went by a link's present speed](catch-up-check-used-the-present-speed.md)
 - [A checkpoint could leave out new key records, so that a repeat applied twice](checkpoint-misses-new-key-records.md)
+- [Clearing a map after asking for its size listed an object that had no state](clearing-a-counted-map-revives-an-object.md)
 - [An object that cleared many maps cost its host its tenancy](clearing-many-maps-costs-a-host-its-tenancy.md)
 - [Clearing many maps held up a host's other objects](clearing-many-maps-stalls-a-host.md)
 - [Our own clients missed the reset after a restore](client-misses-the-reset-after-a-restore.md)
@@ -48,6 +52,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Connections kept memory that nobody counted](connections-keep-uncounted-buffers.md)
 - [A folder that was copied file by file stopped its replica](copied-folder-stops-its-replica.md)
 - [A call that had failed with `cycle` was applied afterwards](cycle-call-is-applied-afterwards.md)
+- [Damage to an older file hid the sound end of a former log](damaged-older-file-hides-a-former-log.md)
 - [A damaged table made a replica discard its sound log](damaged-tables-discard-sound-logs.md) †
 - [A `Date` from before year 1 could no longer be read from JSON](date-before-year-one-is-unreadable.md)
 - [A region that sends but does not hear gives up its objects sooner](deaf-region-keeps-objects-down.md)
@@ -89,8 +94,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An array of arrays escaped the check on sizes, and halted a node](huge-two-dimensional-array-kills-a-host.md)
 - [A connection that its loop had stopped watching was closed when it was needed again](idle-socket-drops-out-of-epoll.md)
 - [The groups' inboxes share one budget](inboxes-are-in-no-budget.md)
+- [An alarm failed for ever if an earlier call's result named its next callee](invented-result-hides-a-later-call.md)
 - [An invented `false` got a sound turn refused](invented-result-refuses-a-sound-turn.md) †
 - [The Java client sent half an emoji as "?", and could not read one in a member's name](java-client-mangles-half-an-emoji.md)
+- [A Java subscriber that closed its own subscription could make no more calls](java-subscriber-that-reloads-goes-deaf.md)
 - [A plain JDK socket got an event with the data of another](jdk-socket-gets-a-wrong-event.md)
 - [Json.as dropped the members that its type lacked](json-as-drops-members.md)
 - [The Kubernetes manifest had no place for revoked certificates](kubernetes-manifest-has-no-place-for-revocations.md)
@@ -102,6 +109,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A listing omitted the objects of a shard that its edge had not heard of](listing-omits-a-new-shard.md)
 - [An idle host took a longer way to its quorum for overload](longer-commits-pass-for-overload.md)
 - [A route that loses a third of its packets counts as cut](lossy-region-keeps-its-objects.md) †
+- [A message's argument was changed on its way by its own class](message-arrives-changed-by-its-own-class.md)
 - [Waiting messages loaded their rows one at a time, and starved clients' writes](messages-load-their-rows-one-at-a-time.md) †
 - [A move over a slow link never ended](move-over-a-slow-link-never-ends.md)
 - [A moved object still needed its old shard, in three ways](moved-object-needs-its-old-shard.md)
@@ -120,6 +128,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Two replicas that had missed the end of a move deposed every leader](partial-voters-outrun-every-leader.md)
 - [A peer with a valid certificate could exhaust a node's memory](peer-fills-a-node-through-its-links.md) †
 - [A planted bug counted as caught on any complaint](planted-bug-passed-on-any-complaint.md)
+- [A planted bug was caught by only one seed in two hundred](planted-bug-was-caught-by-one-seed.md)
 - [A map's put could replace a JSON value that its jar could not read](put-replaces-unread-json.md)
 - [Effects waited behind others that computed, although carriers were free](queued-effects-wait-beside-free-carriers.md)
 - [A read of a name that was never written ran beside that name's other turns](read-of-a-new-name-runs-a-second-copy.md)
@@ -131,8 +140,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A reader ended an edge with long URLs](reader-kills-an-edge-with-long-urls.md)
 - [A reader's calls on an unused name were applied out of order](readers-calls-apply-out-of-order.md)
 - [A reader's socket that later wrote lost its `Tenure-Home`](readers-socket-forgets-its-home.md)
+- [`onConnect` ran twice for a reader's socket](readers-socket-is-admitted-twice.md)
 - [A page could read from a node by DNS rebinding](rebound-page-can-read.md)
 - [A replica that crashed just after it had caught up still counted as emptied](refilled-replica-still-counts-as-emptied.md)
+- [An argument that its own constructor refused stopped its channel for a day](refused-argument-waits-for-another-jar.md)
 - [A client was told `applied: "no"` although its call had changed another object](refused-call-has-charged-another-object.md)
 - [A refused message with awkward arguments never came back, and blocked all later ones](refused-message-never-comes-back.md)
 - [A socket's refused retry lets another call take the key of a half-done turn](refused-retry-frees-a-half-done-key.md)
@@ -160,6 +171,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A schedule replays on any number of processors, but not every time](schedule-does-not-always-replay.md)
 - [The schedules had short logs, and no operator who vouches for a restart](schedules-had-short-logs-and-no-vouch.md)
 - [The schedules reported lost writes in groups that nobody could have used](schedules-judged-groups-that-nobody-could-use.md)
+- [The schedules no longer played a node's hand-over on SIGTERM](schedules-skip-the-hand-over.md)
 - [A second restore did nothing, and said "Restored"](second-restore-claims-success.md)
 - [A group went on without writes that a replica still had in the log that it had set aside](set-aside-log-is-ignored-beside-an-old-disk.md)
 - [A sublist, a part of a sorted set and a shared JSON node came back as copies](shared-parts-come-back-unconnected.md)
@@ -175,9 +187,12 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Slow readers of one large Yjs document held up the loads of all others](slow-yjs-readers-hold-up-other-documents.md)
 - [After a power loss, a shard serves as soon as any replica has applied its log](slowest-replica-is-elected-after-a-power-loss.md)
 - [A probe's answer is no larger than the probe](small-probe-gets-a-large-answer.md)
+- [A socket that had named an unknown region created its object in another](socket-with-an-unknown-home-creates-an-object.md)
 - [Sockets stayed open and silent while their edge was cut off](sockets-stay-silent-on-a-cut-off-edge.md)
 - [A host calls itself deaf only while its present questions go unanswered](sound-host-says-that-it-is-deaf.md)
 - [A stack overflow in one type broke a shared class for all](stack-overflow-breaks-other-types-for-good.md)
+- [Two voters that waited for the third's log did not say so](status-does-not-name-the-third.md)
+- [`status` said that nothing was wrong when every edge was drained](status-overlooks-drained-edges.md)
 - [An orderly stop during another node's short pause stopped every shard](stop-during-a-short-pause-stops-every-shard.md) †
 - [A stopped turn left a class unusable until the host restarted](stopped-turn-breaks-its-type-for-good.md)
 - [A stopped turn never gave back what it had borrowed](stopped-turn-gets-others-quarantined.md)
@@ -190,8 +205,12 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A stranger ended a node with a dozen connections](stranger-kills-a-node-with-a-few-connections.md)
 - [Reads that would not stop could end one node after another](stuck-reads-end-node-after-node.md)
 - [Turns that would not stop shut all objects out of their method](stuck-turns-fill-a-lane.md)
+- [A subscription ended for good if its token expired on its way](subscription-ends-when-a-token-expires-on-its-way.md)
 - [An owner whose machine was suspended answered stale reads](suspended-owner-answers-a-stale-read.md)
 - [System tests of faults waited 90 s for most calls](system-tests-waited-90-seconds.md)
+- [The JUnit extension applied an alarm's call once for each attempt](test-kit-answers-otherwise-than-a-cluster.md)
+- [The third member of a forgetful pair stood without leaving its term behind](third-stands-without-leaving-a-trace.md)
+- [A third replica that was behind could still let two forgetful voters go on](third-that-is-behind-in-three-more-ways.md)
 - [A third replica that was behind let two forgetful voters go on, and writes were lost](third-that-is-behind-opens-two-forgetful-voters.md)
 - [Torture did not demand the 10 s after restarts or in one-way cuts](torture-excused-restarts-and-one-way-cuts.md)
 - [Torture fell back to plain names without a word](torture-fell-back-to-plain-names.md)
@@ -205,16 +224,21 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Two retired replicas and a stale third elected a second leader](two-retired-replicas-fork-a-shard.md)
 - [Two voters ignored a third replica that had every write](two-voters-ignore-a-third-that-has-every-write.md)
 - [A TypeScript subscriber on a slow link never got past a large event](typescript-subscriber-never-gets-past-a-large-event.md)
+- [An undoing call that had timed out had no footprint](undoing-call-that-timed-out-has-no-footprint.md)
 - [A stranger's unread HTTP/2 streams starved an edge's honest clients](unread-http2-starves-an-edge.md) †
+- [An alarm that d105f5d5 had left half done never took effect after a restore](upgrade-by-restore-strands-an-alarm.md) †
 - [In a rolling upgrade with tokens, a retried `DELETE` applied twice](upgrade-doubles-an-operators-delete.md)
 - [With certificates, an upgraded store served no new name](upgraded-store-creates-no-names.md)
 - [A pattern, a shared wrapped list and a JSON tree came back with another meaning](value-changes-its-meaning.md)
+- [A stored subclass of a map changed at every read](value-is-changed-by-its-own-put.md)
 - [A sorted collection behind a wrapper came back unsorted](value-loses-its-comparator.md)
+- [`vouch` gave up a former log that a peer could have taken](vouch-gives-up-a-former-log.md) †
 - [After damage to two logs, the `vouch` that `status` advised stopped both replicas](vouch-stops-replicas-with-damaged-logs.md)
 - [Coordinators that were vouched for numbered the map from 1, and were ignored](vouched-coordinators-are-ignored.md)
 - [Messages that waited for a slow receiver stopped their host for good](waiting-messages-stop-a-host-for-good.md)
 - [The new checks of effects and messages refused values that arrive whole](whole-values-are-refused.md)
 - [Withdrawing the last signing key withdrew nothing](withdrawn-last-key-stays-valid.md)
+- [A wrong wall clock and one crash stranded an object's messages and effects](wrong-clock-strands-an-outbox.md)
 - [A Yjs array of millions of tiny values got its room quarantined](yjs-array-of-tiny-values-is-quarantined.md)
 - [A Yjs follower that had made no edit was thrown out for good](yjs-follower-is-thrown-out-for-tidying.md)
 - [A large Yjs document with two authors opened nearly empty, and said that it was in sync](yjs-large-document-opens-nearly-empty.md)
