@@ -12,7 +12,9 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.jdk.EnumDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.deser.std.FromStringDeserializer;
 import tools.jackson.databind.type.MapType;
 import tools.jackson.databind.util.TokenBuffer;
 
@@ -24,7 +26,19 @@ final class ExactReaders extends ValueDeserializerModifier {
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
     TextRules.Rule rule = TextRules.of(bean.getBeanClass());
-    return rule == null ? standard : new TextReader(standard, rule);
+    ValueDeserializer<?> reader =
+        standard instanceof FromStringDeserializer ? new WholeTextReader(standard) : standard;
+    return rule == null ? reader : new TextReader(reader, rule);
+  }
+
+  @Override
+  public ValueDeserializer<?> modifyEnumDeserializer(
+      DeserializationConfig config,
+      JavaType type,
+      BeanDescription.Supplier bean,
+      ValueDeserializer<?> standard) {
+    // An enum with a creator of its own gets the text as it is.
+    return standard instanceof EnumDeserializer ? new WholeTextReader(standard) : standard;
   }
 
   @Override

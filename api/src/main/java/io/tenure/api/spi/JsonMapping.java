@@ -74,7 +74,11 @@ public final class JsonMapping {
    * value.
    */
   public static final JsonMapper SENT_ARGUMENTS =
-      ARGUMENTS.rebuild().annotationIntrospector(new Introspector()).build();
+      ARGUMENTS
+          .rebuild()
+          .annotationIntrospector(new Introspector())
+          .defaultAttributes(SavedJson.MARK)
+          .build();
 
   private JsonMapping() {}
 
@@ -177,6 +181,8 @@ public final class JsonMapping {
         .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+        // Spaces would be taken for null where a number or a boolean is expected.
+        .withCoercionConfigDefaults(any -> any.setAcceptBlankAsEmpty(false))
         .withCoercionConfig(
             LogicalType.Textual,
             text ->

@@ -21,6 +21,7 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.AbstractDeserializer;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.introspect.VirtualAnnotatedMember;
@@ -38,7 +39,7 @@ import tools.jackson.databind.util.TokenBuffer;
  * that has {@code @JsonTypeInfo} is left to Jackson.
  */
 final class SealedTypes {
-  private static final String MEMBER = "@type";
+  static final String MEMBER = "@type";
 
   private SealedTypes() {}
 
@@ -54,9 +55,23 @@ final class SealedTypes {
   }
 
   private static boolean isVariant(Class<?> type) {
-    return Stream.concat(Stream.of(type.getSuperclass()), Arrays.stream(type.getInterfaces()))
+    return sealedParentsOf(type).findAny().isPresent();
+  }
+
+  private static Stream<Class<?>> sealedParentsOf(Class<?> type) {
+    return Stream.<Class<?>>concat(
+            Stream.of(type.getSuperclass()), Arrays.stream(type.getInterfaces()))
         .filter(Objects::nonNull)
-        .anyMatch(Class::isSealed);
+        .filter(Class::isSealed);
+  }
+
+  /** Whether another variant of any sealed type above this one has that name. */
+  static boolean hasSibling(Class<?> variant, String name) {
+    return sealedParentsOf(variant)
+        .anyMatch(
+            parent ->
+                variantsOf(parent).anyMatch(each -> each.getSimpleName().equals(name))
+                    || hasSibling(parent, name));
   }
 
   private static Stream<Class<?>> variantsOf(Class<?> type) {
@@ -129,6 +144,12 @@ final class SealedTypes {
         DeserializationConfig config,
         BeanDescription.Supplier bean,
         ValueDeserializer<?> standard) {
+      // A creator that takes the whole value may have a use of its own for the member.
+      if (standard instanceof BeanDeserializerBase members
+          && !members.getValueInstantiator().canCreateUsingDelegate()
+          && needsName(config, bean.getClassInfo())) {
+        return new VariantNameCheck(standard);
+      }
       boolean isOurs =
           standard instanceof AbstractDeserializer
               && bean.getBeanClass().isSealed()
@@ -158,7 +179,10 @@ final class SealedTypes {
       String name = nameIn(tokens.asParserOnFirstToken(context));
       JavaType variant =
           theOnly(variants.stream().filter(each -> each.getSimpleName().equals(name)), context);
-      return context.readValue(tokens.asParserOnFirstToken(context), variant);
+      // The name has been checked, and checking it again would copy the tokens again.
+      return context.findRootValueDeserializer(variant) instanceof VariantNameCheck check
+          ? check.getDelegatee().deserialize(tokens.asParserOnFirstToken(context), context)
+          : context.readValue(tokens.asParserOnFirstToken(context), variant);
     }
 
     private Stream<Class<?>> enumsWith(String constant) {

@@ -8,6 +8,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
@@ -34,11 +35,22 @@ public final class WholeReading {
    * @throws JacksonException if the type would change or lose a part of it
    */
   public static Object read(String json, Type type, boolean mayRoundFractions) {
+    return readWhole(MAPPER.reader(), json, type, mayRoundFractions);
+  }
+
+  /** The same for {@link SavedJson}, whose fractions are never rounded. */
+  public static Object readSaved(String json, Type type) {
+    return readWhole(MAPPER.reader(SavedJson.MARK), json, type, /* mayRoundFractions= */ false);
+  }
+
+  private static Object readWhole(
+      ObjectReader reader, String json, Type type, boolean mayRoundFractions) {
     try {
-      return read(MAPPER, json, type, mayRoundFractions);
+      return readWith(reader, json, type, mayRoundFractions);
     } catch (JacksonException refusal) {
       try {
-        Object value = read(JsonMapping.VALUES, json, type, /* mayRoundFractions= */ true);
+        Object value =
+            readWith(JsonMapping.VALUES.reader(), json, type, /* mayRoundFractions= */ true);
         if (Objects.equals(Json.parse(json), Json.of(value))) {
           return value;
         }
@@ -54,9 +66,10 @@ public final class WholeReading {
     MAPPER.clearCaches();
   }
 
-  private static Object read(JsonMapper mapper, String json, Type type, boolean mayRoundFractions) {
-    try (JsonParser in = new ExactNumberParser(mapper.createParser(json), mayRoundFractions)) {
-      return mapper.readValue(in, mapper.constructType(type));
+  private static Object readWith(
+      ObjectReader reader, String json, Type type, boolean mayRoundFractions) {
+    try (JsonParser in = new ExactNumberParser(reader.createParser(json), mayRoundFractions)) {
+      return reader.forType(reader.constructType(type)).readValue(in);
     }
   }
 

@@ -2,6 +2,7 @@ package io.tenure.runtime.outgoing;
 
 import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.SavedJson;
 import io.tenure.runtime.loading.JarLoader;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ final class UnnamedSubclasses {
   private final JsonMapper mapper =
       JsonMapping.VALUES
           .rebuild()
+          .defaultAttributes(SavedJson.MARK)
           .addModule(new SimpleModule("unnamed subclasses").setDeserializerModifier(new Search()))
           .build();
 

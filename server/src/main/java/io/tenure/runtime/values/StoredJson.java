@@ -14,7 +14,7 @@ final class StoredJson {
 
   static Object read(String json, Type type) {
     try {
-      return WholeReading.read(json, type, /* mayRoundFractions= */ false);
+      return WholeReading.readSaved(json, type);
     } catch (JacksonException e) {
       throw UnfitValue.of(
           e instanceof UnrecognizedPropertyException
