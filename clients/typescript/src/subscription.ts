@@ -58,6 +58,12 @@ export interface Subscription {
 const MAX_PRESENCE_BYTES = 1024;
 const TOKEN_EXPIRED = 4401;
 
+/** An edge reads a request line of 64 KiB, which also holds the method and the version. */
+const MAX_TARGET_LENGTH = 64 * 1024 - "GET  HTTP/1.1".length;
+
+/** The edge takes these for itself, so they would never reach the object. */
+const RESERVED_PARAMETERS = ["after", "generation", "presence"];
+
 /** Opens one socket after another, each starting after the last event that was delivered. */
 export class ResumingSubscription<Event> implements Subscription {
   readonly closed: Promise<void>;
@@ -91,6 +97,10 @@ export class ResumingSubscription<Event> implements Subscription {
     Object.entries(options.parameters ?? {})
       .flat()
       .forEach(encodeURIComponent);
+    const reserved = RESERVED_PARAMETERS.find((name) => name in (options.parameters ?? {}));
+    if (reserved !== undefined) {
+      throw new RangeError(`a parameter may not be named "${reserved}"`);
+    }
     this.#lastSeq = options.after;
     if (options.after !== undefined) {
       this.#lastGeneration = caller.reloads.claim(path, options.onReset, options.after);
@@ -193,6 +203,11 @@ export class ResumingSubscription<Event> implements Subscription {
     if (this.#options.onPresence) {
       url.searchParams.set("presence", "true");
     }
+    // A browser would hide the edge's own refusal, even from the probe.
+    if (url.pathname.length + url.search.length > MAX_TARGET_LENGTH) {
+      const detail = "with these parameters, the socket's URL is longer than 64 KiB";
+      throw new RefusedError({ code: "too_large", detail, retryable: false, applied: "no" });
+    }
     return url.href;
   }
 
@@ -265,11 +280,14 @@ export class ResumingSubscription<Event> implements Subscription {
   /**
    * A WebSocket does not reveal why it could not be opened. So this asks the same edge over HTTP,
    * by reading a method that cannot exist. Any lasting error but `unknown_method` is the reason.
+   * The probe has the same parameters, because a proxy may have refused those.
    */
   async #throwIfRefused(edge: string): Promise<void> {
     const { settings } = this.#caller;
     const init = { signal: this.#stop.signal };
-    const result = await attempt(`${edge}${this.#path}/-`, init, settings.heartbeatMs, settings);
+    const query = String(new URLSearchParams(this.#options.parameters));
+    const url = `${edge}${this.#path}/-${query && "?"}${query}`;
+    const result = await attempt(url, init, settings.heartbeatMs, settings);
     const followsRefusedToken = this.#hadTokenRefused;
     // A token may have expired on its way, so a refused one is asked for once more.
     this.#hadTokenRefused = "problem" in result && result.problem.status === 401;

@@ -161,6 +161,33 @@ test("an object's messages are delivered, and its refusal ends the subscription"
   );
 });
 
+test("a parameter that the edge would take for itself is refused", () => {
+  const subscribe = () =>
+    chatAt(DEAD_EDGE)
+      .subscribe({ parameters: { after: "lunch" } })
+      .close();
+
+  assert.throws(subscribe, RangeError);
+});
+
+test("a URL that is too long for an edge ends the subscription", async () => {
+  const subscription = chatAt(DEAD_EDGE).subscribe({ parameters: { name: "a".repeat(70_000) } });
+
+  await assert.rejects(subscription.closed, { name: "RefusedError", code: "too_large" });
+});
+
+test("a proxy's lasting refusal of the parameters ends the subscription", async (t) => {
+  const proxy = await scriptedEdge(t, (response) =>
+    response.req.url.includes("name=long")
+      ? response.writeHead(414).end()
+      : problem(404, "unknown_method", "no")(response),
+  );
+
+  const subscription = chatAt(proxy.url).subscribe({ parameters: { name: "long" } });
+
+  await assert.rejects(subscription.closed, (e) => e.problem.status === 414);
+});
+
 test("a parameter with half an emoji is refused", () => {
   const subscribe = () =>
     chatAt(DEAD_EDGE)

@@ -10,6 +10,11 @@ public interface Subscriber {
 
   void refused(Result why);
 
+  /** In place of {@link #refused}, if the object's {@code onConnect} has refused it or failed. */
+  default void turnedAway(Result why) {
+    refused(why);
+  }
+
   void event(Event event);
 
   /**

@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import io.tenure.api.Json;
+import io.tenure.api.spi.SurrogateEscapes;
 import java.net.URI;
 import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
@@ -196,7 +197,13 @@ final class ResumingSubscription<E> implements Subscription {
         subscriber.onReset(frame.seq);
       }
       case "message" -> subscriber.onMessage(frame.data);
-      case "refused" -> throw new RefusedException(Problem.in(409, frame.error.toString()));
+      case "refused" -> {
+        String error = frame.error.toString();
+        throw new RefusedException(
+            Problem.in(
+                Encoding.JSON.readTree(SurrogateEscapes.resolve(error)).path("status").asInt(409),
+                error));
+      }
       default -> {}
     }
   }

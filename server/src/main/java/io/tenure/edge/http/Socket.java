@@ -236,11 +236,12 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   /** A browser cannot read why an upgrade failed, so the object's own refusal comes as a frame. */
   @Override
+  public void turnedAway(Result why) {
+    open(() -> expelled(why));
+  }
+
+  @Override
   public void refused(Result why) {
-    if (why.code() == Code.REJECTED) {
-      open(() -> expelled(why));
-      return;
-    }
     channel.closeFuture().removeListener(leaveOnClose);
     forgetRequest();
     session.end();

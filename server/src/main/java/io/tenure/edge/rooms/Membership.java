@@ -84,7 +84,12 @@ final class Membership {
       early.forEach(message -> deliver(message, member));
     } else {
       members.remove(member.id());
-      member.subscriber.refused(result);
+      // The key is the edge's own, so another socket would get a fresh one.
+      if (result.code().isRetryable() || result.code() == Code.KEY_EXPIRED) {
+        member.subscriber.refused(result);
+      } else {
+        member.subscriber.turnedAway(result);
+      }
     }
   }
 

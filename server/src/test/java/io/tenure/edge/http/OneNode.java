@@ -70,6 +70,7 @@ final class OneNode implements NodeControls {
           Board.class,
           Club.class,
           Yjs.class,
+          FailedAdmissionTest.Porter.class,
           StringsHeaderTest.Mirror.class);
 
   final ManualLoop loop = new ManualLoop();
