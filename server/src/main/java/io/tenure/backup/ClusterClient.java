@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Puts questions to a cluster's groups, and keeps asking through elections and the loss of nodes.
@@ -45,6 +46,25 @@ final class ClusterClient {
       } catch (IOException e) {
         if (view == null ? tries >= relay.addresses() : isPast(deadlineNanos)) {
           throw new BackupException(e.getMessage());
+        }
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+
+  /** Waits for a cluster that may still be starting. It says why at once, in case of a mistake. */
+  void awaitStart(Consumer<String> progress) throws BackupException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    for (int tries = 1; view == null; tries++) {
+      try {
+        refresh();
+      } catch (IOException e) {
+        if (tries >= relay.addresses() && isPast(deadlineNanos)) {
+          throw new BackupException(e.getMessage());
+        } else if (tries == relay.addresses()) {
+          progress.accept(
+              "Waiting up to %d s for the cluster to start: %s"
+                  .formatted(patience.toSeconds(), e.getMessage()));
         }
         Thread.sleep(PAUSE);
       }

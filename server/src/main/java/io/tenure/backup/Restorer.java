@@ -29,6 +29,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
   void restore(Map<String, String> renaming, Duration reloadSocketsFor)
       throws BackupException, IOException, InterruptedException {
     Manifest manifest = backup.manifest;
+    cluster.awaitStart(progress);
     Layout layout = cluster.currentLayout();
     requireAwaitingCluster(layout.map());
     Restore begun = layout.map().getRestore();
