@@ -97,8 +97,15 @@ final class Problems {
     }
     tellDown(
         group -> group.kind().equals("shard") && group.hosts().stream().allMatch(this::isSilent),
-        group -> secondsSilent(group.hosts().stream()),
+        group -> secondsSilent(Stream.concat(group.hosts().stream(), removedHosts())),
         "without a living host. Start a host");
+  }
+
+  /** A shard may no longer list the host that served it last, if that has been removed. */
+  private Stream<String> removedHosts() {
+    return byId.values().stream()
+        .filter(node -> node.is("removed") && node.roles().contains("host"))
+        .map(Node::id);
   }
 
   /** A shard that has never had a leader has no objects either. */

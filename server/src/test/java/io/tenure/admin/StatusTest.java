@@ -130,6 +130,21 @@ class StatusTest {
   }
 
   @Test
+  void aShardsLastHostWasRemoved_theOutageIsNotDatedBeforeItsSilence() {
+    silence(id -> id.equals("d-7"));
+    overview
+        .getMapBuilder()
+        .addNodesBuilder()
+        .setId("d-x")
+        .setRegion("d")
+        .addRoles(Role.HOST)
+        .setState(NodeInfo.State.REMOVED);
+    overview.addSightingsBuilder().setNode("d-x").setSilentMillis(14_000);
+
+    assertThat(text()).contains("for 14 s or more: group 7, without a living host.");
+  }
+
+  @Test
   void everyEdgeIsSilent_nothingCanBeServed() {
     silence(id -> id.startsWith("e-"));
 

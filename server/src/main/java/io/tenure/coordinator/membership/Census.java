@@ -17,6 +17,10 @@ public final class Census {
   private final Map<String, Report> reports = new TreeMap<>();
   private final Map<String, Long> heardNanos = new TreeMap<>();
   private final Map<String, Long> excusedNanos = new TreeMap<>();
+
+  /** When each node that has been forgotten last reported. It is only shown to operators. */
+  private final Map<String, Long> forgottenHeardNanos = new TreeMap<>();
+
   private final long startedNanos;
   private long nowNanos;
 
@@ -54,6 +58,12 @@ public final class Census {
     return heardNanos.getOrDefault(node, startedNanos);
   }
 
+  /** For how long it has not reported, even if it has been removed meanwhile. */
+  long unheardNanos(String node) {
+    return nowNanos
+        - heardNanos.getOrDefault(node, forgottenHeardNanos.getOrDefault(node, startedNanos));
+  }
+
   /** Why a node may not join under its id, if there is a reason. */
   public Optional<String> objectionTo(NodeInfo node, Layout layout) {
     String region = layout.regionOf(node.getId());
@@ -75,7 +85,10 @@ public final class Census {
   /** Otherwise its last report would bring a removed node back into the map. */
   void forget(String node) {
     reports.remove(node);
-    heardNanos.remove(node);
+    Long lastHeardNanos = heardNanos.remove(node);
+    if (lastHeardNanos != null) {
+      forgottenHeardNanos.put(node, lastHeardNanos);
+    }
     excusedNanos.remove(node);
   }
 

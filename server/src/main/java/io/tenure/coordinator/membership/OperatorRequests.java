@@ -200,7 +200,7 @@ public final class OperatorRequests {
   private static Overview overview(ClusterMap map, Census census) {
     Overview.Builder overview = Overview.newBuilder().setMap(map);
     for (NodeInfo node : map.getNodesList()) {
-      long silentNanos = census.nowNanos() - census.heardNanos(node.getId());
+      long silentNanos = census.unheardNanos(node.getId());
       Overview.Sighting.Builder sighting =
           overview
               .addSightingsBuilder()
