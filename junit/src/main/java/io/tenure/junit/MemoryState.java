@@ -33,6 +33,7 @@ final class MemoryState implements TurnState {
   private final List<Outgoing> posted = new ArrayList<>();
   private CallJournal journal = new CallJournal();
   private int committedEvents;
+  private boolean deletesObject;
 
   MemoryState copy() {
     var copy = new MemoryState();
@@ -50,12 +51,18 @@ final class MemoryState implements TurnState {
     return List.copyOf(socketOutputs);
   }
 
+  /** Whether the running turn has deleted the object. */
+  boolean deletesObject() {
+    return deletesObject;
+  }
+
   void use(CallJournal turnsJournal) {
     journal = turnsJournal;
     journal.rewind();
   }
 
   void commit() {
+    deletesObject = false;
     outbox.addAll(posted);
     posted.clear();
     socketOutputs.clear();
@@ -64,6 +71,7 @@ final class MemoryState implements TurnState {
   }
 
   void rollBack() {
+    deletesObject = false;
     posted.clear();
     socketOutputs.clear();
     undo.forEach((key, before) -> entries.compute(key, (_, _) -> before));
@@ -102,6 +110,7 @@ final class MemoryState implements TurnState {
   /** The events stay, since a test asks for all that were ever emitted. */
   @Override
   public void deleteObject() {
+    deletesObject = true;
     List.copyOf(entries.keySet()).forEach(this::delete);
   }
 

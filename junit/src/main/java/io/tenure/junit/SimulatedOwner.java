@@ -347,6 +347,10 @@ final class SimulatedOwner {
     }
     if (outcome instanceof Outcome.Returned) {
       socketOutputs.addAll(state.socketOutputs());
+      if (state.deletesObject()) {
+        // The object stays active, as on a host, but nothing in its plain fields survives.
+        instance = type.newInstance(object);
+      }
       state.commit();
       dropClosedSockets();
     } else {

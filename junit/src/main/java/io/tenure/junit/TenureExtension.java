@@ -156,7 +156,10 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
     return this;
   }
 
-  /** Sets how often each turn is run. With 1, an instance lasts until a turn throws or a crash. */
+  /**
+   * Sets how often each turn is run. With 1, an instance lasts until a crash, or a turn that throws
+   * or deletes the object.
+   */
   public TenureExtension runsPerTurn(int runs) {
     if (runs < 1) {
       throw new IllegalArgumentException("a turn has to run at least once");

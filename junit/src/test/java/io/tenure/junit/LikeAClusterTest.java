@@ -18,6 +18,16 @@ class LikeAClusterTest {
   public static final class Lodge extends DurableObject {
     private final Cell<Long> charges = cell("charges", 0L);
 
+    private int visits;
+
+    public int visit() {
+      return ++visits;
+    }
+
+    public void close() {
+      deleteObject();
+    }
+
     public void bill() {
       setAlarm("bill", now());
     }
@@ -52,6 +62,17 @@ class LikeAClusterTest {
 
       assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isEqualTo(bills);
     }
+  }
+
+  @Test
+  void objectIsDeleted_itsInstanceIsDiscarded() {
+    tenure.runsPerTurn(1);
+    var lodge = tenure.object(Lodge.class, "x");
+    lodge.call(Lodge::visit);
+    assertThat(lodge.call(Lodge::visit)).isEqualTo(2);
+
+    lodge.call(Lodge::close);
+    assertThat(lodge.call(Lodge::visit)).isEqualTo(1);
   }
 
   @Test
