@@ -55,7 +55,7 @@ final class SubclassFiller {
       throw new UnfitValue("the " + nameOf(container.getClass()) + " cannot take its elements", e);
     }
     // Some of the JDK's methods call others, which the subclass may override too.
-    Map<Object, Integer> missing = new IdentityHashMap<>();
+    var missing = new IdentityHashMap<Object, Integer>();
     elements.forEach(it -> missing.merge(it, 1, Integer::sum));
     partsOf(container).forEach(it -> missing.merge(it, -1, Integer::sum));
     if (missing.values().stream().anyMatch(count -> count != 0)) {

@@ -115,6 +115,7 @@ class ValuesWithCodeTest {
         new Attachment(new File(" notes ")));
   }
 
+  @SuppressWarnings("NullOptional") // A user's value may have one.
   static List<Object> whole() {
     var named = new Profile();
     named.name = "ann";
