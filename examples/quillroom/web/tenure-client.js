@@ -406,6 +406,8 @@ function listen(socket, heartbeatMs, patience, signal, onFrame) {
 // src/subscription.ts
 var MAX_PRESENCE_BYTES = 1024;
 var TOKEN_EXPIRED = 4401;
+var MAX_TARGET_LENGTH = 64 * 1024 - "GET  HTTP/1.1".length;
+var RESERVED_PARAMETERS = ["after", "generation", "presence"];
 var ResumingSubscription = class {
   closed;
   #caller;
@@ -414,6 +416,7 @@ var ResumingSubscription = class {
   #stop = new AbortController();
   #patience = new Patience();
   #failure;
+  #hadTokenRefused = false;
   #lastSeq;
   /** The history that the last number is from, if that is known. */
   #lastGeneration;
@@ -429,6 +432,10 @@ var ResumingSubscription = class {
       throw new RangeError("after must be the number of an event, or 0");
     }
     Object.entries(options.parameters ?? {}).flat().forEach(encodeURIComponent);
+    const reserved = RESERVED_PARAMETERS.find((name) => name in (options.parameters ?? {}));
+    if (reserved !== void 0) {
+      throw new RangeError(`a parameter may not be named "${reserved}"`);
+    }
     this.#lastSeq = options.after;
     if (options.after !== void 0) {
       this.#lastGeneration = caller.reloads.claim(path, options.onReset, options.after);
@@ -496,6 +503,7 @@ var ResumingSubscription = class {
         edges.failed(edge);
       }
       if (wasLive) {
+        this.#hadTokenRefused = false;
         this.#options.onConnection?.(null);
       } else {
         await this.#throwIfRefused(edge);
@@ -522,6 +530,10 @@ var ResumingSubscription = class {
     }
     if (this.#options.onPresence) {
       url.searchParams.set("presence", "true");
+    }
+    if (url.pathname.length + url.search.length > MAX_TARGET_LENGTH) {
+      const detail = "with these parameters, the socket's URL is longer than 64 KiB";
+      throw new RefusedError({ code: "too_large", detail, retryable: false, applied: "no" });
     }
     return url.href;
   }
@@ -589,13 +601,19 @@ var ResumingSubscription = class {
   /**
    * A WebSocket does not reveal why it could not be opened. So this asks the same edge over HTTP,
    * by reading a method that cannot exist. Any lasting error but `unknown_method` is the reason.
+   * The probe has the same parameters, because a proxy may have refused those.
    */
   async #throwIfRefused(edge) {
     const { settings } = this.#caller;
     const init = { signal: this.#stop.signal };
-    const result = await attempt(`${edge}${this.#path}/-`, init, settings.heartbeatMs, settings);
+    const query = String(new URLSearchParams(this.#options.parameters));
+    const url = `${edge}${this.#path}/-${query && "?"}${query}`;
+    const result = await attempt(url, init, settings.heartbeatMs, settings);
+    const followsRefusedToken = this.#hadTokenRefused;
+    this.#hadTokenRefused = "problem" in result && result.problem.status === 401;
     if ("problem" in result && !result.problem.retryable) {
-      if (result.problem.code !== "unknown_method") {
+      const mayRetry = this.#hadTokenRefused && !followsRefusedToken;
+      if (result.problem.code !== "unknown_method" && !mayRetry) {
         throw new RefusedError(result.problem);
       }
     }
