@@ -61,6 +61,11 @@ public final class Dispatcher extends DurableObject {
           throw new IllegalStateException("the order is on hold");
         }
       }
+      case "until-a-deadline", "for-three-attempts" -> {
+        boolean isLate = how.startsWith("until") ? Instant.now().toEpochMilli() > slowUntil.get() : attempt > 3;
+        if (isLate) at("monitor").call(Dispatcher::take);
+        else at("desk").within(Duration.ofMillis(800)).call(Dispatcher::giveSeatBack, name(), true);
+      }
       case "reporting-retries", "keeping-quiet" -> {
         if (attempt > 1 && how.startsWith("reporting")) at("monitor").call(Dispatcher::take);
         at(anyCourier()).call(Dispatcher::take);
