@@ -14,7 +14,7 @@ So after a crash it protected only an alarm or a hook that caught `key_reused`.
 
 ## Fix
 
-A turn that wants a substitute although its state is the same does not mean to go another way. The log now marks it as *erratic*, and its calls stay defended whatever it throws. The state is the same for as long as the write barrier's row is there.
+A turn that wants a substitute in another process, although its state is the same, does not mean to go another way. The log now marks it as *erratic*, and its calls stay defended whatever it throws. The state is the same for as long as the write barrier's row is there.
 
 An alarm may still give up by `alarm.attempt()`. Before it refuses a call, the host rehearses the turn under the number of the attempt that made the earlier one. If the turn then makes the earlier call, it goes by that number, and the call is sent at once.
 `models/replay.pml` breaks if a refusal counts as the code's own throw.

@@ -23,3 +23,5 @@ A subclass whose constructor adds elements used to be refused, and is now stored
 ## Tests
 
 `ValuesWithCodeTest.subclassChangesWhatItIsGiven…` and `theJdksOwnMethodCallsTheSubclass…` fail without the fix, and the script exits with 0.
+
+Another tester found that the first fix refused a queue which interns its strings, and took too long over a large `CopyOnWriteArrayList`. Both are mended, and `subclassChangesNothing…` has them.

@@ -90,7 +90,9 @@ again:
 #endif
         printf("the turn commits the booking\n"); promise(TRUE_BELIEF, !isCancelled[seen]); goto done
      :: goto thrown
+#ifndef STATE_STAYS
      :: printf("the turn cancels because of its state\n"); goto cancel
+#endif
      :: printf("the answer is lost\n")
      fi
   :: printf("the call is lost\n")

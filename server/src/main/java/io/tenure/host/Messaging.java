@@ -12,6 +12,7 @@ import io.tenure.runtime.Failures;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.CallRouter;
+import io.tenure.wire.Hashes;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -21,6 +22,9 @@ public final class Messaging {
   public final CallRouter router;
   public final EffectThreads effectThreads;
   public final ShardClocks shardClocks;
+
+  /** No other host has this number, nor has this one after a restart. */
+  public final long process;
 
   /** For the results of effects that wait for their hook. */
   public final Limiter effectResults;
@@ -69,6 +73,7 @@ public final class Messaging {
     this.effectPayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
     this.router = router;
     this.effectThreads = effectThreads;
+    this.process = Hashes.of(context.self().getId()) + context.nanoTime();
     this.shardClocks = new ShardClocks(context.loop());
     this.misfits = new Failures("a message", context::nanoTime);
     MeterRegistry meters = context.meters();

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An alarm has thrown after a call, and fresh reads would have it leave that call out. */
@@ -57,11 +58,15 @@ class FreshReadsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"unless booked", "unless booked at the desk", "closes the desk on a rejection"})
-  void alarmHasUndoneNothingAndTheWalletIsFilled_itChargesOnce(String way) {
+  @CsvSource({
+    "unless booked, 0",
+    "unless booked, 20",
+    "unless booked at the desk, 20",
+    "closes the desk on a rejection, 20"
+  })
+  void alarmHasUndoneNothingAndTheWalletIsFilled_itChargesOnce(String way, long seconds) {
     beginWithAnEmptyWallet(way);
-    bench.world.runFor(20_000);
+    bench.world.runFor(1000 * seconds);
 
     setReadyAndWait("wallet", true);
 

@@ -23,6 +23,8 @@ class FurtherAttemptsTest {
   private static final String PAYER = "payroll/payer";
   private static final List<String> ACCOUNTS = List.of("ann", "bob", "cy");
 
+  static volatile boolean isPastDeadline;
+
   private final Workbench bench = new Workbench(1, Payroll.class);
   private final SimNetwork network = bench.cluster.network;
 
@@ -47,6 +49,16 @@ class FurtherAttemptsTest {
     begin("gives up");
     bench.world.runFor(60_000);
     network.loses = _ -> false;
+
+    assertFinishesWithPayments(0, 1, 1);
+  }
+
+  @Test
+  void alarmGivesUpByAClockThatIsNotReplayed_itMayTellSomebody() {
+    isPastDeadline = false;
+    loseAnswersOf("bob");
+    begin("gives up by the machine's clock");
+    isPastDeadline = true;
 
     assertFinishesWithPayments(0, 1, 1);
   }

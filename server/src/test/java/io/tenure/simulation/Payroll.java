@@ -70,6 +70,8 @@ public final class Payroll extends DurableObject {
         }
       }
       case "asks whom to pay", "reports each" -> payAnnIfReadyAndThen(way);
+      case "gives up by the machine's clock" ->
+          at(FurtherAttemptsTest.isPastDeadline ? "cy" : "bob").call(Payroll::pay);
       case "unless paid" -> {
         if (at("ann").call(Payroll::payments) == 0) {
           accounts.forEach(it -> at(it).call(Payroll::pay));

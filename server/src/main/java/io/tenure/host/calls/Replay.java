@@ -71,7 +71,7 @@ final class Replay {
   /** Whether an earlier run or attempt may have applied the call that is under way. */
   private boolean wasSentBefore;
 
-  Replay(Request request, CallJournal journal) {
+  Replay(Request request, CallJournal journal, long process) {
     CallLog log = request.callLog != null ? request.callLog : CallLog.getDefaultInstance();
     Map<Long, StoredAnswer> olderHostsReads =
         request.unfinished == null ? Map.of() : request.unfinished.getReadsMap();
@@ -83,12 +83,7 @@ final class Replay {
     this.inputs =
         new RunInputs(
             log, applied, olderHostsReads, isSavedWork ? Limits.VALUE_BYTES : CLIENTS_ANSWER_BYTES);
-    // The write barrier's row goes when a writer is let through.
-    boolean followsWrite =
-        log.getFollowsWrite() || (request.callLog != null && request.unfinished == null);
-    this.substitution =
-        new SubstitutionCheck(
-            request.call.getObject(), history, applied, followsWrite, log.getIsErratic());
+    this.substitution = new SubstitutionCheck(request, log, history, applied, process);
     this.alarm = request.alarm;
   }
 
@@ -191,6 +186,7 @@ final class Replay {
       inputs.logBesideTheOlder(journal.clockReadings());
     }
     boolean hasOvertaken = !applied.wasMade(call.id()) && !applied.aheadOf(history.ids()).isEmpty();
+    substitution.willSend(call);
     wasSentBefore = applied.has(call.id());
     applied.add(call, hasOvertaken, alarm == null ? 0 : alarm.number());
   }

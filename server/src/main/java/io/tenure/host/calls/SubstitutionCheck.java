@@ -1,5 +1,6 @@
 package io.tenure.host.calls;
 
+import io.tenure.host.Request;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.CallLog;
@@ -18,8 +19,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>All this protects only the calls of an attempt that was cut short. Code that throws knows that
  * its calls stay done, and may then go another way, as to give up. That is only logged. But a turn
- * that has been refused although its state was the same is <em>erratic</em>. It does not mean to go
- * another way, so its calls stay protected whatever it throws.
+ * that has been refused in another process, although its state was the same, is <em>erratic</em>.
+ * It does not mean to go another way, so its calls stay protected whatever it throws.
  *
  * <p>No attempt takes effect if it relies on a call, and leaves out one that may have undone it.
  */
@@ -53,23 +54,29 @@ final class SubstitutionCheck {
   private final CallHistory history;
   private final AppliedCalls applied;
   private final boolean followsWrite;
+  private final long process;
+  private long loggedProcess;
   private boolean isErratic;
 
   SubstitutionCheck(
-      String object,
-      CallHistory history,
-      AppliedCalls applied,
-      boolean followsWrite,
-      boolean isErratic) {
-    this.object = object;
+      Request request, CallLog earlier, CallHistory history, AppliedCalls applied, long process) {
+    this.object = request.call.getObject();
     this.history = history;
     this.applied = applied;
-    this.followsWrite = followsWrite;
-    this.isErratic = isErratic;
+    // The write barrier's row goes when a writer is let through.
+    this.followsWrite =
+        earlier.getFollowsWrite() || (request.callLog != null && request.unfinished == null);
+    this.process = process;
+    this.loggedProcess = earlier.getProcess();
+    this.isErratic = earlier.getIsErratic();
   }
 
   CallLog.Builder addTo(CallLog.Builder log) {
-    return log.setFollowsWrite(followsWrite).setIsErratic(isErratic);
+    return log.setFollowsWrite(followsWrite).setIsErratic(isErratic).setProcess(loggedProcess);
+  }
+
+  void willSend(CallId call) {
+    loggedProcess = applied.wasMade(call.id()) ? loggedProcess : process;
   }
 
   /** The id of the earlier call that has to follow if this one is to be sent. There may be none. */
@@ -92,7 +99,7 @@ final class SubstitutionCheck {
   }
 
   Verdict refuseSubstitute() {
-    isErratic |= !followsWrite;
+    isErratic |= !followsWrite && loggedProcess != process;
     return Verdict.REFUSE;
   }
 

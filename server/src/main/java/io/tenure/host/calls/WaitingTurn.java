@@ -82,7 +82,7 @@ public final class WaitingTurn {
     this.markerKey = call.getMarkerKey();
     this.readsByQuorum = call.getQuorum();
     this.isSavedWork = request.isSavedWork();
-    this.replay = new Replay(request, journal);
+    this.replay = new Replay(request, journal, messaging.process);
     this.history = replay.history;
     this.release = new AnswerRelease(activation.tenancy, activation.object);
     this.deadlineNanos = context.nanoTime() + leftNanos;

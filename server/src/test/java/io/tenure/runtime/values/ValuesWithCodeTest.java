@@ -32,6 +32,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -221,6 +223,26 @@ class ValuesWithCodeTest {
     public void addLast(Integer number) {
       super.addLast(2 * number);
     }
+  }
+
+  static final class Names extends PriorityQueue<String> {
+    @Override
+    public boolean offer(String name) {
+      return super.offer(name.intern());
+    }
+  }
+
+  static final class Listeners extends CopyOnWriteArrayList<Integer> {}
+
+  @Test
+  void subclassChangesNothing_itIsStored() {
+    var names = new Names();
+    names.add("ann");
+    var listeners = new Listeners();
+    listeners.addAll(IntStream.range(0, 30_000).boxed().toList());
+
+    assertThat((Names) storeAndRead(names)).containsExactly("ann");
+    assertThat(storeAndRead(listeners)).isEqualTo(listeners);
   }
 
   @Test
