@@ -152,10 +152,10 @@ public final class Host implements Receiver {
   /**
    * For a host whose node has no store. Its whole region may have restarted with it, and the only
    * sign that the stores there have caught up is that they lead again. It declines claims until
-   * then, unless it has started with an empty folder. Call it on the host's loop, at the start.
+   * then, unless it sees its cluster being founded. Call it on the host's loop, at the start.
    */
-  public void awaitHomeLeaders(boolean hasRestarted) {
-    shared.claimPolicy().awaitHomeLeaders(hasRestarted);
+  public void awaitHomeLeaders() {
+    shared.claimPolicy().awaitHomeLeaders(true);
     context
         .loop()
         .after(LONGEST_WAIT.toNanos(), () -> shared.claimPolicy().awaitHomeLeaders(false));
@@ -453,6 +453,10 @@ public final class Host implements Receiver {
     Layout layout = context.layout();
     if (layout.map().getVersion() != mapVersion) {
       mapVersion = layout.map().getVersion();
+      if (mapVersion > 0 && !layout.canServe()) {
+        // The cluster is being founded, so its stores have nothing to catch up with.
+        shared.claimPolicy().awaitHomeLeaders(false);
+      }
       layout.groups(Group.Kind.SHARD).stream()
           .filter(shard -> shard.getHostsList().contains(context.self().getId()))
           .forEach(shard -> residenceOf(shard.getId()));

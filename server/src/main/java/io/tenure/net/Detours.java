@@ -151,10 +151,9 @@ final class Detours {
     List<RelayChoice.Candidate> candidates = new ArrayList<>();
     for (NodeInfo node : transport.nodes().values()) {
       Link link = transport.existingLinkTo(node.getId(), TrafficClass.GENERAL);
-      if (link == null || link.connections.mayCarryOthers()) {
-        candidates.add(
-            new RelayChoice.Candidate(node, link != null && link.connections.isConnected()));
-      }
+      boolean isConnected = link != null && link.connections.isConnected();
+      boolean isOutOfReach = link != null && !link.connections.mayCarryOthers();
+      candidates.add(new RelayChoice.Candidate(node, isConnected, isOutOfReach));
     }
     return candidates;
   }

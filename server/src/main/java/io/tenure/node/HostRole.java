@@ -56,8 +56,7 @@ final class HostRole {
       Wiring wiring,
       Application types,
       HeapMonitor heap,
-      BooleanSupplier isCatchingUp,
-      boolean hasRestarted) {
+      BooleanSupplier isCatchingUp) {
     this.types = types;
     this.builtInTypes =
         Map.of(
@@ -107,7 +106,7 @@ final class HostRole {
       if (options.has(Role.STORE)) {
         loop.execute(() -> host.watchNode(isCatchingUp));
       } else {
-        loop.execute(() -> host.awaitHomeLeaders(hasRestarted));
+        loop.execute(host::awaitHomeLeaders);
       }
       running.add(new Running(host, loop, mailbox));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));

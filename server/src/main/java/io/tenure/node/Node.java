@@ -114,11 +114,8 @@ final class Node implements NodeControls {
     // Both ports first, so that a node which cannot have them has touched no replica.
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
-    boolean hasRestarted = folder.savedMap().getVersion() > 0;
     host =
-        application.map(
-            types ->
-                new HostRole(options, wiring, types, heap, catchUp::isCatchingUp, hasRestarted));
+        application.map(types -> new HostRole(options, wiring, types, heap, catchUp::isCatchingUp));
     host.ifPresent(role -> reloader.watch(role::deploy));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));

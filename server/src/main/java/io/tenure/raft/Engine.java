@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -131,6 +132,11 @@ public final class Engine implements AutoCloseable {
     transfers.tick();
     retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
     applier.checkpointIfDue();
+  }
+
+  /** See {@link VoteFile#savingOnce}. */
+  <T> T savingVoteOnce(Supplier<T> work) {
+    return vote.savingOnce(work);
   }
 
   long term() {

@@ -13,7 +13,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import io.tenure.raft.election.CommittedEntries;
-import io.tenure.raft.election.ElectionBackoff;
 import io.tenure.raft.election.ElectionTimer;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Position;
@@ -47,8 +46,8 @@ final class Voter {
   private final Supplier<Placement> placement;
   private final String self;
   private final ElectionTimer electionTimer;
-  private final ElectionBackoff backoff = new ElectionBackoff();
   private long appliedNanos;
+  private long stoodInTerm;
 
   /** Appends of this term may still be on their way, but they are no sign of a leader. */
   private long resignedTerm;
@@ -83,10 +82,10 @@ final class Voter {
   }
 
   void tick() {
-    backOff();
+    noteCandidacy();
     if (engine.raft.leads()) {
       electionTimer.contented(now());
-    } else if (engine.raft.isFollower() && electionTimer.isLeaderless(now())) {
+    } else if (engine.raft.mayAskForPreVotes() && electionTimer.isLeaderless(now())) {
       engine.raft.forgetLeader();
       if (mayStand() && electionTimer.takeTurn(ownRank(), now())) {
         engine.raft.askForPreVotes();
@@ -102,13 +101,12 @@ final class Voter {
     }
   }
 
-  private void backOff() {
-    if (engine.raft.knowsLeader()) {
-      backoff.hasLeader();
-    } else if (engine.raft.isCandidate()) {
-      backoff.stands(engine.term());
+  /** A candidate gives its voters a time-out before it asks them about a further election. */
+  private void noteCandidacy() {
+    if (engine.raft.isCandidate() && stoodInTerm != engine.term()) {
+      stoodInTerm = engine.term();
+      electionTimer.contented(now());
     }
-    engine.raft.setNextWaitForVotes(backoff.factor() * engine.electionNanos);
   }
 
   void replied(String peer, Reply reply) {
@@ -116,6 +114,7 @@ final class Voter {
       engine.raft.stopCommitting();
     }
     engine.calls.replied(peer, reply, () -> mayStand() && electionTimer.mayStand(now()));
+    noteCandidacy();
   }
 
   void called(Call call, Responder responder) {
@@ -248,7 +247,7 @@ final class Voter {
     } else if (request.getPreVote()) {
       responder.sendResponse(preVote(request.getTerm(), candidate, call, responder.peer()));
     } else {
-      Message response = raft.handleRequestVoteRequest(request);
+      Message response = engine.savingVoteOnce(() -> raft.handleRequestVoteRequest(request));
       if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
         electionTimer.contented(now());
         Position own = engine.raft.standing(engine.term(), List.of()).log();

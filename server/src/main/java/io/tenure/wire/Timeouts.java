@@ -25,6 +25,13 @@ public record Timeouts(long tenancyNanos) {
    */
   private static final int ROUND_TRIPS_PER_TENANCY = 8;
 
+  /** With this, a tenancy outlasts commits of as long as a call can wait. */
+  private static final long LONGEST_STRETCHED_NANOS = Duration.ofSeconds(12).toNanos();
+
+  public static Timeouts ofMillis(long tenancyMillis) {
+    return new Timeouts(Duration.ofMillis(tenancyMillis).toNanos());
+  }
+
   public static Timeouts of(ClusterMapOrBuilder map) {
     long settingMillis =
         map.getFailureTimeoutMillis() == 0
@@ -39,7 +46,19 @@ public record Timeouts(long tenancyNanos) {
     long millis =
         Math.clamp(
             ROUND_TRIPS_PER_TENANCY * roundTripMillis, settingMillis, LONGEST_SETTING.toMillis());
-    return new Timeouts(Duration.ofMillis(millis).toNanos());
+    return ofMillis(millis);
+  }
+
+  /**
+   * The time-outs for a tenancy at a shard whose commits take this long. A renewal is a commit, so
+   * a tenancy that is no longer than one has always run out by the time that its host hears of it.
+   */
+  public Timeouts stretchedFor(long commitNanos) {
+    long nanos = tenancyNanos;
+    while (nanos < 2 * commitNanos && nanos < LONGEST_STRETCHED_NANOS) {
+      nanos = Math.min(2 * nanos, LONGEST_STRETCHED_NANOS);
+    }
+    return new Timeouts(nanos);
   }
 
   /** An idle host renews this often. A busy one renews with every batch. */

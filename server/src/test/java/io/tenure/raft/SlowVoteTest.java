@@ -9,17 +9,17 @@ import io.tenure.wire.RaftMessage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowVoteTest extends GroupTestBase {
-  /** Four syncs of 400 ms, which is longer than the election time-out. */
-  private static final Duration SAVING_A_VOTE = Duration.ofMillis(1600);
-
-  @Test
-  void everyVoteTakesLongerThanTheElectionTimeOut_aLeaderIsElected() {
+  /** The election time-out is a second. A candidate used to wait for eight at most. */
+  @ParameterizedTest
+  @ValueSource(ints = {1600, 9000})
+  void everyVoteTakesLongerThanTheElectionTimeOut_aLeaderIsElected(int savingMillis) {
     group.write("a", 1);
     group.awaitAllSavedOn("b", "c");
-    group.network.tamper(this::holdUpVoter);
+    group.network.tamper(message -> holdUpVoter(message, Duration.ofMillis(savingMillis)));
 
     group.stop("a");
 
@@ -27,7 +27,7 @@ class SlowVoteTest extends GroupTestBase {
     group.network.tamper(message -> message);
   }
 
-  private Message holdUpVoter(Message message) {
+  private Message holdUpVoter(Message message, Duration saving) {
     if (message instanceof RaftMessage raft
         && raft.getCall().getKind() == RaftMessage.Call.Kind.VOTE) {
       RequestVoteRequest request = parse(raft.getCall());
@@ -35,15 +35,15 @@ class SlowVoteTest extends GroupTestBase {
       if (!request.getPreVote() && voter != null) {
         Map<Integer, Replica> replicas = Internals.field(voter, "replicas");
         Loop loop = Internals.field(replicas.get(group.id), "loop");
-        loop.execute(SlowVoteTest::save);
+        loop.execute(() -> save(saving));
       }
     }
     return message;
   }
 
-  private static void save() {
+  private static void save(Duration time) {
     try {
-      Thread.sleep(SAVING_A_VOTE);
+      Thread.sleep(time);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -1,12 +1,13 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.host.Host;
 import io.tenure.wire.Batch;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
 import java.util.ArrayList;
@@ -176,23 +177,24 @@ class DecliningHostsTest {
   @Test
   void hostsStartBeforeTheirRegionsStoreLeads_theyLeaveObjectsToTheStandbyForAMinute() {
     bench.cluster.stores.getFirst().kill();
-    restart(inA, host -> host.awaitHomeLeaders(/* hasRestarted= */ true));
+    restart(inA, Host::awaitHomeLeaders);
 
     assertThat(addToAll("x")).containsExactly("b-host");
     world.runFor(60_000);
     assertThat(addToAll("y")).containsExactly("a-host-1", "a-host-2");
   }
 
-  /** Expected to fail: see journal/restarted-host-is-chosen-too-early.md. */
   @Test
-  void hostsHaveLostTheirFolders_theyStillWaitForTheirRegionsStore_expectedToFail() {
+  void hostsHaveSeenTheirClusterBeingFounded_theyDoNotWaitForTheirRegionsStore() {
     bench.cluster.stores.getFirst().kill();
-    restart(inA, host -> host.awaitHomeLeaders(/* hasRestarted= */ false));
+    restart(inA, Host::awaitHomeLeaders);
+    Layout unfounded = new Layout(ClusterMap.newBuilder().setVersion(2).build());
+    inA.forEach(node -> bench.cluster.laterLayouts.put(node.id(), unfounded));
+    world.runFor(200);
+    bench.cluster.laterLayouts.clear();
+    world.runFor(10_000);
 
-    Set<String> owners = addToAll("x");
-
-    assertThatThrownBy(() -> assertThat(owners).containsExactly("b-host"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(addToAll("x")).containsExactly("a-host-1", "a-host-2");
   }
 
   /** Their tenancies have ended, but the edges' hints still name them. */

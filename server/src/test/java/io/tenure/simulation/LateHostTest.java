@@ -2,7 +2,6 @@ package io.tenure.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -118,9 +117,8 @@ class LateHostTest {
         .isBetween(dueMillis, dueMillis + 10_000);
   }
 
-  /** Expected to fail: see journal/late-host-keeps-leases-it-cannot-use.md. */
   @Test
-  void threeHostsInLineTurnLate_theFourthServesEveryCall_expectedToFail() {
+  void threeHostsInLineTurnLate_theFourthServesEveryCall() {
     List<Result> results = new ArrayList<>();
     for (int seed = 1; seed <= 8; seed++) {
       bench = new Workbench(seed, Till.class, Reminders.class);
@@ -131,8 +129,17 @@ class LateHostTest {
     }
 
     assertThat(results).map(Result::owner).contains("c-host");
-    assertThatThrownBy(() -> assertThat(results).map(Result::code).containsOnly(Code.OK))
-        .isInstanceOf(AssertionError.class);
+    assertThat(results).map(Result::code).containsOnly(Code.OK);
+  }
+
+  /** Edges keep taking each of them for down, although each can serve. */
+  @Test
+  void everyHostIsNearlyLate_oneIsStillChosen() {
+    add();
+    bench.cluster.hosts.forEach(host -> delay(host.id(), 900));
+    writeFor(15_000, i -> "till/m" + i);
+
+    assertThat(writeFor(10_000, i -> "till/n" + i)).map(Result::code).contains(Code.OK);
   }
 
   private Result add() {

@@ -42,6 +42,9 @@ final class SimGroup {
   private long electionNanos;
   private int overtakenReads;
 
+  /** How long the disks take to save an entry. */
+  long syncNanos;
+
   SimGroup(
       World world,
       SimNetwork network,
@@ -140,10 +143,11 @@ final class SimGroup {
   private void propose(SimNode from, long inTerm, ByteString entry) {
     if (from.equals(leader) && inTerm == term && !world.chance(0.002)) {
       long delayNanos =
-          followersOf(from).stream()
-              .mapToLong(follower -> 2 * network.oneWayNanos(from, follower))
-              .min()
-              .orElse(0);
+          syncNanos
+              + followersOf(from).stream()
+                  .mapToLong(follower -> 2 * network.oneWayNanos(from, follower))
+                  .min()
+                  .orElse(0);
       proposed.add(new Proposal(entry, world.nowNanos(), world.nowNanos() + delayNanos));
       world.after(delayNanos, this::commitDue);
     }

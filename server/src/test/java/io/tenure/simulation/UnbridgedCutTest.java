@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Client;
@@ -43,15 +42,42 @@ class UnbridgedCutTest {
     assertThat(writeForTenSeconds(List.of(far))).map(Result::code).contains(Code.OK);
   }
 
-  /** Expected to fail: see "Where this version falls short" in docs/guarantees.md. */
   @Test
-  void anotherEdgeKeepsCalling_theCutOffEdgeIsServedWithinTenSeconds_expectedToFail() {
+  void anotherEdgeKeepsCalling_theCutOffEdgeIsServedWithinTenSeconds() {
     cutFarEdgeFromOwner();
 
-    List<Result> results = writeForTenSeconds(List.of(near, far));
+    assertThat(writeForTenSeconds(List.of(near, far))).map(Result::code).contains(Code.OK);
+  }
 
-    assertThatThrownBy(() -> assertThat(results).map(Result::code).contains(Code.OK))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void bothEdgesKeepCalling_noCallOfEitherFails() {
+    cutFarEdgeFromOwner();
+
+    assertNoCallFailsInAMinute();
+  }
+
+  @Test
+  void noHostReachesBothEdges_eachIsServedInTurn() {
+    cutFarEdgeFromOwner();
+    for (SimNode host : cluster.hosts.subList(2, 4)) {
+      cluster.network.cut(host, near);
+      cluster.network.cut(near, host);
+    }
+
+    assertNoCallFailsInAMinute();
+  }
+
+  /** An edge fails a call that it could not deliver within ten seconds. */
+  private void assertNoCallFailsInAMinute() {
+    List<Result> results = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      cluster.laneOf(near).call(new Client(), WRITE, results::add);
+      cluster.laneOf(far).call(new Client(), WRITE, results::add);
+      world.runFor(100);
+    }
+    world.runFor(15_000);
+
+    assertThat(results).hasSize(1200).map(Result::code).containsOnly(Code.OK);
   }
 
   private void cutFarEdgeFromOwner() {

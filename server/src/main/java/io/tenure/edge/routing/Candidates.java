@@ -16,7 +16,8 @@ import java.util.function.Predicate;
  *
  * <p>A host may decline, and is then passed over for a moment. After that it is picked for more and
  * more {@linkplain Shares shares} of the names, until it has all or declines again. If no host is
- * left, the first in line that is not far behind the others has to take the object.
+ * left, the first in line that is not far behind the others has to take the object. A host that
+ * keeps falling silent is passed over without being asked, since its answer would take seconds.
  */
 final class Candidates {
   private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
@@ -65,7 +66,10 @@ final class Candidates {
     Crew crew = context.layout().crew(shard);
     long pauseNanos = DECLINE_NANOS + RAMP_NANOS * Shares.of(object) / Shares.COUNT;
     Predicate<String> isWilling =
-        host -> !hasDeclinedWithin(pauseNanos, shard, host) && isWorthAsking(host, decliners);
+        host ->
+            !hasDeclinedWithin(pauseNanos, shard, host)
+                && isWorthAsking(host, decliners)
+                && !hosts.isFlapping(host);
     return crew.choose(object, host -> isUsable(shard, host) && isWilling.test(host))
         .map(host -> new Candidate(host, true))
         .or(() -> lastResort(object, shard).map(host -> new Candidate(host, false)))
@@ -75,7 +79,8 @@ final class Candidates {
   private Optional<String> lastResort(String object, int shard) {
     long leastLagMillis =
         context.layout().group(shard).getHostsList().stream()
-            .filter(host -> isUsable(shard, host) && declines.containsKey(new Seat(shard, host)))
+            .filter(host -> isUsable(shard, host))
+            .filter(host -> declines.containsKey(new Seat(shard, host)) || hosts.isFlapping(host))
             .mapToLong(host -> lagMillisOf(shard, host))
             .min()
             .orElse(0);
@@ -89,7 +94,9 @@ final class Candidates {
   /** What it last said, less the time that it has had since to work that off. */
   private long lagMillisOf(int shard, String host) {
     Decline decline = declines.get(new Seat(shard, host));
-    if (decline == null) {
+    if (hosts.isFlapping(host)) {
+      return LONGEST_LAG_MILLIS;
+    } else if (decline == null) {
       return 0;
     }
     long sinceMillis = Duration.ofNanos(context.nanoTime() - decline.nanos()).toMillis();

@@ -11,6 +11,7 @@ final class HostFailureDetector {
   private static final long BLINK_NANOS = Duration.ofMillis(500).toNanos();
   private static final long PING_WHILE_DOWN_NANOS = Duration.ofMillis(300).toNanos();
   private static final long DOUBT_AGAIN_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long FLAPPING_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long NANOS_PER_HOST = Duration.ofMillis(50).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -38,6 +39,8 @@ final class HostFailureDetector {
   private boolean doubted;
   private boolean stopping;
   private long behindUntilNanos;
+  private long returnedNanos;
+  private long flapsUntilNanos;
 
   HostFailureDetector(Supplier<Timeouts> timeouts, long nowNanos) {
     this.timeouts = timeouts;
@@ -46,6 +49,8 @@ final class HostFailureDetector {
     behindUntilNanos = nowNanos;
     quietSinceNanos = nowNanos;
     lastTickNanos = nowNanos;
+    returnedNanos = nowNanos - FLAPPING_NANOS;
+    flapsUntilNanos = nowNanos;
   }
 
   boolean isDown() {
@@ -66,7 +71,18 @@ final class HostFailureDetector {
     return pinged && nowNanos - pingedNanos >= PING_OVERDUE_NANOS;
   }
 
+  /** It keeps falling silent and coming back, as a host does whose round trips take seconds. */
+  boolean isFlapping(long nowNanos) {
+    return nowNanos - flapsUntilNanos < 0;
+  }
+
   void heard(long nowNanos) {
+    if (fellSilent) {
+      if (nowNanos - returnedNanos < FLAPPING_NANOS) {
+        flapsUntilNanos = nowNanos + FLAPPING_NANOS / 2;
+      }
+      returnedNanos = nowNanos;
+    }
     heardNanos = nowNanos;
     quietSinceNanos = nowNanos;
     pinged = false;

@@ -99,6 +99,10 @@ public final class Hosts {
     return peerOf(host).pulse().isGivenUp(context.nanoTime());
   }
 
+  boolean isFlapping(String host) {
+    return peerOf(host).pulse().isFlapping(context.nanoTime());
+  }
+
   boolean isStopping(String host) {
     return peerOf(host).pulse().isStopping();
   }

@@ -51,6 +51,13 @@ final class LateRenewals {
     isPersistent = true;
   }
 
+  /** The shard was slow, so no other host would have done better. */
+  void excuse(long nowNanos) {
+    isLate = false;
+    isPersistent = false;
+    doubtedUntilNanos = nowNanos;
+  }
+
   /** As of the latest answer. */
   boolean arePersistent() {
     return isPersistent;

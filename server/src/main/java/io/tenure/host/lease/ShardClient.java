@@ -9,8 +9,10 @@ import io.tenure.host.Request;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.Claim;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Generations;
 import io.tenure.wire.OpenTenancy;
@@ -36,6 +38,10 @@ public final class ShardClient {
 
   private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
   private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** An object that is in use stays for so long, however another host insists on it. */
+  private static final long LEAST_TURN_NANOS = Duration.ofSeconds(3).toNanos();
+
   private static final Reply UNREACHABLE =
       Reply.newBuilder().setStatus(Status.SHARD_UNREACHABLE).build();
 
@@ -44,6 +50,7 @@ public final class ShardClient {
   private final List<Request> awaitingTenancy = new ArrayList<>();
   private final LateRenewals lateRenewals;
   private Tenancy tenancy;
+  private TenancyFit fit;
   private IdleSweep sweep;
   private Rebalancer rebalancer;
 
@@ -64,6 +71,9 @@ public final class ShardClient {
   private long lastClaimNanos;
   private long warnedNanos;
   private int callCount;
+
+  /** What the shard's leader last said of its commits. */
+  private long commitNanos;
 
   public ShardClient(HostContext shared, int shard) {
     this.shared = shared;
@@ -176,7 +186,7 @@ public final class ShardClient {
               .map(Reply.newBuilder()::setStatus)
               .orElseGet(Replies.NO_MEMORY::toBuilder));
     } else {
-      claim(request.call.getObject(), request.call.getContests()).offer(request);
+      claim(request.call.getObject(), claimFor(request.call)).offer(request);
     }
   }
 
@@ -193,16 +203,23 @@ public final class ShardClient {
         && !holds(object)
         && !declinesClaims()
         && shared.memory().makeRoom()) {
-      claim(object, /* contests= */ false);
+      claim(object, Claim.newBuilder());
     }
   }
 
-  private Activation claim(String object, boolean contests) {
+  /** A socket that only listens is sent to another edge instead. */
+  private static Claim.Builder claimFor(Call call) {
+    return Claim.newBuilder()
+        .setContests(call.getContests())
+        .setInsists(call.getContests() && !call.getMethod().isEmpty());
+  }
+
+  private Activation claim(String object, Claim.Builder claim) {
     lastClaimNanos = nanoTime();
     if (!shouldOwn(object)) {
       rebalancer.expectStrays();
     }
-    return tenancy.claim(object, contests);
+    return tenancy.claim(object, claim);
   }
 
   public void dropExpiredCalls() {
@@ -216,8 +233,8 @@ public final class ShardClient {
       return true;
     }
     return tenancy != null
-        ? tenancy.stream.unansweredNanos() > timeouts().shardUnreachableNanos()
-        : opening && nanoTime() - openingSinceNanos > timeouts().shardUnreachableNanos();
+        ? tenancy.stream.unansweredNanos() > stretchedTimeouts().shardUnreachableNanos()
+        : opening && nanoTime() - openingSinceNanos > stretchedTimeouts().shardUnreachableNanos();
   }
 
   private void open() {
@@ -237,12 +254,21 @@ public final class ShardClient {
             .setEpochFloor(Generations.epochFloor(shared.context().layout().map().getGeneration()))
             .build();
     Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
-    shared.asker().ask(shard, question, () -> true, answer -> opened(answer.getTenancy(), terms));
+    shared.asker().ask(shard, question, () -> true, answer -> opened(answer, terms));
   }
 
-  private void opened(long id, OpenTenancy terms) {
+  private void opened(Answer answer, OpenTenancy asked) {
     opening = false;
-    tenancy = new Tenancy(shared, shard, id, terms, hasLostTenancy, this::declinesClaims);
+    int lengthMillis = Math.max(asked.getLengthMillis(), answer.getTenancyMillis());
+    OpenTenancy terms = asked.toBuilder().setLengthMillis(lengthMillis).build();
+    fit =
+        new TenancyFit(
+            Timeouts.ofMillis(asked.getLengthMillis()),
+            Timeouts.ofMillis(lengthMillis),
+            nanoTime());
+    tenancy =
+        new Tenancy(
+            shared, shard, answer.getTenancy(), terms, hasLostTenancy, this::declinesClaims);
     hasLostTenancy = false;
     lateRenewals.tenancyOpened();
     sweep = new IdleSweep(tenancy);
@@ -259,6 +285,10 @@ public final class ShardClient {
       return;
     }
     long next = tenancy.lastAppliedBatch() + 1;
+    if (result.getVerdict() != BatchResult.Verdict.INHERITED) {
+      commitNanos = Duration.ofMillis(result.getCommitMillis()).toNanos();
+      fit.heard(commitNanos, nanoTime());
+    }
     switch (result.getVerdict()) {
       case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
       case INHERITED -> tenancy.inherited(result);
@@ -268,7 +298,7 @@ public final class ShardClient {
           hasSeenHomeLead = hasSeenHomeLead || !isHomeLedFromAfar();
           tenancy.applied(result);
           lateRenewals.answered(
-              tenancy.renewedNanos(), -tenancy.lapsedNanos(), nanoTime(), timeouts());
+              tenancy.renewedNanos(), -tenancy.lapsedNanos(), nanoTime(), fit.granted());
         } else if (result.getNumber() > next) {
           // The answers in between carried the outcomes of claims.
           suspectLoss();
@@ -285,19 +315,25 @@ public final class ShardClient {
     tenancy = null;
     sweep = null;
     rebalancer = null;
-    if (why == BatchResult.Verdict.TENANCY_ENDED && ended.lastAppliedBatch() == 0) {
+    if (why == BatchResult.Verdict.TENANCY_ENDED
+        && ended.lastAppliedBatch() == 0
+        && !fit.isTooShort(true)) {
       lateRenewals.firstBatchCameTooLate(nanoTime());
     }
     ended.end();
     hasLostTenancy = true;
     boolean reopens = isAtFront() && departure == null;
-    isReturning = reopens && ended.lapsedNanos() > timeouts().shardUnreachableNanos();
+    isReturning = reopens && ended.lapsedNanos() > stretchedTimeouts().shardUnreachableNanos();
     if (reopens) {
       open();
     }
   }
 
-  /** If no edge has called the object lately, then perhaps none can, and another host should. */
+  /**
+   * If no edge has called the object lately, then perhaps none can, and another host should. If one
+   * edge's calls cannot get here, the next host may be within reach of all. Otherwise the object
+   * goes to and fro, and serves each side in turn.
+   */
   public void contested(Contested contested) {
     if (tenancy == null) {
       return;
@@ -309,6 +345,7 @@ public final class ShardClient {
     } else if (activation != null
         && activation.isGranted()
         && (contested.getIsMoving()
+            || (contested.getInsists() && nanoTime() - activation.claimedNanos > LEAST_TURN_NANOS)
             || nanoTime() - activation.lastCalledNanos() > timeouts().shardUnreachableNanos())) {
       activation.retire();
     }
@@ -365,8 +402,8 @@ public final class ShardClient {
       }
       return;
     }
-    if (tenancy != null && lateRenewals.arePersistent() && !tenancy.isUnused()) {
-      giveUpLateTenancy();
+    if (tenancy != null) {
+      giveUpIfUnfit();
     }
     // An empty tenancy is how a late host finds out that its answers are timely again.
     boolean keepsOne = isAtFront() || lateRenewals.arePersistent();
@@ -389,9 +426,21 @@ public final class ShardClient {
     }
   }
 
+  private void giveUpIfUnfit() {
+    if (fit.isTooShort(lateRenewals.arePersistent())) {
+      lateRenewals.excuse(nanoTime());
+      giveUp("commits too slowly for a tenancy of this length");
+      open();
+    } else if (fit.isTooLong()) {
+      giveUp("no longer needs so long a tenancy");
+    } else if (lateRenewals.arePersistent() && !tenancy.isUnused()) {
+      giveUp("keeps answering too late");
+    }
+  }
+
   /** It is dead here before the shard is told, since the shard will then wait for no clock. */
-  private void giveUpLateTenancy() {
-    log.warn("Shard {} keeps answering too late: giving up {} objects", shard, activationCount());
+  private void giveUp(String why) {
+    log.warn("Shard {} {}: giving up {} objects", shard, why, activationCount());
     shared.tenanciesLost().increment();
     Tenancy ended = tenancy;
     tenancy = null;
@@ -416,6 +465,10 @@ public final class ShardClient {
         shared.context().outbox().send(edge, warning);
       }
     }
+  }
+
+  private Timeouts stretchedTimeouts() {
+    return timeouts().stretchedFor(commitNanos);
   }
 
   private Timeouts timeouts() {

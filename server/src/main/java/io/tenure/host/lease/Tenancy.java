@@ -126,22 +126,19 @@ public final class Tenancy {
     return stream.nextBatch();
   }
 
-  Activation claim(String object, boolean contests) {
+  Activation claim(String object, Claim.Builder claim) {
     var activation = new Activation(this, object);
     activations.add(activation);
-    sendClaim(object, contests);
+    sendClaim(object, claim);
     return activation;
   }
 
-  private void sendClaim(String object, boolean contests) {
+  private void sendClaim(String object, Claim.Builder claim) {
     shared.claims().increment();
     stream.add(
         Operation.newBuilder()
             .setObject(object)
-            .setClaim(
-                Claim.newBuilder()
-                    .setContests(contests)
-                    .setWantsShare(inheritance.wantsShareOf(object)))
+            .setClaim(claim.setWantsShare(inheritance.wantsShareOf(object)))
             .build());
   }
 
@@ -247,7 +244,7 @@ public final class Tenancy {
       activation.close(NOT_HERE);
     } else if (claim.getHolder().isEmpty()) {
       // The claim was put off, the lease has just become free, or a move is in its last moments.
-      sendClaim(claim.getObject(), false);
+      sendClaim(claim.getObject(), Claim.newBuilder());
     } else {
       activations.remove(activation);
       activation.close(

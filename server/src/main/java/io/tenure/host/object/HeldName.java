@@ -23,11 +23,11 @@ final class HeldName {
   private long askedNanos;
   private boolean isReleased;
 
-  HeldName(Context context, Homes homes, String object) {
+  HeldName(Context context, Homes homes, String object, Timeouts timeouts) {
     this.context = context;
     this.homes = homes;
     this.object = object;
-    this.timeouts = context.layout().timeouts();
+    this.timeouts = timeouts;
     this.lease =
         TrialLease.newBuilder()
             .setId(context.random().nextLong())

@@ -7,6 +7,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.wire.Status;
+import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Trial {
   private HeldName held;
 
   private long askedNanos;
+  private long patienceNanos;
 
   /** So many of the waiting reads came before the lease was asked for. */
   private int confirmed;
@@ -53,7 +55,9 @@ final class Trial {
   }
 
   private void take() {
-    held = new HeldName(trials.context, trials.homes, object);
+    Timeouts timeouts = trials.timeouts();
+    held = new HeldName(trials.context, trials.homes, object, timeouts);
+    patienceNanos = Math.max(PATIENCE_NANOS, timeouts.tenancyNanos());
     askedNanos = trials.context.nanoTime();
     confirmed = waiting.size();
     held.take(
@@ -69,7 +73,8 @@ final class Trial {
   void tick() {
     if (isRunning) {
       held.renewIfDue();
-    } else if (!held.isGranted() && trials.context.nanoTime() - askedNanos > PATIENCE_NANOS) {
+    } else if (!held.isGranted() && trials.context.nanoTime() - askedNanos > patienceNanos) {
+      trials.ranOutOfPatience();
       giveUp().forEach(request -> request.reply(Status.NOT_HERE));
     }
   }

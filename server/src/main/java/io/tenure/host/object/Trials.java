@@ -10,6 +10,8 @@ import io.tenure.runtime.Turns;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import io.tenure.wire.Timeouts;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ public final class Trials {
 
   private static final Outcome NOTHING = new Outcome.Returned(ByteString.EMPTY);
   private static final int MOST_QUARANTINES = 1024;
+  private static final long LONG_LEASES_NANOS = Duration.ofSeconds(10).toNanos();
 
   final Context context;
   final Homes homes;
@@ -38,12 +41,15 @@ public final class Trials {
   /** Such a name has no stored lease to keep its strikes in, so only this host knows of them. */
   private final SequencedMap<String, Quarantine> quarantines = new LinkedHashMap<>();
 
+  private long longLeasesUntilNanos;
+
   /** {@code found} takes back a read whose name turns out to have a home, with that shard. */
   public Trials(Context context, Homes homes, Turns turns, ObjIntConsumer<Request> found) {
     this.context = context;
     this.homes = homes;
     this.turns = turns;
     this.found = found;
+    this.longLeasesUntilNanos = context.nanoTime();
   }
 
   public void run(Request request) {
@@ -84,6 +90,18 @@ public final class Trials {
 
   public void tick() {
     List.copyOf(byName.values()).forEach(Trial::tick);
+  }
+
+  /** A group whose commits take as long as a lease grants only leases that have run out. */
+  void ranOutOfPatience() {
+    longLeasesUntilNanos = context.nanoTime() + LONG_LEASES_NANOS;
+  }
+
+  /** For the next trial lease. */
+  Timeouts timeouts() {
+    return context.nanoTime() - longLeasesUntilNanos < 0
+        ? new Timeouts(Timeouts.LONGEST_SETTING.toNanos())
+        : context.layout().timeouts();
   }
 
   void ended(String object) {

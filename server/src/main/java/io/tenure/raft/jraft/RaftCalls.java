@@ -17,7 +17,6 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.ReplicaContext;
-import io.tenure.raft.election.ElectionBackoff;
 import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.Slack;
@@ -55,6 +54,7 @@ public final class RaftCalls {
     Kind kind;
     Parser<? extends Message> response;
     boolean isPreVote;
+    RequestVoteRequest voteRequest;
     boolean isFromPartialVoter;
     int bytes;
     InvokeCallback done;
@@ -159,7 +159,7 @@ public final class RaftCalls {
     call.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     if (call.kind == Kind.VOTE && !call.isPreVote) {
       // The candidate's own timer says when a vote is too late.
-      call.timeoutNanos *= ElectionBackoff.LONGEST;
+      call.timeoutNanos *= Tuning.VOTE_WAIT_ELECTION_TIMEOUTS;
     }
     if (call.hasEntries) {
       updateWindow(peer, window -> window.add(call, call.bytes));
@@ -266,6 +266,9 @@ public final class RaftCalls {
                       || (mayStand.getAsBoolean()
                           && call.isFromPartialVoter == raft.isPartialVoter())));
       if (counts) {
+        if (call.isPreVote && ((RequestVoteResponse) response).getGranted()) {
+          raft.preVoteGranted(call.voteRequest);
+        }
         call.done.complete(response, null);
       }
     } catch (InvalidProtocolBufferException e) {
@@ -372,7 +375,10 @@ public final class RaftCalls {
               of(Kind.INSTALL_CHECKPOINT, InstallSnapshotResponse.parser());
           default -> throw new IllegalArgumentException("not carried: " + request.getClass());
         };
-    call.isPreVote = request instanceof RequestVoteRequest vote && vote.getPreVote();
+    if (request instanceof RequestVoteRequest vote) {
+      call.voteRequest = vote;
+      call.isPreVote = vote.getPreVote();
+    }
     return call;
   }
 

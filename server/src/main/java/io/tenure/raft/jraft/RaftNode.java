@@ -1,7 +1,5 @@
 package io.tenure.raft.jraft;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
@@ -14,6 +12,7 @@ import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.ReplicatorType;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.Ballot;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -21,6 +20,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotExecutorImpl;
@@ -60,7 +60,6 @@ public final class RaftNode {
   private final LongSupplier savedTerm;
   private LogManager log;
   private FSMCaller applying;
-  private RepeatedTimer voteTimer;
   private BallotBox ballots;
   private EntriesInMemory entriesInMemory;
 
@@ -79,7 +78,9 @@ public final class RaftNode {
     init(tuning);
     log = Internals.field(node, "logManager");
     applying = Internals.field(node, "fsmCaller");
-    voteTimer = Internals.field(node, "voteTimer");
+    int voteWaitMillis = Tuning.VOTE_WAIT_ELECTION_TIMEOUTS * tuning.getElectionTimeoutMs();
+    Internals.set(
+        RepeatedTimer.class, Internals.field(node, "voteTimer"), "timeoutMs", voteWaitMillis);
     ballots = Internals.field(node, "ballotBox");
     entriesInMemory = new EntriesInMemory(log);
     // Two threads and a timer for each group, for a kind of read that we never make.
@@ -223,11 +224,30 @@ public final class RaftNode {
     return node.getNodeState() == State.STATE_CANDIDATE;
   }
 
-  /** An election that is under way keeps the time-out that it began with. */
-  public void setNextWaitForVotes(long nanos) {
-    int millis = (int) NANOSECONDS.toMillis(nanos);
-    if (voteTimer.getTimeoutMs() != millis) {
-      Internals.set(RepeatedTimer.class, voteTimer, "timeoutMs", millis);
+  public boolean mayAskForPreVotes() {
+    return isFollower() || isCandidate();
+  }
+
+  /**
+   * Call this before JRaft is told of a granted pre-vote, which it heeds only as a follower.
+   *
+   * <p>A candidate asks for pre-votes without giving up its election, since a voter with a slow
+   * disk may still be saving its vote. A voter answers in order. So once a quorum has granted
+   * pre-votes for the next term, no vote of theirs is still to come, and the election is over.
+   */
+  void preVoteGranted(RequestVoteRequest request) {
+    lock.lock();
+    try {
+      long term = savedTerm.getAsLong();
+      if (isCandidate() && request.getTerm() == term + 1) {
+        Ballot preVotes = Internals.field(node, "prevVoteCtx");
+        preVotes.grant(PeerId.parsePeer(request.getPeerId()));
+        if (preVotes.isGranted()) {
+          stepDown(term, "its election has failed");
+        }
+      }
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -256,7 +276,7 @@ public final class RaftNode {
   public // JRaft's method expects the lock, and releases it.
   void askForPreVotes() {
     lock.lock();
-    if (isFollower()) {
+    if (mayAskForPreVotes()) {
       Internals.call(PRE_VOTE, node);
     } else {
       lock.unlock();

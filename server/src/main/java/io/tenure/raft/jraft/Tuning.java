@@ -13,6 +13,9 @@ public final class Tuning extends NodeOptions {
   private static final int CALL_TIMEOUT_MILLIS = 3000;
   static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
 
+  /** How long a vote may take. A new election need not wait so long: see {@link RaftNode}. */
+  static final int VOTE_WAIT_ELECTION_TIMEOUTS = 16;
+
   final RaftCalls calls;
 
   public Tuning(RaftCalls calls, long electionNanos) {

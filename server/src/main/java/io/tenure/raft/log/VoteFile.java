@@ -11,6 +11,7 @@ import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -24,6 +25,14 @@ public final class VoteFile implements RaftMetaStorage {
   private final FailureLatch latch;
   private volatile long term;
   private PeerId votedFor = PeerId.emptyPeer();
+
+  /** The thread that is inside {@link #savingOnce}, if one is. */
+  private Thread deferring;
+
+  /** Null unless a change has been put off. */
+  private Vote unsaved;
+
+  private record Vote(long term, PeerId peer) {}
 
   public VoteFile(Path folder, FailureLatch latch) throws IOException {
     this.file = folder.resolve("vote");
@@ -63,17 +72,46 @@ public final class VoteFile implements RaftMetaStorage {
   }
 
   @Override
-  public boolean setTerm(long term) {
-    return setTermAndVotedFor(term, votedFor);
+  public synchronized boolean setTerm(long term) {
+    return setTermAndVotedFor(term, unsaved == null ? votedFor : unsaved.peer());
   }
 
   @Override
-  public boolean setVotedFor(PeerId peer) {
-    return setTermAndVotedFor(term, peer);
+  public synchronized boolean setVotedFor(PeerId peer) {
+    return setTermAndVotedFor(unsaved == null ? term : unsaved.term(), peer);
   }
 
   @Override
-  public boolean setTermAndVotedFor(long term, PeerId peer) {
+  public synchronized boolean setTermAndVotedFor(long term, PeerId peer) {
+    unsaved = new Vote(term, peer);
+    return Thread.currentThread().equals(deferring) ? !latch.isBlown() : save();
+  }
+
+  /**
+   * Writes the file once for all of the work's changes, before it returns. JRaft would save a new
+   * term and a vote in that term one after the other. The work must tell no peer of either. If the
+   * write fails, the latch is blown.
+   */
+  public <T> T savingOnce(Supplier<T> work) {
+    synchronized (this) {
+      deferring = Thread.currentThread();
+    }
+    try {
+      return work.get();
+    } finally {
+      synchronized (this) {
+        deferring = null;
+        if (unsaved != null) {
+          save();
+        }
+      }
+    }
+  }
+
+  private boolean save() {
+    long term = unsaved.term();
+    PeerId peer = unsaved.peer();
+    unsaved = null;
     if (latch.isBlown()) {
       return false;
     }

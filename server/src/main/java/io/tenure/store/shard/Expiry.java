@@ -93,7 +93,7 @@ final class Expiry {
   }
 
   private static Timeouts timeoutsOf(TenancyRecord tenancy) {
-    return new Timeouts(MILLISECONDS.toNanos(tenancy.getTerms().getLengthMillis()));
+    return Timeouts.ofMillis(tenancy.getTerms().getLengthMillis());
   }
 
   /** The tenancies whose end the leader should propose now. */

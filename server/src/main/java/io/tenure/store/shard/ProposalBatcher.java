@@ -39,6 +39,7 @@ final class ProposalBatcher {
   private final ShardEntry.Builder next = ShardEntry.newBuilder().setNumber(1);
   private final Map<Long, Logged> latestByTenancy = new HashMap<>();
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+  private CommitLatency latency = new CommitLatency();
   private int nextBytes;
 
   ProposalBatcher(Log log, Loop loop, Leadership leadership) {
@@ -112,11 +113,17 @@ final class ProposalBatcher {
   /** Whatever was proposed before this entry has been applied by now, or never will be. */
   void applied(ShardEntry entry) {
     if (entry.getTerm() == leadership.term()) {
+      latency.applied(entry.getNumber(), loop.nanoTime());
       latestByTenancy.values().removeIf(logged -> logged.entry() <= entry.getNumber());
       while (!barriers.isEmpty() && barriers.element().entry() <= entry.getNumber()) {
         barriers.remove().then().run();
       }
     }
+  }
+
+  /** See {@link CommitLatency}. */
+  long commitNanos() {
+    return latency.sustainedNanos();
   }
 
   /** The tenancy's batches that are still in the log will all be refused. */
@@ -127,12 +134,14 @@ final class ProposalBatcher {
   void leaderChanged() {
     latestByTenancy.clear();
     barriers.clear();
+    latency = new CommitLatency();
     // What was decided in one term must not be proposed in another.
     next.clearCommands().clearTrialLeases();
     nextBytes = 0;
   }
 
   private void propose() {
+    latency.proposed(next.getNumber(), loop.nanoTime());
     log.propose(next.setTerm(leadership.term()).build().toByteString());
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);
     nextBytes = 0;

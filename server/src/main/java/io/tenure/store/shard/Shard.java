@@ -1,5 +1,7 @@
 package io.tenure.store.shard;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.loop.Loop;
@@ -17,6 +19,7 @@ import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Lengths;
+import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
@@ -43,6 +46,7 @@ public final class Shard implements Machine {
   private final Queries queries;
   private final Leadership leadership;
   private final Expiry expiry = new Expiry();
+  private final Reservations reservations = new Reservations();
   private final KeyClockKeeper keyClock;
   private final ProposalBatcher batcher;
   private final Watchers rosterWatchers;
@@ -149,11 +153,18 @@ public final class Shard implements Machine {
       report(host.node(), batch, Verdict.FENCED);
     } else if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());
-    } else if (!batcher.offer(
-        unused.commandFor(host.node(), batch), ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
-      report(host.node(), batch, Verdict.GAP);
     } else {
-      ledger.prepare(batch, earlyAnswerTo(host, batch));
+      log(host, batch);
+    }
+  }
+
+  private void log(Address host, Batch batch) {
+    Command.Builder command = unused.commandFor(host.node(), batch, reservations);
+    if (batcher.offer(command, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
+      // A claim that has been put off will not win, so it must get no early answer.
+      ledger.prepare(command.getBatch(), earlyAnswerTo(host, batch));
+    } else {
+      report(host.node(), batch, Verdict.GAP);
     }
   }
 
@@ -208,7 +219,7 @@ public final class Shard implements Machine {
           Command.newBuilder()
               .setHost(asker.node())
               .setQuestion(question.getId())
-              .setOpen(question.getOpenTenancy()));
+              .setOpen(stretched(question.getOpenTenancy())));
     } else if (question.hasEndTenancy()) {
       endEarly(asker, question);
     } else if (Queries.needsConfirmedLeader(question)) {
@@ -216,6 +227,17 @@ public final class Shard implements Machine {
     } else {
       query(asker, question);
     }
+  }
+
+  /**
+   * A host that does not learn of the longer tenancy relies on less than it could, which is safe.
+   */
+  private OpenTenancy stretched(OpenTenancy terms) {
+    Timeouts granted =
+        Timeouts.ofMillis(terms.getLengthMillis()).stretchedFor(batcher.commitNanos());
+    return terms.toBuilder()
+        .setLengthMillis((int) NANOSECONDS.toMillis(granted.tenancyNanos()))
+        .build();
   }
 
   private void query(Address asker, Question question) {
@@ -267,7 +289,9 @@ public final class Shard implements Machine {
         }
         case OPEN -> {
           var answer =
-              Answer.newBuilder().setTenancy(ledger.tenancies.open(host, command.getOpen()));
+              Answer.newBuilder()
+                  .setTenancy(ledger.tenancies.open(host, command.getOpen()))
+                  .setTenancyMillis(command.getOpen().getLengthMillis());
           answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
         }
         case END -> {
@@ -317,16 +341,17 @@ public final class Shard implements Machine {
             .setHoldsMessages(backups.holdsMessages())
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
+            .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
             .setLeaderNanos(loop.nanoTime());
     for (Operation operation : batch.getOperationsList()) {
       if (verdict == Verdict.APPLIED && operation.hasClaim()) {
-        result.addClaims(outcomeOf(operation, batch.getTenancy()));
+        result.addClaims(outcomeOf(operation, host, batch.getTenancy()));
       }
     }
     parts.outbox().send(Address.host(host), result.build());
   }
 
-  private ClaimResult.Builder outcomeOf(Operation claim, long claimant) {
+  private ClaimResult.Builder outcomeOf(Operation claim, String host, long claimant) {
     String object = claim.getObject();
     ClaimResult.Builder outcome = ledger.describe(object);
     boolean won = outcome.getLease().getTenancy() == claimant;
@@ -334,7 +359,11 @@ public final class Shard implements Machine {
     if (won && outcome.getLease().getSequence() > 0) {
       outcome.setState(StateRows.inLease(ledger.lease(object)));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
-      contest(outcome.getHolder(), Contested.newBuilder().setObject(object));
+      boolean insists = claim.getClaim().getInsists();
+      if (insists) {
+        reservations.reserve(object, host, loop.nanoTime());
+      }
+      contest(outcome.getHolder(), Contested.newBuilder().setObject(object).setInsists(insists));
     } else if (!outcome.getHeir().isEmpty()) {
       contest(outcome.getHeir(), Contested.newBuilder().setObject(object).setIsShare(true));
     }
@@ -367,6 +396,7 @@ public final class Shard implements Machine {
       expiry.startGrace(ledger.tenancies.alive(), nowNanos);
     }
     lastTickNanos = nowNanos;
+    reservations.dropExpired(nowNanos);
     if (leadership.leads()) {
       expiry
           .overdue(ledger.tenancies.alive(), nowNanos)

@@ -52,15 +52,18 @@ final class UnusedNames {
   }
 
   /** The command that logs a batch, without those of its claims that must wait. */
-  Command.Builder commandFor(String host, Batch batch) {
+  Command.Builder commandFor(String host, Batch batch, Reservations reservations) {
     Command.Builder command = Command.newBuilder().setHost(host);
-    if (!trials.mayHoldAny() && !homes.areRequired()) {
+    if (!trials.mayHoldAny() && !homes.areRequired() && reservations.isEmpty()) {
       return command.setBatch(batch);
     }
     Batch.Builder rest = batch.toBuilder().clearOperations();
     for (Operation operation : batch.getOperationsList()) {
       String object = operation.getObject();
-      if (operation.hasClaim() && (mustWait(object) || !homes.admitsClaim(object))) {
+      if (operation.hasClaim()
+          && (reservations.isForAnother(object, host)
+              || mustWait(object)
+              || !homes.admitsClaim(object))) {
         command.addDeferredClaims(object);
       } else {
         rest.addOperations(operation);

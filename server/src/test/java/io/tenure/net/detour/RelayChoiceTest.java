@@ -1,7 +1,6 @@
 package io.tenure.net.detour;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.net.detour.RelayChoice.Candidate;
 import io.tenure.wire.NodeInfo;
@@ -67,27 +66,43 @@ class RelayChoiceTest {
         .hasSize(RelayChoice.FEWEST_OF_A_KIND);
   }
 
-  /** Expected to fail: see "Where this version falls short" in docs/guarantees.md. */
   @Test
-  void anyOneNodeMayBeTheOnlyRelay_itIsAskedWithinTenSeconds_expectedToFail() {
-    List<String> relays = ids("c").toList();
-    assertThat(askedWithin(Duration.ofMinutes(1), ALL)).containsAll(relays);
-
-    Set<String> asked = askedWithin(Duration.ofSeconds(10), ALL);
-
-    assertThatThrownBy(() -> assertThat(asked).containsAll(relays))
-        .isInstanceOf(AssertionError.class);
+  void anyOneNodeMayBeTheOnlyRelay_itIsAskedWithinTenSeconds() {
+    assertThat(askedWithin(Duration.ofSeconds(10), ALL)).hasSize(3 * PER_REGION - 2);
   }
 
-  /** Expected to fail: see "Where this version falls short" in docs/guarantees.md. */
   @Test
-  void theOnlyRelayIsNotConnectedAndThreeOfItsRegionAre_itIsAskedInTheEnd_expectedToFail() {
-    Set<String> connected = Set.of("c0", "c1", "c2");
+  void theOnlyRelayIsNotConnectedAndThreeOfItsRegionAre_itIsAskedWithinTenSeconds() {
+    List<Candidate> all = candidates(Set.of("c0", "c1", "c2")::contains);
 
-    Set<String> asked = askedWithin(Duration.ofMinutes(10), candidates(connected::contains));
+    assertThat(askedWithin(Duration.ofSeconds(10), all)).hasSize(3 * PER_REGION - 2);
+  }
 
-    assertThat(asked).containsAll(connected);
-    assertThatThrownBy(() -> assertThat(asked).contains("c3")).isInstanceOf(AssertionError.class);
+  @Test
+  void thoseAskedTurnOutToBeOutOfReach_noOtherIsSkippedAndNoneIsAskedAgain() {
+    Set<String> asked = new HashSet<>();
+    for (int attempt = 0; attempt < 10; attempt++) {
+      List<Candidate> all =
+          ALL.stream()
+              .map(it -> new Candidate(it.node(), false, asked.contains(it.node().getId())))
+              .toList();
+      assertThat(choose("a0", "b0", all, attempt)).allMatch(asked::add);
+    }
+
+    assertThat(asked).hasSize(3 * PER_REGION - 2);
+  }
+
+  @Test
+  void aRegionIsLost_theSweepsForAllItsNodesDialTheSameFew() {
+    List<Candidate> all = candidates(Set.of("c0", "c1", "c2")::contains);
+
+    assertThat(
+            ids("b")
+                .flatMap(
+                    peer -> choose("a0", peer, all, RelayChoice.ATTEMPTS_BEFORE_SWEEP).stream())
+                .filter(id -> id.startsWith("c"))
+                .distinct())
+        .hasSizeLessThanOrEqualTo(3 + RelayChoice.SWEEP_STEP);
   }
 
   /** The relays that a0 asks for a way to b0, if it seeks no other peer and none answers. */
@@ -111,7 +126,7 @@ class RelayChoiceTest {
   private static List<Candidate> candidates(Predicate<String> isConnected) {
     return Stream.of("a", "b", "c")
         .flatMap(RelayChoiceTest::ids)
-        .map(id -> new Candidate(node(id), isConnected.test(id)))
+        .map(id -> new Candidate(node(id), isConnected.test(id), false))
         .toList();
   }
 

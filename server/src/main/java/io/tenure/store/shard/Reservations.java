@@ -1,0 +1,45 @@
+package io.tenure.store.shard;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Keeps a lease for the host that has insisted on it, for a moment. The holder's own callers would
+ * otherwise have it claim the object again as soon as it had released it.
+ *
+ * <p>A leader heeds this only by putting other hosts' claims off, so safety does not depend on it.
+ * It reads no clock.
+ */
+final class Reservations {
+  /** An edge repeats its call, and with it the claim, well within this time. */
+  private static final long LASTS_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int MOST_OBJECTS = 100_000;
+
+  private record Reservation(String host, long untilNanos) {}
+
+  /** Oldest first. */
+  private final SequencedMap<String, Reservation> byObject = new LinkedHashMap<>();
+
+  void reserve(String object, String host, long nowNanos) {
+    if (byObject.size() < MOST_OBJECTS) {
+      byObject.putLast(object, new Reservation(host, nowNanos + LASTS_NANOS));
+    }
+  }
+
+  void dropExpired(long nowNanos) {
+    while (!byObject.isEmpty() && nowNanos - byObject.firstEntry().getValue().untilNanos() > 0) {
+      byObject.pollFirstEntry();
+    }
+  }
+
+  boolean isEmpty() {
+    return byObject.isEmpty();
+  }
+
+  boolean isForAnother(String object, String host) {
+    Reservation reservation = byObject.get(object);
+    return reservation != null && !reservation.host().equals(host);
+  }
+}
