@@ -91,9 +91,8 @@ In a trial of the transport alone, one node talked to 300 in another region, wit
 ## What is left
 
 - We had hoped to delete the edge's `contests` and `UnreachableOwnerDetector`. They stay, because they are all that helps when no single relay joins two nodes.
-  They do not help an edge while others keep calling the owner. `UnbridgedCutTest` has a test of that, which is expected to fail.
-- A search asks one relay of each region at a time, and so only a dozen of each in 10 s. It dials no further node of a region in which it has three connections, and none in the peer's region.
-  So if few nodes reach both ends, they are found late or never. Two tests of `RelayChoiceTest`, which are expected to fail, show this.
+  They now [help an edge while others keep calling the owner](edge-cut-from-a-busy-owner.md) too.
+- If few nodes of a large region reach both ends, they are [found late](search-misses-the-only-relay.md).
 - A node that starts, or returns from isolation, is sometimes reached through a relay a moment before it is reached directly. That costs one more report of a lost link.
 - Noticing a silent cut takes two to three seconds, counted in the connections' ticks of a second. That is longer than a tenancy, so a host that is cut from its shard's
   leader may lose its objects before its detour is there.

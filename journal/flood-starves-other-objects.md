@@ -60,7 +60,7 @@ After these fixes the three flood scripts passed with waits of 0.4 to 0.8 s, and
 ## What is open
 
 - Three cold nodes on four slow cores cannot carry that ordinary load, and a few writes still wait 10 to 14 s there. In its first four seconds of load such a cluster answers less than d105f5d5 does, and did so at 3e49c6eb already. That was not traced.
-  It has no test in CI, and no deterministic one was found. The wait comes from code that the JVM has not compiled yet and from threads that compete for cores, and the simulation has neither.
-  With a cost for each turn it would only show that a load above a host's capacity waits. A run of real processes depends on the machine, so it could pass by chance and thereby fail CI.
+  No deterministic test was found. The wait comes from code that the JVM has not compiled yet and from threads that compete for cores, and the simulation has neither.
+  With a cost for each turn it would only show that a load above a host's capacity waits. So CI runs `checks/defects/cold-cluster-keeps-writes-waiting.js` as an expected failure whose verdict cannot fail it. On three cores, writes waited for up to 14.7 s there.
 - A call that is like the flood in its method, its cost and its rhythm waits and is refused with it, since the host cannot tell them apart. `CostlyMethodsTest` has a case that is expected to fail. `--max-rate-per-caller` holds a single caller's flood back.
 - A flooded call whose turn waits in its method's queue is dropped only when it reaches the front, so some get 504 where 429 would say more. Both may be retried.

@@ -38,3 +38,6 @@ may have open, which would also send a strong heir's objects far away, and a slo
 
 An independent review ran the script with the round's other fixes merged: the last object was back after 13.6 s. With a host passed over for as long as its lag, it was 12.9 s. That is one run each, so the difference may be chance.
 In both, fewer than 5,000 writes of the steady load on lost objects had been acknowledged after 6 s. Calls that the heir has once taken cannot go elsewhere, and they hold the script's connections meanwhile.
+
+It was read once more for a small fix, and none was built. The first 7,000 calls alone keep the heir busy for 5 to 8 s, and it takes them before it has any measure of its own speed.
+Handing calls back after their objects have been claimed would cost the heir a release for each, which is much of the work that it lacks the time for.

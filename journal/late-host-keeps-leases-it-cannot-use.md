@@ -29,7 +29,13 @@ An independent review found that a standby which was late before home was lost n
 `firstStandbyIsLateBeforeHomeIsLost_theNextTakesEveryName` and `everyHostWasLate_oneServesAsSoonAsItIsTimely` fail without the fix for that.
 It also found that a late host was the last resort when every host declined, although it then turns the call away. Such a host now names a lag of 10 s, and edges pass a host over for as long as its lag (`homeIsLateAndTheStandbysCatchUp_homeIsNotTheLastResort` fails without that).
 
-## What is open
+## Several late hosts in line
 
-A call still has to ask each late host once. With three in line, each 2 s away, some of the first calls ran out of time in three of eight simulated runs. `LateHostTest` has a case that is expected to fail.
-A further review saw the same when all four hosts had been 2 or 2.4 s away and only the last recovered: calls failed in 12 of 32 simulated runs, and in 13 of 32 without the lag of 10 s.
+A call still had to ask each late host once. With three in line, each 2 s away, some of the first calls ran out of time in 27 of 32 simulated runs.
+An edge took such a host for down when a ping went unanswered, and chose it again as soon as the late answer came.
+
+An edge now damps that flapping. A host that has come back from silence twice within 10 s is passed over for 5 s, and is the last of the last resorts. No call failed in those 32 runs.
+The cost is that a host which pauses twice for a second gets its new objects a little later. It keeps those that it has.
+`threeHostsInLineTurnLate_theFourthServesEveryCall` was expected to fail, and passes.
+
+A review had also seen calls fail, in 12 of 32 simulated runs, when all four hosts had been 2 or 2.4 s away and only the last recovered. `allHostsWereLateAndOnlyTheLastRecovers_itServesEveryCall` has that case.

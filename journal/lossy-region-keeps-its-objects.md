@@ -37,7 +37,7 @@ In three cases no peer is held down, so a lossy region keeps its objects and wri
 
 The two `expectedToFail` tests of `DetourTest` show the last two cases.
 
-Nor is a peer held down if all routes are lossy, or while a store outside its region is down. That rule is meant, but the waits remain. No test shows them, since they come from the kernel's TCP timers under random loss.
+Nor is a peer held down if all routes are lossy, or while a store outside its region is down. That rule is meant, but the waits remain. They come from the kernel's TCP timers under random loss, so only a script shows them. `checks/defects/every-route-loses-packets.js` is expected to fail. In its one run, writes waited for all of its 30 s.
 
 ## Tests
 

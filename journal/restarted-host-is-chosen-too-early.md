@@ -23,7 +23,7 @@ A host can decline to claim an object (`ClaimPolicy`). Whoever chooses a host sa
 | A hand-back, or a claim ahead of a call | The host's batches say that it is full, and it ignores the invitation |
 
 A node counts as catching up from its start until all its replicas have been let in and have applied their logs, whatever its disk held, and later whenever one is far behind (`CatchUpWatch`).
-A host in a process of its own cannot see that. After a restart with its folder it declines a shard of its own region until that is led from there, for at most a minute.
+A host in a process of its own cannot see that. After a start in a running cluster it declines a shard of its own region until that is led from there, for at most a minute.
 The same mechanism serves a host that is [full](full-heir-takes-every-object.md), [late](late-host-keeps-leases-it-cannot-use.md) or [impaired](stuck-reads-end-node-after-node.md).
 
 Only the choice of the claimant has changed. Edges could always disagree about that, so the rules of leases and their models are as they were.
@@ -42,6 +42,8 @@ In one run of the check from outside, on four cores at 800 requests a second, th
 That run still broke promises 8 and 31 in its first minute, before any node was stopped, when three cold nodes could not carry the load.
 An independent review read the ways in for a refusal after a call has had an effect, and for calls or wake-ups that go round for ever, and found none. It added a case for a forged lag, and keeps declined calls out of the counts by method.
 
-## What is open
+## A host with an empty folder
 
-A host in a process of its own that starts with an empty folder cannot tell a restart from the founding of its cluster. So it does not wait for its region's store. `DecliningHostsTest` has a case that is expected to fail. No fix has been tried.
+At first a host in a process of its own waited for its region's store only if its folder had a map, since it could not otherwise tell a restart from the founding of its cluster.
+It now goes by the maps that it gets: it waits unless it has seen one by which the cluster could not serve yet. So a new host waits too, if its region's store is down as it joins.
+The folder no longer matters, so the test that was expected to fail became the same as its neighbour. A test of the founding took its place in `DecliningHostsTest`.

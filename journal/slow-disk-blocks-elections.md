@@ -12,20 +12,21 @@ A voter writes its vote file twice, with two syncs each time. The candidate gave
 
 ## Fix
 
-The wait for votes doubles with each election that a replica stands in, up to eight election time-outs, and is reset once the group has a leader (`ElectionBackoff`). The request for a vote stays open for as long.
+A candidate no longer gives its election up when the time-out has passed. It asks for pre-votes for the next term, and meanwhile a late vote still elects it.
+A voter answers in order, so once a quorum has granted those pre-votes, no vote of theirs is still to come. Only then does it stand again (`RaftNode.preVoteGranted`), or after 16 time-outs.
+A voter also saves a new term and its vote by one write, with two syncs instead of four (`VoteFile.savingOnce`).
+
+The first fix doubled the wait with each election. That cost a failed election for each doubling, and with syncs of 1.5 s a leader was elected after 26 s. It is now 4.6 s, or 7.6 s if the candidate's disk is that slow too.
 
 ## Cost
 
-A second split vote in a row takes one time-out longer to resolve.
+A candidate that hears from nobody stays one for 16 s instead of one to eight. It still votes, follows a leader and stands again in that time. But a `vouch` for a lone survivor takes effect only afterwards.
 
 ## What is open
 
-Each doubling takes one failed election. So with syncs much slower than 400 ms a leader may not be elected within 10 s. By reading, a vote that takes longer than eight time-outs never counts.
-`ElectionBackoffTest` adds up the waits for syncs of 1.5 s, in a test that is expected to fail.
-
-Real nodes do worse than that sum of 14 s. In one run of the script with syncs of 1.5 s, no write was acknowledged in the minute after the crash, not even by a shard whose leader had survived.
-So the back-off is not the only cause. The other has not been sought, and no test in CI shows it.
+A vote that takes longer than 16 time-outs never counts. And a leader was not all that was missing: see [the tenancies](slow-commits-outlast-every-tenancy.md).
 
 ## Tests
 
-`SlowVoteTest`, which failed without the fix. `checks/defects/slow-disk-blocks-elections.js` passed its one run, with a wait of 7.1 s. An independent review read the back-off, and found no fault.
+`SlowVoteTest` has votes of 1.6 s, and of 9 s, which is longer than the first fix ever waited. `VoteFileTest` shows the single write.
+`checks/defects/slow-disk-blocks-elections.js` passed with a wait of 7.1 s after the first fix, and of 5.1 s after the second.

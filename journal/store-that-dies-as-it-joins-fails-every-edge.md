@@ -17,6 +17,7 @@ Once three regions serve, a further region without a shard holds up only its own
 A shard that was never founded has taken no names. If one of its members is gone or draining, and the others report that they are stuck, it begins again with a successor. All its replicas get new numbers, so that they cannot mix with old ones that had elected a leader unreported. The dead founder may be removed.
 
 A partition of the directory begins again in the same way. That is safe only if it holds no name, so no shard gets hosts until every partition has had a leader. If d105f5d5 has already given a shard hosts, the partition may hold names, and waits for its founder. That is open: replicas that are stuck may have lost their disks, and beginning again would then give those names second copies.
+Going by the other founders' reports of an empty log was considered, and is not sound. The dead founder and one other may have committed names, and that other may since have lost its disk, which no report shows.
 A restore puts names into the directory without any host, so it too begins only when every partition has had a leader.
 
 ## Cost

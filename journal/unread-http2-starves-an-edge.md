@@ -28,6 +28,7 @@ After each read, a connection looks at its open streams, which are 256 at most.
 
 The attack still costs the node much time. In one of six attacks, on four cores that three nodes shared with the load and the attacker, the attacked node lost a shard's leadership and its tenancy.
 A socket's calls to one room of that node then got 504, and 29 writes waited for up to 11.9 s. Why the node's other roles stalled is not known, so no deterministic test shows it.
+`checks/defects/unread-http2-costs-a-node-its-leases.js` plays that attack in CI as an expected failure. Its one run on three cores did not show the bug.
 
 A stranger that reads its answers shares the first line with honest clients, as before.
 

@@ -132,6 +132,22 @@ class LateHostTest {
     assertThat(results).map(Result::code).containsOnly(Code.OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 2400})
+  void allHostsWereLateAndOnlyTheLastRecovers_itServesEveryCall(int roundTripMillis) {
+    for (int seed = 1; seed <= 8; seed++) {
+      bench = new Workbench(seed, Till.class, Reminders.class);
+      world = bench.world;
+      add();
+      bench.cluster.hosts.forEach(host -> delay(host.id(), roundTripMillis));
+      writeFor(10_000, i -> "till/m" + i);
+
+      delay("c-host", 0);
+
+      assertThat(writeFor(5000, i -> "till/n" + i)).map(Result::code).containsOnly(Code.OK);
+    }
+  }
+
   /** Edges keep taking each of them for down, although each can serve. */
   @Test
   void everyHostIsNearlyLate_oneIsStillChosen() {

@@ -2,6 +2,7 @@ package io.tenure.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -55,6 +56,19 @@ class SlowCommitsTest {
     world.runFor(20_000);
 
     assertThat(bench.call("till/new", "add", Map.of()).asLong()).isOne();
+  }
+
+  /** Expected to fail: see journal/slow-commits-outlast-every-tenancy.md. */
+  @Test
+  void homeIsLostAsCommitsTurnSlow_everyWriteSucceedsWithinTenSeconds_expectedToFail() {
+    writeFor(5000);
+    setSyncs(2000);
+    bench.cluster.hosts.subList(0, 2).forEach(SimNode::kill);
+
+    List<Result> results = writeFor(20_000);
+
+    assertThatThrownBy(() -> assertThat(results).map(Result::code).containsOnly(Code.OK))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

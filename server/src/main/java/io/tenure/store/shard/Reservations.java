@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.TenancyRecord;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -38,8 +39,16 @@ final class Reservations {
     return byObject.isEmpty();
   }
 
-  boolean isForAnother(String object, String host) {
+  /**
+   * An heir's claim is never put off, since some leader may have told it early that it will win.
+   *
+   * @param claimant null if that tenancy has ended
+   */
+  boolean holdsBack(String object, TenancyRecord claimant) {
     Reservation reservation = byObject.get(object);
-    return reservation != null && !reservation.host().equals(host);
+    return reservation != null
+        && claimant != null
+        && !reservation.host().equals(claimant.getHost())
+        && !Heirs.inherits(claimant, object);
   }
 }

@@ -153,18 +153,12 @@ public final class Shard implements Machine {
       report(host.node(), batch, Verdict.FENCED);
     } else if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());
-    } else {
-      log(host, batch);
-    }
-  }
-
-  private void log(Address host, Batch batch) {
-    Command.Builder command = unused.commandFor(host.node(), batch, reservations);
-    if (batcher.offer(command, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
-      // A claim that has been put off will not win, so it must get no early answer.
-      ledger.prepare(command.getBatch(), earlyAnswerTo(host, batch));
-    } else {
+    } else if (!batcher.offer(
+        unused.commandFor(host.node(), batch, reservations),
+        ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
       report(host.node(), batch, Verdict.GAP);
+    } else {
+      ledger.prepare(batch, earlyAnswerTo(host, batch));
     }
   }
 

@@ -61,7 +61,7 @@ final class UnusedNames {
     for (Operation operation : batch.getOperationsList()) {
       String object = operation.getObject();
       if (operation.hasClaim()
-          && (reservations.isForAnother(object, host)
+          && (reservations.holdsBack(object, ledger.tenancies.find(batch.getTenancy()))
               || mustWait(object)
               || !homes.admitsClaim(object))) {
         command.addDeferredClaims(object);

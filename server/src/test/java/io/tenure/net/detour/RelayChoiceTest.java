@@ -1,6 +1,7 @@
 package io.tenure.net.detour;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.net.detour.RelayChoice.Candidate;
 import io.tenure.wire.NodeInfo;
@@ -103,6 +104,19 @@ class RelayChoiceTest {
                 .filter(id -> id.startsWith("c"))
                 .distinct())
         .hasSizeLessThanOrEqualTo(3 + RelayChoice.SWEEP_STEP);
+  }
+
+  /** Expected to fail: see journal/search-misses-the-only-relay.md. */
+  @Test
+  void theOnlyRelayIsOneOfAHundred_itIsAskedWithinTenSeconds_expectedToFail() {
+    List<Candidate> all =
+        IntStream.range(0, 100).mapToObj(i -> new Candidate(node("c" + i), false, false)).toList();
+    assertThat(askedWithin(Duration.ofMinutes(2), all)).hasSameSizeAs(all);
+
+    Set<String> asked = askedWithin(Duration.ofSeconds(10), all);
+
+    assertThatThrownBy(() -> assertThat(asked).hasSameSizeAs(all))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** The relays that a0 asks for a way to b0, if it seeks no other peer and none answers. */

@@ -66,6 +66,16 @@ class HeirsTest {
   }
 
   @Test
+  void aThirdHostInsistsOnTheOrphan_theRivalsClaimIsPutOffButNotTheHeirs() {
+    var reservations = new Reservations();
+
+    reservations.reserve(ORPHAN, "third", 0);
+
+    assertThat(reservations.holdsBack(ORPHAN, ledger.tenancies.find(rival))).isTrue();
+    assertThat(reservations.holdsBack(ORPHAN, ledger.tenancies.find(heir))).isFalse();
+  }
+
+  @Test
   void heirGivesTheShareUp_theRivalWins() {
     var share = new BitSet();
     share.set(Shares.of(ORPHAN));
