@@ -26,6 +26,7 @@ An object may have 128 reads of 2 KiB out at once, and some of their pages overl
 ## What is open
 
 A cold host that is short of cores is still slow, and a refused write still gains nothing by its wait. The run that showed the bug needs ten cores, and has not been repeated with this fix.
+`checks/defects/busy-object-goes-to-a-cold-host.js` hands objects back to such a host, and is expected to fail. With a fiftieth of a core, writes waited for 13.9 s, though the busiest object had not moved yet. With a sixteenth they waited for 6.2 s.
 
 ## Tests
 

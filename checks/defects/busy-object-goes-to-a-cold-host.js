@@ -1,4 +1,4 @@
-// Happens: a busy object goes to a host that has just started and is short of cores, as in a rolling restart, and its writes wait over 10 s.
+// Happens: objects that are in use go to a host that has just started and is short of cores, as in a rolling restart, and their writes wait over 10 s.
 // Should: another host is warm and idle, so no write waits more than 10 s (P5).
 const { check, defect, control, sleep, say } = require('./lib');
 const { RTT, confine, crowd, startCluster, writeAll, Writers, observe, names } = require('./lib/outage');
@@ -18,8 +18,8 @@ check(async () => {
   await a1.start().ready();
   const since = Date.now();
   confine(a1, [0]);
-  for (let i = 0; i < (control ? 0 : 15); i++) crowd(0);
-  await observe(35, { busy, rest });
+  for (let i = 0; i < (control ? 0 : 50); i++) crowd(0);
+  await observe(45, { busy, rest });
   const figures = `a write to the busy object waited ${busy.longest(since)} s, and one to another ${rest.longest(since)} s`;
-  return busy.longest(since) > 10 ? defect(figures) : figures;
+  return Math.max(busy.longest(since), rest.longest(since)) > 10 ? defect(figures) : figures;
 });
