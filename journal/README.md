@@ -19,9 +19,11 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An alarm failed for ever if fresh inputs added a call before an applied one](alarm-never-sees-that-it-may-go-on.md)
 - [An alarm or a hook that was tried again after the key window never succeeded](alarm-outlasts-its-calls-key.md)
 - [An alarm that chose its callee by the clock, and threw, made its call in every attempt](alarm-that-throws-books-in-every-attempt.md)
+- [An alarm that gave up by the machine's clock got `key_reused` for ever](alarm-with-a-deadline-is-taken-for-erratic.md)
 - [An HTTP/2 connection stalled, and the cause was in the client](an-http2-connection-stalled.md)
 - [Another call ran under the key of a turn that was half done](another-call-runs-under-a-half-done-key.md)
 - [Some arguments were accepted and arrived changed](argument-arrives-changed.md)
+- [An argument that named another variant was silently converted](argument-of-another-variant-is-accepted.md)
 - [Arguments of a method that was called by its name got no check](argument-sent-by-name-arrives-changed.md)
 - [A socket's calls were judged by a token that it sent after them](auth-frame-overtakes-waiting-calls.md)
 - [A backup failed when only one replica was left](backup-fails-with-one-replica-left.md)
@@ -63,6 +65,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A call that its edge had given up ran when its paused host woke](dropped-call-runs-later.md) †
 - [A standby that was founded early restored with lower epochs than the lost cluster's](early-standby-restores-lower-epochs.md)
 - [A node that was stopped in its first seconds exited with 143](early-stop-exits-with-143.md)
+- [An edge that was cut from a busy owner was never served](edge-cut-from-a-busy-owner.md)
 - [One report under an edge's certificate ended every node, and none could start again](edge-key-ends-the-cluster-for-good.md)
 - [An edge's key could start a second copy of an object, or put an empty one in its place](edge-key-names-the-wrong-shard.md)
 - [An edge's key could raise the failure timers for good](edge-key-raises-the-failure-timers.md)
@@ -101,7 +104,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A plain JDK socket got an event with the data of another](jdk-socket-gets-a-wrong-event.md)
 - [Json.as dropped the members that its type lacked](json-as-drops-members.md)
 - [The Kubernetes manifest had no place for revoked certificates](kubernetes-manifest-has-no-place-for-revocations.md)
-- [A late host kept leases that it could not use](late-host-keeps-leases-it-cannot-use.md) †
+- [A late host kept leases that it could not use](late-host-keeps-leases-it-cannot-use.md)
 - [A route that passes only heartbeats counts as cut](leader-that-cannot-replicate-stays.md)
 - [No leader was seen to step down under load alone](leaders-step-down-under-load.md)
 - [One frame, or a stranger's handshakes, could fill a node's heap through its link port](link-port-holds-unbounded-memory.md)
@@ -158,8 +161,9 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [After a false `vouch`, replicas differed and nothing noticed](replicas-differ-after-a-false-vouch.md)
 - [A test of a newcomer depended on how fast checkpoints were made](replication-tests-that-could-fail-by-chance.md)
 - [A survivor that was restarted soon after a region's loss waited for that region](restart-soon-after-a-loss-waits-for-good.md) †
-- [A restarted host was given objects while its node was still applying its logs](restarted-host-is-chosen-too-early.md) †
+- [A restarted host was given objects while its node was still applying its logs](restarted-host-is-chosen-too-early.md)
 - [A restarted leader with a long log never committed](restarted-leader-never-commits.md)
+- [`restore` did not wait for a cluster that was starting](restore-does-not-wait-for-its-cluster.md)
 - [After a restore, an alarm's calls were applied a second time](restore-doubles-an-alarms-call.md)
 - [After a move and a restore, a retry could say `applied: "no"` although its first attempt had called another object](restore-forgets-an-unfinished-call.md)
 - [A restore dropped results that were well within their window](restore-forgets-fresh-results.md)
@@ -172,6 +176,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [The schedules had short logs, and no operator who vouches for a restart](schedules-had-short-logs-and-no-vouch.md)
 - [The schedules reported lost writes in groups that nobody could have used](schedules-judged-groups-that-nobody-could-use.md)
 - [The schedules no longer played a node's hand-over on SIGTERM](schedules-skip-the-hand-over.md)
+- [The search for a relay could miss the only one](search-misses-the-only-relay.md) †
 - [A second restore did nothing, and said "Restored"](second-restore-claims-success.md)
 - [A group went on without writes that a replica still had in the log that it had set aside](set-aside-log-is-ignored-beside-an-old-disk.md)
 - [A sublist, a part of a sorted set and a shared JSON node came back as copies](shared-parts-come-back-unconnected.md)
@@ -182,7 +187,8 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Asking for a map's size brought a deleted object back into the listing](size-of-a-map-revives-an-object.md)
 - [An alarm that was too slow to finish made its object refuse writes for good](slow-alarm-stops-all-writes.md)
 - [An owner whose clock was behind stopped the alarms of all other hosts](slow-clock-stops-a-shards-alarms.md)
-- [No leader was elected while one survivor had a slow disk](slow-disk-blocks-elections.md) †
+- [A shard whose commits took as long as a tenancy served nobody](slow-commits-outlast-every-tenancy.md) †
+- [No leader was elected while one survivor had a slow disk](slow-disk-blocks-elections.md)
 - [Slow turns with large results ran a host out of memory](slow-large-results-end-a-host.md)
 - [Slow readers of one large Yjs document held up the loads of all others](slow-yjs-readers-hold-up-other-documents.md)
 - [After a power loss, a shard serves as soon as any replica has applied its log](slowest-replica-is-elected-after-a-power-loss.md)
@@ -193,6 +199,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A stack overflow in one type broke a shared class for all](stack-overflow-breaks-other-types-for-good.md)
 - [Two voters that waited for the third's log did not say so](status-does-not-name-the-third.md)
 - [`status` said that nothing was wrong when every edge was drained](status-overlooks-drained-edges.md)
+- [`status` overstated an outage after hosts were removed](status-overstates-an-outage-after-a-removal.md)
 - [An orderly stop during another node's short pause stopped every shard](stop-during-a-short-pause-stops-every-shard.md) †
 - [A stopped turn left a class unusable until the host restarted](stopped-turn-breaks-its-type-for-good.md)
 - [A stopped turn never gave back what it had borrowed](stopped-turn-gets-others-quarantined.md)
@@ -209,6 +216,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An owner whose machine was suspended answered stale reads](suspended-owner-answers-a-stale-read.md)
 - [System tests of faults waited 90 s for most calls](system-tests-waited-90-seconds.md)
 - [The JUnit extension applied an alarm's call once for each attempt](test-kit-answers-otherwise-than-a-cluster.md)
+- [The JUnit kit kept a deleted object's instance](test-kit-keeps-a-deleted-objects-instance.md)
 - [The third member of a forgetful pair stood without leaving its term behind](third-stands-without-leaving-a-trace.md)
 - [A third replica that was behind could still let two forgetful voters go on](third-that-is-behind-in-three-more-ways.md)
 - [A third replica that was behind let two forgetful voters go on, and writes were lost](third-that-is-behind-opens-two-forgetful-voters.md)
@@ -224,6 +232,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Two retired replicas and a stale third elected a second leader](two-retired-replicas-fork-a-shard.md)
 - [Two voters ignored a third replica that had every write](two-voters-ignore-a-third-that-has-every-write.md)
 - [A TypeScript subscriber on a slow link never got past a large event](typescript-subscriber-never-gets-past-a-large-event.md)
+- [A TypeScript subscription that was refused for good retried for ever](typescript-subscription-hides-a-lasting-refusal.md)
 - [An undoing call that had timed out had no footprint](undoing-call-that-timed-out-has-no-footprint.md)
 - [A stranger's unread HTTP/2 streams starved an edge's honest clients](unread-http2-starves-an-edge.md) †
 - [An alarm that d105f5d5 had left half done never took effect after a restore](upgrade-by-restore-strands-an-alarm.md) †
