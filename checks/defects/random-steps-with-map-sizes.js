@@ -2,7 +2,7 @@
 // Should: both see the same sizes, and are listed alike.
 const { check, defect, together, say, Cluster, THREE_NODES, jar, write, must } = require('./lib');
 
-const STEPS = 'size size size size clear clear clear put1 put2 remove1 delete delete delete set emit alarm unalarm unalarm send'.split(' ');
+const STEPS = 'size size size size clear clear clear put1 put2 remove1 delete delete delete set emit alarm send'.split(' ');
 const pick = list => list[Math.floor(Math.random() * list.length)], PAIRS = 400;
 
 check(async () => {

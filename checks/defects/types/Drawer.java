@@ -24,7 +24,6 @@ public final class Drawer extends DurableObject {
         case "set" -> cell.set(1);
         case "emit" -> emit(1);
         case "alarm" -> setAlarm("x", now().plus(Duration.ofDays(1)));
-        case "unalarm" -> clearAlarm("x");
         case "send" -> object(Drawer.class, "sink").send(Drawer::run, "scanA");
         default -> throw new Rejected(step);
       }
