@@ -13,7 +13,7 @@ Every host took itself for [late](late-host-keeps-leases-it-cannot-use.md), and 
 
 ## Fix
 
-A leader measures how long its entries take to commit, leaving single stalls out (`CommitLatency`). It doubles the length of a new tenancy until that is twice as long as a commit, up to 12 s.
+A leader measures how long its entries take to commit, leaving single stalls out (`CommitLatency`). It doubles the length of a new tenancy until that is twice as long as a commit, up to [8 s](long-tenancy-outlasts-a-stall.md).
 The length is in the log entry that opens the tenancy, as before, so the rules of leases and their models are unchanged.
 
 The leader's answers name that commit time. A host whose tenancy is too short to be of use gives it up, and opens another. It does the same once a long one has not been needed for 15 s (`TenancyFit`).

@@ -16,6 +16,9 @@ The extension kept nothing of an alarm's earlier attempts, and turned arguments 
 It now keeps the results of an alarm's calls until that alarm takes effect, writes arguments as bytes, and ends a socket's messages where it was closed.
 It does not repeat an attempt's readings of the clock, and so cannot tell changed arguments from honest ones. [Its description](../docs/objects.md#testing-objects) says so.
 
+Another tester found that a callee's own calls were still applied in each attempt (`checks/defects/test-kit-applies-a-nested-call-again.js`). Those are now kept too.
+With `--undone` that script shows a further difference, which stays: the extension lets an attempt take effect that a cluster fails for leaving out an undoing call.
+
 ## Tests
 
 `LikeAClusterTest` fails without the fix, and the script exits with 0.

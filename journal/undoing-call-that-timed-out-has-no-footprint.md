@@ -12,7 +12,7 @@ Only a reply tells a footprint. Without one, the call counted as having changed 
 
 ## Fix
 
-Until it has a final answer, a call after which the code has thrown counts as having reached any object.
+Until it has a final answer, a call whose timeout the code has passed over, before it threw, counts as having reached any object.
 
 ## Cost
 

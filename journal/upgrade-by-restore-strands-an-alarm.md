@@ -15,6 +15,8 @@ A callee now keeps its answer to an alarm in a row of its own, but d105f5d5 kept
 A restore now dates the keys of such calls forward by the time for which the backup has lain, so they have the rest of their window (`KeyClockLag`). It knows them by their shape, which is 32 hex digits.
 When a callee repeats a result that has no such row, it writes one. So the alarm may then go on failing for any time, also after a rolling upgrade.
 
+Another tester found that a restore which was cut short, and run again after the window, still stranded the alarm (`checks/defects/restore-that-is-run-again-strands-an-alarm.js`). The keys are now dated by the start of each run.
+
 ## Cost
 
 A client's key of that shape is remembered for longer after a restore too.
@@ -22,6 +24,8 @@ A client's key of that shape is remembered for longer after a restore too.
 ## What cannot be fixed
 
 A result that d105f5d5 has dropped before the backup or the upgrade is gone. Nor did that version record the readings of the clock, or a fingerprint that ignores the order of a set. So its half-done alarm gets `key_reused` if it passes the time, or a set in another order.
+
+The window runs on while a restore does. So give a cluster that takes a large backup of d105f5d5 a `--key-window` that is well above the time of its restore.
 
 ## Tests
 

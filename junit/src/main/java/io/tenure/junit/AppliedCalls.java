@@ -14,6 +14,9 @@ final class AppliedCalls {
   private final Neighbours neighbours;
   private final Map<Key, CallAnswer> results = new HashMap<>();
 
+  /** The calls that each callee has made in turn. They stay done if that callee fails. */
+  private final Map<Key, AppliedCalls> callees = new HashMap<>();
+
   AppliedCalls(Neighbours neighbours) {
     this.neighbours = neighbours;
   }
@@ -24,7 +27,12 @@ final class AppliedCalls {
     if (results.containsKey(key)) {
       return results.get(key);
     }
-    CallAnswer answer = neighbours.call(caller, waitingForCaller, call);
+    CallAnswer answer =
+        neighbours.call(
+            caller,
+            waitingForCaller,
+            call,
+            callees.computeIfAbsent(key, _ -> new AppliedCalls(neighbours)));
     if (answer instanceof CallAnswer.Returned && neighbours.writes(call)) {
       results.put(key, answer);
     }

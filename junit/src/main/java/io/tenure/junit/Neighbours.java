@@ -31,11 +31,20 @@ final class Neighbours {
   CallAnswer deliver(String sender, Outgoing.Message message) {
     return owners
         .apply(message.receiver())
-        .map(owner -> owner.serve(sender, message.method(), message.json(), true, List.of()))
+        .map(
+            owner ->
+                owner.serve(
+                    sender,
+                    message.method(),
+                    message.json(),
+                    true,
+                    List.of(),
+                    new AppliedCalls(this)))
         .orElseGet(() -> unknown(message.receiver()));
   }
 
-  CallAnswer call(String caller, List<String> waitingForCaller, ObjectCall call) {
+  CallAnswer call(
+      String caller, List<String> waitingForCaller, ObjectCall call, AppliedCalls calleesCalls) {
     List<String> chain = new ArrayList<>(waitingForCaller);
     chain.add(caller);
     if (chain.contains(call.callee())) {
@@ -43,7 +52,10 @@ final class Neighbours {
     }
     return owners
         .apply(call.callee())
-        .map(owner -> owner.serve(caller, call.method(), call.arguments(), call.mayWrite(), chain))
+        .map(
+            owner ->
+                owner.serve(
+                    caller, call.method(), call.arguments(), call.mayWrite(), chain, calleesCalls))
         .orElseGet(() -> unknown(call.callee()));
   }
 

@@ -90,7 +90,12 @@ final class SimulatedOwner {
 
   /** Runs a message or a call from another object, while the given objects wait for the answer. */
   synchronized CallAnswer serve(
-      String sender, String method, ByteString json, boolean mayWrite, List<String> waiting) {
+      String sender,
+      String method,
+      ByteString json,
+      boolean mayWrite,
+      List<String> waiting,
+      AppliedCalls calls) {
     if (!type.methods().contains(method)) {
       return new CallAnswer.Failed("unknown_method", object + " has no method '" + method + "'");
     } else if (!mayWrite && !type.readOnlyMethods().contains(method)) {
@@ -99,7 +104,7 @@ final class SimulatedOwner {
     activate();
     var arguments =
         new Arguments(json, /* fromQuery= */ false, Optional::empty, 0, sender, !waiting.isEmpty());
-    return switch (runTurn(method, arguments, waiting, new AppliedCalls(neighbours))) {
+    return switch (runTurn(method, arguments, waiting, calls)) {
       case Outcome.Returned(var result) -> new CallAnswer.Returned(result);
       case Outcome.Rejected rejected -> new CallAnswer.Rejected(rejected);
       case Outcome.BadArguments(var detail) -> new CallAnswer.Failed("bad_request", detail);

@@ -8,6 +8,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -34,8 +35,23 @@ class LikeAClusterTest {
 
     @Override
     protected void onAlarm(Alarm alarm) {
+      if (alarm.name().equals("agent")) {
+        object(Lodge.class, "agent").call(Lodge::chargeGuestFrom, alarm.time().plusSeconds(5));
+        return;
+      }
       object(Lodge.class, "guest").call(Lodge::charge);
       if (alarm.attempt() < 3) {
+        throw new Rejected("not yet");
+      }
+    }
+
+    public void billByAgent() {
+      setAlarm("agent", now());
+    }
+
+    public void chargeGuestFrom(Instant time) {
+      object(Lodge.class, "guest").call(Lodge::charge);
+      if (now().isBefore(time)) {
         throw new Rejected("not yet");
       }
     }
@@ -73,6 +89,14 @@ class LikeAClusterTest {
 
     lodge.call(Lodge::close);
     assertThat(lodge.call(Lodge::visit)).isEqualTo(1);
+  }
+
+  @Test
+  void alarmsCalleeFailsAfterACallOfItsOwn_thatCallAppliesOnce() {
+    tenure.object(Lodge.class, "x").call(Lodge::billByAgent);
+    tenure.advance(Duration.ofMinutes(1));
+
+    assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne();
   }
 
   @Test

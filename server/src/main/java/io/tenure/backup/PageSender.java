@@ -26,7 +26,8 @@ record PageSender(
     Layout layout,
     RestorePlan plan,
     MovedObjects moved,
-    long takenAtMillis) {
+    long takenAtMillis,
+    long begunMillis) {
   private static final int ROWS_BYTES = 512 << 10;
 
   /** Less, since a partition looks up each name as it applies the entry. */
@@ -37,7 +38,6 @@ record PageSender(
    * that, since it may be a moment older than the shard's.
    */
   void sendObjects(Source shard, ExportPage page) throws BackupException, InterruptedException {
-    long begunMillis = Generations.wallMillisOf(layout.map().getGeneration());
     List<ObjectPiece> pieces =
         page.getPiecesList().stream()
             .map(piece -> moved.settled(shard.group(), piece))

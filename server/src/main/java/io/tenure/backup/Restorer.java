@@ -127,7 +127,12 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     requireLater(layout.map().getGeneration());
     var sender =
         new PageSender(
-            cluster, layout, new RestorePlan(manifest, begun), moved, manifest.takenAtMillis());
+            cluster,
+            layout,
+            new RestorePlan(manifest, begun),
+            moved,
+            manifest.takenAtMillis(),
+            System.currentTimeMillis());
     backup.forEachPage(manifest.shards(), sender::sendObjects);
     progress.accept("The objects are in place.");
     // A name keeps its first home, so the shard that has an object outranks the old directory.

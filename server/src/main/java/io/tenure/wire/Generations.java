@@ -28,10 +28,6 @@ public final class Generations {
     return wallMillis / 1000;
   }
 
-  public static long wallMillisOf(long generation) {
-    return generation * 1000;
-  }
-
   /** Every epoch that is granted in this generation is higher. */
   public static long epochFloor(long generation) {
     return generation * EPOCHS_PER_SECOND;

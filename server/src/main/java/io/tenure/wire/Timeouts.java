@@ -25,8 +25,8 @@ public record Timeouts(long tenancyNanos) {
    */
   private static final int ROUND_TRIPS_PER_TENANCY = 8;
 
-  /** With this, a tenancy outlasts commits of as long as a call can wait. */
-  private static final long LONGEST_STRETCHED_NANOS = Duration.ofSeconds(12).toNanos();
+  /** A failover has to wait for the tenancy to end, and still take less than 10 s. */
+  private static final long LONGEST_STRETCHED_NANOS = Duration.ofSeconds(8).toNanos();
 
   public static Timeouts ofMillis(long tenancyMillis) {
     return new Timeouts(Duration.ofMillis(tenancyMillis).toNanos());

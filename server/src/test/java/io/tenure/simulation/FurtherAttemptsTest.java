@@ -54,6 +54,14 @@ class FurtherAttemptsTest {
   }
 
   @Test
+  void alarmRepeatsItsFirstCallAndGivesUpOnOneThatTimedOut_itMayTellSomebody() {
+    loseAnswersOf("bob");
+    begin("gives up on the second");
+
+    assertFinishesWithPayments(1, 1, 1);
+  }
+
+  @Test
   void alarmGivesUpByAClockThatIsNotReplayed_itMayTellSomebody() {
     isPastDeadline = false;
     loseAnswersOf("bob");
@@ -72,7 +80,13 @@ class FurtherAttemptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"those that are ready", "those that are ready, with receipts", "finally"})
+  @ValueSource(
+      strings = {
+        "those that are ready",
+        "those that are ready, with receipts",
+        "sums up",
+        "finally"
+      })
   void freshInputsAddACallBeforeAnAppliedOne_eachIsAppliedOnce(String way) {
     setReady("ann", way.equals("finally"));
     begin(way);

@@ -7,12 +7,22 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Its turns pay several accounts, and need a further attempt. */
 public final class Payroll extends DurableObject {
   record Receipt(long number) {}
+
+  record Statement(BigDecimal amount, DayOfWeek day, Optional<String> note) {
+    int weight() {
+      return amount.intValue() + day.getValue() + note.orElse("").length();
+    }
+  }
 
   private final Cell<Long> deadlineMillis = cell("deadlineMillis", 0L);
   private final Cell<Long> payments = cell("payments", 0L);
@@ -31,6 +41,10 @@ public final class Payroll extends DurableObject {
       at("ann").call(Payroll::takeBack);
       at("cy").call(Payroll::pay);
       isDone.set(true);
+    } else if (alarm.name().equals("gives up on the second") && alarm.attempt() > 2) {
+      at("ann").call(Payroll::pay);
+      at("cy").call(Payroll::pay);
+      isDone.set(true);
     } else {
       run(alarm.name());
     }
@@ -39,7 +53,8 @@ public final class Payroll extends DurableObject {
   public void run(String way) {
     List<String> accounts = List.of(members.get().split(","));
     switch (way) {
-      case "gives up", "each" -> accounts.forEach(it -> at(it).call(Payroll::pay));
+      case "gives up", "gives up on the second", "each" ->
+          accounts.forEach(it -> at(it).call(Payroll::pay));
       case "expires" -> {
         if (isInTime()) {
           accounts.forEach(it -> at(it).call(Payroll::pay));
@@ -72,6 +87,13 @@ public final class Payroll extends DurableObject {
       case "asks whom to pay", "reports each" -> payAnnIfReadyAndThen(way);
       case "gives up by the machine's clock" ->
           at(FurtherAttemptsTest.isPastDeadline ? "cy" : "bob").call(Payroll::pay);
+      case "sums up" -> {
+        List<String> ready = accounts.stream().filter(it -> at(it).call(Payroll::isReady)).toList();
+        Stream<Statement> all = ready.stream().map(it -> at(it).call(Payroll::payAndState));
+        if (all.mapToInt(Statement::weight).filter(it -> it > 0).count() < accounts.size()) {
+          throw new IllegalStateException("an account is not ready");
+        }
+      }
       case "unless paid" -> {
         if (at("ann").call(Payroll::payments) == 0) {
           accounts.forEach(it -> at(it).call(Payroll::pay));
@@ -129,6 +151,10 @@ public final class Payroll extends DurableObject {
     if (!isAnnReady) {
       throw new IllegalStateException("ann is not ready");
     }
+  }
+
+  public Statement payAndState() {
+    return new Statement(BigDecimal.valueOf(pay().number()), DayOfWeek.FRIDAY, Optional.empty());
   }
 
   public List<String> assign() {

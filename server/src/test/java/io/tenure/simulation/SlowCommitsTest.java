@@ -87,6 +87,21 @@ class SlowCommitsTest {
   }
 
   @Test
+  void homeIsLostJustAfterALongStall_aFailoverTakesLessThanTenSeconds() {
+    writeFor(5000);
+    setSyncs(3500);
+    writeFor(30_000);
+    setSyncs(0);
+    writeFor(4000);
+
+    bench.cluster.hosts.subList(0, 2).forEach(SimNode::kill);
+    long killedMillis = bench.nowMillis();
+    bench.call("till/x", "add", Map.of());
+
+    assertThat(bench.nowMillis() - killedMillis).isLessThan(10_000);
+  }
+
+  @Test
   void diskStallsOnce_theObjectKeepsItsLease() {
     world.runFor(5000);
     List<Result> results = new ArrayList<>();

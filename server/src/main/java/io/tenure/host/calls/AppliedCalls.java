@@ -52,12 +52,8 @@ final class AppliedCalls {
   /** A call that is here already keeps its place and its fingerprint. */
   void add(CallId call, boolean hasOvertaken, int attempt) {
     byId.putIfAbsent(
-        call.id(),
-        call.logged()
-            .setHasOvertaken(hasOvertaken)
-            .setAttempt(attempt)
-            .setIsUnanswered(true)
-            .build());
+        call.id(), call.logged().setHasOvertaken(hasOvertaken).setAttempt(attempt).build());
+
     setOptional(call.id(), false);
   }
 
@@ -76,7 +72,7 @@ final class AppliedCalls {
           return it.toBuilder()
               .clearFootprint()
               .addAllFootprint(Footprint.bounded(all))
-              .setIsUnanswered(hasTimedOut && it.getIsUnanswered())
+              .setWasPassedOver(hasTimedOut && it.getWasPassedOver())
               .build();
         });
   }
@@ -97,6 +93,11 @@ final class AppliedCalls {
   /** The attempt has ended by throwing, and whoever throws knows that the calls stay done. */
   void attemptHasThrown() {
     byId.replaceAll((_, it) -> it.toBuilder().setPrecedesThrow(true).build());
+  }
+
+  /** Until it is answered, the call may have reached any object. */
+  void wasPassedOver(long id) {
+    byId.computeIfPresent(id, (_, it) -> it.toBuilder().setWasPassedOver(true).build());
   }
 
   /** Those of the ids after which no attempt has thrown, so that the code cannot know of them. */
@@ -161,8 +162,7 @@ final class AppliedCalls {
     for (LoggedCall call : byId.values()) {
       Footprint footprint = Footprint.of(call);
       // Code that passes over a call's timeout, and then throws, may have been cleaning up.
-      Footprint feared =
-          call.getIsUnanswered() && call.getPrecedesThrow() ? Footprint.UNKNOWN : footprint;
+      Footprint feared = call.getWasPassedOver() ? Footprint.UNKNOWN : footprint;
       if (isLater.test(call.getId()) && earlier.stream().anyMatch(feared::overlaps)) {
         found.add(call.getId());
       }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Fills the journal of one attempt at a turn, and gets it past what earlier attempts have left
@@ -98,6 +99,14 @@ final class CallHistory {
 
   boolean hasCalledInto(Footprint footprint) {
     return made.stream().anyMatch(it -> it.footprint.overlaps(footprint));
+  }
+
+  /** The ids of the calls that have timed out, and whose failure has not ended the run. */
+  List<Long> passedOver() {
+    return IntStream.range(0, made.size())
+        .filter(index -> made.get(index).hasTimedOut && index != journal.fatalCall())
+        .mapToObj(index -> made.get(index).call.id())
+        .toList();
   }
 
   long refusals() {

@@ -127,6 +127,7 @@ final class SubstitutionCheck {
   }
 
   void attemptHasThrown() {
+    history.passedOver().forEach(applied::wasPassedOver);
     if (!isErratic) {
       applied.attemptHasThrown();
     }

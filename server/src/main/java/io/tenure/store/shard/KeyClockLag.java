@@ -15,9 +15,8 @@ import java.nio.ByteBuffer;
  *
  * <p>A key clock never makes up for the time that its cluster was stopped, while a new cluster's
  * starts from the wall clock. So a restore moves whatever was dated by the old clock forward by
- * this lag, and it keeps its age. The lag follows from the backup and the start of its restore
- * alone, so that a key's mark and its result agree in whatever order and however often they are
- * sent.
+ * this lag, and it keeps its age. Each run of a restore sends both a key's mark and its result, by
+ * one lag, so they agree in whatever order and however often they are sent.
  *
  * @param restedMillis how long the backup has lain. The keys of an alarm's, a hook's or a message's
  *     calls do not age by that, since their turn may be pending, and d105f5d5 kept no other copy
