@@ -1,4 +1,4 @@
-// Happens: under d105f5d5 an alarm catches one callee's rejection, charges another, and fails. It goes on failing for a key window after the upgrade, and then never takes effect.
+// Under d105f5d5 an alarm catches a rejection, charges another object, and fails. It goes on failing for a key window after the upgrade.
 // Should: it takes effect once its fault is mended, as one without a rejection does. It needs OLD_TREE. With --control this build runs from the start; --chained restores a second backup.
 const fs = require('fs'), path = require('path');
 const { check, defect, control, tmp, sleep, until, say, Cluster, THREE_NODES, jar, write, read, must } = require('./lib');
