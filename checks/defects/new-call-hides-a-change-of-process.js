@@ -18,6 +18,7 @@ check(async () => {
   if (first === await get('x', 'anyCourier')) throw new Error('both owners happen to list the set alike');
   const parcels = (await couriers(it => get(it, 'count'))).reduce((sum, it) => sum + it);
   const state = `the order is "${await get('x', 'status')}", and the couriers have ${parcels} parcels`;
+  say(`the monitor has ${await get('x-monitor', 'count')} reports, and ${await get('x', 'lastFailure')}`);
   if (parcels !== 1) defect(state);
   return state;
 });

@@ -76,6 +76,25 @@ public final class Booking extends DurableObject {
         at("seat").call(Booking::take);
         at(anyCourier()).call(Booking::takeSlowly);
       }
+      case "asks-the-bank", "trusts-the-bank" -> {
+        at("seat").call(Booking::take);
+        boolean isPaid = true;
+        try {
+          at("bank").call(Booking::takeIfReady);
+        } catch (Rejected declined) {
+          isPaid = false;
+        }
+        if (how.startsWith("asks") ? at("bank").call(Booking::count) == 0 : !isPaid) {
+          at("seat").call(Booking::takeBack);
+          throw new IllegalStateException("the bank is not ready");
+        }
+      }
+      case "asks-ann", "trusts-ann" -> {
+        boolean isReady = at("ann").call(Booking::isReady);
+        if (isReady) at("ann").call(Booking::take);
+        if (how.startsWith("asks") ? at("ann").call(Booking::count) == 0 : !isReady) at("bob").call(Booking::take);
+        if (!at("gate").call(Booking::isReady)) throw new IllegalStateException("the gate is not ready");
+      }
       default -> throw new Rejected("no such case");
     }
   }
@@ -94,6 +113,11 @@ public final class Booking extends DurableObject {
   }
 
   public long take() { return count.update(n -> n + 1); }
+
+  public void takeIfReady() {
+    if (!ready.get()) throw new Rejected("declined", "not now");
+    take();
+  }
 
   public void takeBack() { count.update(n -> n - 1); }
 
