@@ -74,7 +74,7 @@ public final class Booking extends DurableObject {
       case "reporting-retries", "keeping-quiet" -> {
         if (attempt > 1 && how.startsWith("reporting")) at("monitor").call(Booking::take);
         at("seat").call(Booking::take);
-        at(anyCourier()).call(Booking::takeSlowly);
+        at(anyCourier()).within(Duration.ofMillis(800)).call(Booking::takeSlowly);
       }
       case "asks-the-bank", "trusts-the-bank" -> {
         at("seat").call(Booking::take);
