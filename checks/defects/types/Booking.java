@@ -9,6 +9,10 @@ public final class Booking extends DurableObject {
 
   public record Receipt(String id, BigDecimal amount) {}
 
+  public static final class Bill {
+    public BigDecimal amount;
+  }
+
   private static final Set<String> COURIERS = Set.copyOf(java.util.stream.IntStream.range(0, 12).mapToObj(i -> i + "c").toList());
 
   /** For messages only. */
@@ -49,12 +53,12 @@ public final class Booking extends DurableObject {
         else if (how.startsWith("frees")) at("seat").call(Booking::takeBack);
         else at("monitor").call(Booking::take);
       }
-      case "wraps-the-timeout" -> {
+      case "wraps-the-timeout", "rewords-the-timeout" -> {
         at("seat").call(Booking::take);
         try {
           if (attempt <= 2) pay();
         } catch (CallFailed failure) {
-          throw new IllegalStateException("could not pay", failure);
+          throw new IllegalStateException("could not pay", how.startsWith("wraps") ? failure : null);
         }
       }
       case "has-a-deadline", "has-only-a-deadline" -> {
@@ -62,7 +66,7 @@ public final class Booking extends DurableObject {
         if (Instant.now().toEpochMilli() < deadline.get()) pay();
         else at("monitor").call(Booking::take);
       }
-      case "sums-decimals", "sums-receipts", "switches-on-an-enum", "unwraps-an-optional", "sums-longs" -> {
+      case "sums-decimals", "sums-receipts", "switches-on-an-enum", "unwraps-an-optional", "sums-longs", "calls-by-name", "needs-the-optional", "reads-a-bean", "reads-a-map" -> {
         BigDecimal sum = BigDecimal.ZERO;
         List<String> waiting = new ArrayList<>();
         for (String member : List.of("ann", "bob")) {
@@ -104,6 +108,10 @@ public final class Booking extends DurableObject {
       case "sums-decimals" -> member.call(Booking::payDecimal);
       case "sums-receipts" -> member.call(Booking::payForReceipt).amount();
       case "unwraps-an-optional" -> BigDecimal.valueOf(member.call(Booking::payIfDue).orElse(0L));
+      case "calls-by-name" -> member.call("payForReceipt", Map.of()).as(Receipt.class).amount();
+      case "needs-the-optional" -> BigDecimal.valueOf(member.call(Booking::payIfDue).orElseThrow());
+      case "reads-a-bean" -> member.call(Booking::payForBill).amount;
+      case "reads-a-map" -> member.call(Booking::payByCurrency).get("EUR");
       case "switches-on-an-enum" -> switch (member.call(Booking::tryToPay)) {
         case PAID -> BigDecimal.TEN;
         case DECLINED -> BigDecimal.ZERO;
@@ -126,6 +134,14 @@ public final class Booking extends DurableObject {
   public BigDecimal payDecimal() { return BigDecimal.valueOf(take()); }
 
   public Receipt payForReceipt() { return new Receipt(name(), payDecimal()); }
+
+  public Bill payForBill() {
+    Bill bill = new Bill();
+    bill.amount = payDecimal();
+    return bill;
+  }
+
+  public Map<String, BigDecimal> payByCurrency() { return Map.of("EUR", payDecimal()); }
 
   public Optional<Long> payIfDue() { return Optional.of(take()); }
 
