@@ -9,6 +9,10 @@ public final class Booking extends DurableObject {
 
   public record Receipt(String id, BigDecimal amount) {}
 
+  public static final class Bill {
+    public BigDecimal amount;
+  }
+
   private static final Set<String> COURIERS = Set.copyOf(java.util.stream.IntStream.range(0, 12).mapToObj(i -> i + "c").toList());
 
   /** For messages only. */
@@ -49,12 +53,12 @@ public final class Booking extends DurableObject {
         else if (how.startsWith("frees")) at("seat").call(Booking::takeBack);
         else at("monitor").call(Booking::take);
       }
-      case "wraps-the-timeout" -> {
+      case "wraps-the-timeout", "rewords-the-timeout" -> {
         at("seat").call(Booking::take);
         try {
           if (attempt <= 2) pay();
         } catch (CallFailed failure) {
-          throw new IllegalStateException("could not pay", failure);
+          throw new IllegalStateException("could not pay", how.startsWith("wraps") ? failure : null);
         }
       }
       case "has-a-deadline", "has-only-a-deadline" -> {
@@ -62,7 +66,7 @@ public final class Booking extends DurableObject {
         if (Instant.now().toEpochMilli() < deadline.get()) pay();
         else at("monitor").call(Booking::take);
       }
-      case "sums-decimals", "sums-receipts", "switches-on-an-enum", "unwraps-an-optional", "sums-longs" -> {
+      case "sums-decimals", "sums-receipts", "switches-on-an-enum", "unwraps-an-optional", "sums-longs", "calls-by-name", "needs-the-optional", "reads-a-bean", "reads-a-map" -> {
         BigDecimal sum = BigDecimal.ZERO;
         List<String> waiting = new ArrayList<>();
         for (String member : List.of("ann", "bob")) {
@@ -74,7 +78,26 @@ public final class Booking extends DurableObject {
       case "reporting-retries", "keeping-quiet" -> {
         if (attempt > 1 && how.startsWith("reporting")) at("monitor").call(Booking::take);
         at("seat").call(Booking::take);
-        at(anyCourier()).call(Booking::takeSlowly);
+        at(anyCourier()).within(Duration.ofMillis(800)).call(Booking::takeSlowly);
+      }
+      case "asks-the-bank", "trusts-the-bank" -> {
+        at("seat").call(Booking::take);
+        boolean isPaid = true;
+        try {
+          at("bank").call(Booking::takeIfReady);
+        } catch (Rejected declined) {
+          isPaid = false;
+        }
+        if (how.startsWith("asks") ? at("bank").call(Booking::count) == 0 : !isPaid) {
+          at("seat").call(Booking::takeBack);
+          throw new IllegalStateException("the bank is not ready");
+        }
+      }
+      case "asks-ann", "trusts-ann" -> {
+        boolean isReady = at("ann").call(Booking::isReady);
+        if (isReady) at("ann").call(Booking::take);
+        if (how.startsWith("asks") ? at("ann").call(Booking::count) == 0 : !isReady) at("bob").call(Booking::take);
+        if (!at("gate").call(Booking::isReady)) throw new IllegalStateException("the gate is not ready");
       }
       default -> throw new Rejected("no such case");
     }
@@ -85,6 +108,10 @@ public final class Booking extends DurableObject {
       case "sums-decimals" -> member.call(Booking::payDecimal);
       case "sums-receipts" -> member.call(Booking::payForReceipt).amount();
       case "unwraps-an-optional" -> BigDecimal.valueOf(member.call(Booking::payIfDue).orElse(0L));
+      case "calls-by-name" -> member.call("payForReceipt", Map.of()).as(Receipt.class).amount();
+      case "needs-the-optional" -> BigDecimal.valueOf(member.call(Booking::payIfDue).orElseThrow());
+      case "reads-a-bean" -> member.call(Booking::payForBill).amount;
+      case "reads-a-map" -> member.call(Booking::payByCurrency).get("EUR");
       case "switches-on-an-enum" -> switch (member.call(Booking::tryToPay)) {
         case PAID -> BigDecimal.TEN;
         case DECLINED -> BigDecimal.ZERO;
@@ -95,6 +122,11 @@ public final class Booking extends DurableObject {
 
   public long take() { return count.update(n -> n + 1); }
 
+  public void takeIfReady() {
+    if (!ready.get()) throw new Rejected("declined", "not now");
+    take();
+  }
+
   public void takeBack() { count.update(n -> n - 1); }
 
   public void takeSlowly() throws InterruptedException { Thread.sleep(2000); take(); }
@@ -102,6 +134,14 @@ public final class Booking extends DurableObject {
   public BigDecimal payDecimal() { return BigDecimal.valueOf(take()); }
 
   public Receipt payForReceipt() { return new Receipt(name(), payDecimal()); }
+
+  public Bill payForBill() {
+    Bill bill = new Bill();
+    bill.amount = payDecimal();
+    return bill;
+  }
+
+  public Map<String, BigDecimal> payByCurrency() { return Map.of("EUR", payDecimal()); }
 
   public Optional<Long> payIfDue() { return Optional.of(take()); }
 
