@@ -12,8 +12,9 @@ Any unanswered call counted as one that may have undone another, once the alarm 
 
 ## Fix
 
-A call now counts so only if the code has gone on after its timeout, and has then thrown something else. The log has a mark of its own for that.
+A call now counts so only if the code has caught its timeout and thrown, and a rehearsal shows that it would have thrown after a success too. The log has a mark of its own for that.
+The same tester showed that less would not do: an alarm may throw something else *because of* the timeout, or may never get to see it.
 
 ## Tests
 
-`FurtherAttemptsTest.alarmRepeatsItsFirstCallAndGivesUp…` fails without the fix, and the script exits with 0.
+`FurtherAttemptsTest.alarmRepeatsItsFirstCallAndGivesUp…` and `alarmThrowsSomethingElse…` fail without the fix, and the script exits with 0.

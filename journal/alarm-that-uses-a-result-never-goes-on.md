@@ -13,6 +13,7 @@ The rehearsal was given null for such results, and died of that before it got to
 ## Fix
 
 The second rehearsal now gets a value for the usual types of results: numbers, times, ids, `Json`, enums, optionals, arrays, variants, and classes with a constructor without parameters (`InventedResults`).
+The same tester showed that this is not enough for a call by name, or for a map that must have some key. So a third run is given what another object has really returned from the same method (`PastAnswers`).
 
 ## What cannot be fixed
 
@@ -20,4 +21,4 @@ Code can throw on any value that is invented. If the host sent the call then, a 
 
 ## Tests
 
-The case "sums up" of `FurtherAttemptsTest.freshInputsAddACall…` fails without the fix, and the script exits with 0.
+The cases "sums up" and "calls by name" of `FurtherAttemptsTest.freshInputsAddACall…` fail without the fix, and the script exits with 0.

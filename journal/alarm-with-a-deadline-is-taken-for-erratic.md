@@ -12,7 +12,8 @@ Any turn that wanted another call with the same state was marked, although the o
 
 ## Fix
 
-The log now names the process that made the call, and only a refusal in another process marks the turn. Otherwise it is refused once, as it was before.
+The log now names for each call the process that last made or repeated it, and only a refusal in another process marks the turn. Otherwise it is refused once, as it was before.
+At first it named only the process of the latest new call. Another tester showed that this was wrong both ways (`deadline-long-after-a-move-is-taken-for-erratic.js` and `new-call-hides-a-change-of-process.js`).
 
 ## What cannot be fixed
 
@@ -20,4 +21,4 @@ If the deadline passes together with a failover, the host cannot tell such an al
 
 ## Tests
 
-`FurtherAttemptsTest.alarmGivesUpByAClockThatIsNotReplayed…` fails without the fix, and the script exits with 0.
+`FurtherAttemptsTest.alarmGivesUpByAClock…` fail without the fix, and the scripts exit with 0.

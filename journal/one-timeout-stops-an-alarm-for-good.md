@@ -12,11 +12,7 @@ The rehearsal died of the null that it was given for a receipt. That was taken t
 
 ## Fix
 
-A `Rehearsal` now tells "left out" from "shows nothing". In the second case the turn gets the real answer, unless it has called an object again that it had changed, which may have undone something.
-
-## Cost
-
-Such a turn may have made its later call as a fallback. Then both calls stay applied, which is logged.
+At first a turn got the real answer if its rehearsal showed nothing. The rehearsal is now [given the real receipt](alarm-that-throws-books-in-every-attempt.md), and [has to show the later calls](alarm-that-collects-failures-never-recovers.md).
 
 ## Tests
 

@@ -62,6 +62,39 @@ class FurtherAttemptsTest {
   }
 
   @Test
+  void alarmThrowsSomethingElseForATimeout_itMayStillGiveUp() {
+    loseAnswersOf("bob");
+    begin("rewords the timeout");
+
+    assertFinishesWithPayments(1, 1, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"falls back and throws", "pays cy unless ann is paid"})
+  void fallbackWasPaidAndTheFirstChoiceRecovers_onlyTheFallbackIsPaid(String way) {
+    List.of("ann", "bob").forEach(it -> setReady(it, false));
+    begin(way);
+    setReady("ann", true);
+    bench.world.runFor(20_000);
+    setReady("bob", true);
+
+    assertFinishesWithPayments(0, 0, 1);
+  }
+
+  @Test
+  void alarmGivesUpByAClockLongAfterAFailover_itMayTellSomebody() {
+    isPastDeadline = false;
+    loseAnswersOf("bob");
+    begin("gives up by the machine's clock");
+    network.nodes.get(bench.await(PAYER, "isDone", Map.of(), "").owner()).kill();
+    bench.world.runFor(20_000);
+    isPastDeadline = true;
+    bench.world.runFor(120_000);
+
+    assertFinishesWithPayments(0, 1, 1);
+  }
+
+  @Test
   void alarmGivesUpByAClockThatIsNotReplayed_itMayTellSomebody() {
     isPastDeadline = false;
     loseAnswersOf("bob");
@@ -85,6 +118,8 @@ class FurtherAttemptsTest {
         "those that are ready",
         "those that are ready, with receipts",
         "sums up",
+        "calls by name",
+        "collects rejections",
         "finally"
       })
   void freshInputsAddACallBeforeAnAppliedOne_eachIsAppliedOnce(String way) {

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -44,6 +45,9 @@ public final class Payroll extends DurableObject {
     } else if (alarm.name().equals("gives up on the second") && alarm.attempt() > 2) {
       at("ann").call(Payroll::pay);
       at("cy").call(Payroll::pay);
+      isDone.set(true);
+    } else if (alarm.name().equals("rewords the timeout") && alarm.attempt() > 2) {
+      at("ann").call(Payroll::pay);
       isDone.set(true);
     } else {
       run(alarm.name());
@@ -94,6 +98,31 @@ public final class Payroll extends DurableObject {
           throw new IllegalStateException("an account is not ready");
         }
       }
+      case "collects rejections", "falls back and throws" -> payAndCollectRejections(way);
+      case "rewords the timeout" -> {
+        at("ann").call(Payroll::pay);
+        try {
+          at("bob").call(Payroll::pay);
+        } catch (CallFailed _) {
+          throw new IllegalStateException("could not pay");
+        }
+      }
+      case "calls by name" -> {
+        List<String> ready = accounts.stream().filter(it -> at(it).call(Payroll::isReady)).toList();
+        ready.forEach(it -> at(it).call("pay", Map.of()).as(Receipt.class));
+        if (ready.size() < accounts.size()) {
+          throw new IllegalStateException("an account is not ready");
+        }
+      }
+      case "pays cy unless ann is paid" -> {
+        if (at("ann").call(Payroll::isReady)) {
+          at("ann").call(Payroll::pay);
+        }
+        if (at("ann").call(Payroll::payments) == 0) {
+          at("cy").call(Payroll::pay);
+        }
+        requireReady("bob");
+      }
       case "unless paid" -> {
         if (at("ann").call(Payroll::payments) == 0) {
           accounts.forEach(it -> at(it).call(Payroll::pay));
@@ -136,6 +165,30 @@ public final class Payroll extends DurableObject {
       default -> throw new IllegalArgumentException(way);
     }
     isDone.set(true);
+  }
+
+  private void payAndCollectRejections(String way) {
+    boolean wasRejected = false;
+    try {
+      at("ann").call(Payroll::pay);
+    } catch (Rejected _) {
+      wasRejected = true;
+    }
+    if (way.startsWith("collects")) {
+      at("bob").call(Payroll::pay);
+      if (wasRejected) {
+        throw new IllegalStateException("an account has rejected its payment");
+      }
+    } else if (wasRejected) {
+      at("cy").call(Payroll::pay);
+    }
+    requireReady("bob");
+  }
+
+  private void requireReady(String account) {
+    if (!at(account).call(Payroll::isReady)) {
+      throw new IllegalStateException(account + " is not ready");
+    }
   }
 
   private void payAnnIfReadyAndThen(String way) {

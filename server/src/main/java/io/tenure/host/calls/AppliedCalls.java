@@ -39,6 +39,14 @@ final class AppliedCalls {
     return has(id) || harmless.containsKey(id);
   }
 
+  void isMadeIn(CallId call, long process) {
+    byId.computeIfPresent(call.id(), (_, it) -> it.toBuilder().setProcess(process).build());
+  }
+
+  long processOf(long id) {
+    return byId.get(id).getProcess();
+  }
+
   int attemptOf(long id) {
     return byId.get(id).getAttempt();
   }

@@ -46,10 +46,8 @@ final class CallHistory {
    *
    * @param required the turn may insist only if it would make these after a success too
    * @param optional it may leave these out
-   * @param mayBeUndone whether one of them went to an object that had been changed before
    */
-  record Insistence(
-      CallId call, List<CallId> required, List<CallId> optional, boolean mayBeUndone) {}
+  record Insistence(CallId call, List<CallId> required, List<CallId> optional) {}
 
   /** A leftover is a failure that this attempt did not cause. */
   private record Made(
@@ -101,11 +99,13 @@ final class CallHistory {
     return made.stream().anyMatch(it -> it.footprint.overlaps(footprint));
   }
 
-  /** The ids of the calls that have timed out, and whose failure has not ended the run. */
-  List<Long> passedOver() {
+  /** The calls whose timeouts the last run has caught, and has not passed on. */
+  List<CallId> caughtTimeouts() {
     return IntStream.range(0, made.size())
-        .filter(index -> made.get(index).hasTimedOut && index != journal.fatalCall())
-        .mapToObj(index -> made.get(index).call.id())
+        .filter(index -> journal.hasThrownFailureOf(index) && index != journal.fatalCall())
+        .mapToObj(made::get)
+        .filter(Made::hasTimedOut)
+        .map(Made::call)
         .toList();
   }
 
@@ -205,7 +205,7 @@ final class CallHistory {
     }
     // The turn may have noted a failure, and thrown something else once its calls were made.
     for (index = made.size() - 1; index >= 0 && journal.fatalCall() < 0; index--) {
-      if (made.get(index).source == Source.LOG && mayInsistOn(made.get(index))) {
+      if (mayInsistOn(made.get(index))) {
         return rewindTo(index, /* requiresAll= */ true);
       }
     }
@@ -232,12 +232,7 @@ final class CallHistory {
             .collect(
                 partitioningBy(
                     it -> requiresAll || mayUndo.test(it), mapping(Made::call, toList())));
-    var found =
-        new Insistence(
-            made.get(index).call,
-            byNeed.get(true),
-            byNeed.get(false),
-            later.stream().anyMatch(mayUndo));
+    var found = new Insistence(made.get(index).call, byNeed.get(true), byNeed.get(false));
     made.subList(index, made.size()).clear();
     journal.keepAnswers(index);
     return found;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Tells which call of a turn this is, in every attempt and on every host. Its numbers are stored.
@@ -17,8 +18,7 @@ import java.util.Map;
  */
 record CallId(long id, long fingerprint, long callee) {
   static CallId of(ObjectCall call, long occurrence) {
-    return new CallId(
-        idOf(call, occurrence), Fingerprints.unorderedOf(call), Hashes.of(call.callee()));
+    return withId(call, idOf(call, occurrence));
   }
 
   static CallId of(LoggedCall call) {
@@ -27,10 +27,21 @@ record CallId(long id, long fingerprint, long callee) {
 
   /** For all the calls of one run. */
   static List<CallId> ofAll(List<ObjectCall> calls) {
+    List<Long> ids = idsOf(calls);
+    return IntStream.range(0, calls.size())
+        .mapToObj(i -> withId(calls.get(i), ids.get(i)))
+        .toList();
+  }
+
+  static List<Long> idsOf(List<ObjectCall> calls) {
     Map<Long, Long> counts = new HashMap<>();
-    List<CallId> ids = new ArrayList<>();
-    calls.forEach(call -> ids.add(of(call, counts.merge(idOf(call, 0), 1L, Long::sum) - 1)));
+    List<Long> ids = new ArrayList<>();
+    calls.forEach(call -> ids.add(idOf(call, counts.merge(idOf(call, 0), 1L, Long::sum) - 1)));
     return ids;
+  }
+
+  static CallId withId(ObjectCall call, long id) {
+    return new CallId(id, Fingerprints.unorderedOf(call), Hashes.of(call.callee()));
   }
 
   private static long idOf(ObjectCall call, long occurrence) {

@@ -15,7 +15,6 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.StoredAnswer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -52,6 +51,7 @@ final class Replay {
   private final boolean isFurtherAttempt;
   private final AppliedCalls applied;
   private final RunInputs inputs;
+  private final PastAnswers past;
   private final SubstitutionCheck substitution;
 
   /** Null unless the turn is an alarm's. */
@@ -65,8 +65,7 @@ final class Replay {
   /** What a rehearsal has shown about a new call, until that is wanted again. Otherwise null. */
   private Finding shown;
 
-  /** The latest that each call has had in any run of this attempt. */
-  private final Map<CallId, CallAnswer> answers = new HashMap<>(0);
+  private boolean hasLookedAtCaughtTimeouts;
 
   /** Whether an earlier run or attempt may have applied the call that is under way. */
   private boolean wasSentBefore;
@@ -83,6 +82,7 @@ final class Replay {
     this.inputs =
         new RunInputs(
             log, applied, olderHostsReads, isSavedWork ? Limits.VALUE_BYTES : CLIENTS_ANSWER_BYTES);
+    this.past = new PastAnswers(inputs.loggedAnswers());
     this.substitution = new SubstitutionCheck(request, log, history, applied, process);
     this.alarm = request.alarm;
   }
@@ -129,10 +129,12 @@ final class Replay {
     } else if (awaited.isEmpty()) {
       return Verdict.SEND;
     } else if (finding == null) {
-      rehearse(call, leadsTo(awaited), it -> showUnlessMeant(call, awaited, it));
+      rehearse(List.of(call), leadsTo(awaited), it -> showUnlessMeant(call, awaited, it));
       return Verdict.RUN_AGAIN;
     }
-    return finding == Finding.LEFT_OUT ? substitution.refuseSubstitute() : Verdict.SEND;
+    return finding == Finding.LEFT_OUT
+        ? substitution.refuseSubstituteFor(awaited.getFirst())
+        : Verdict.SEND;
   }
 
   /**
@@ -146,7 +148,7 @@ final class Replay {
     if (finding == Finding.LEFT_OUT && alarm != null && alarm.number() != earlierNumber) {
       alarm.pretendToBe(earlierNumber);
       rehearse(
-          call,
+          List.of(call),
           leadsTo(awaited),
           asBefore -> {
             alarm.pretendToBe(0);
@@ -168,7 +170,7 @@ final class Replay {
       history.startOver(inputs.advance(/* mayBeFresh= */ true));
       return Verdict.RUN_AGAIN;
     } else if (finding == null) {
-      rehearse(call, leadsTo(awaited), it -> shown = it);
+      rehearse(List.of(call), leadsTo(awaited), it -> shown = it);
       return Verdict.RUN_AGAIN;
     }
     return Verdict.SEND;
@@ -186,9 +188,9 @@ final class Replay {
       inputs.logBesideTheOlder(journal.clockReadings());
     }
     boolean hasOvertaken = !applied.wasMade(call.id()) && !applied.aheadOf(history.ids()).isEmpty();
-    substitution.willSend(call);
     wasSentBefore = applied.has(call.id());
     applied.add(call, hasOvertaken, alarm == null ? 0 : alarm.number());
+    substitution.willSend(call);
   }
 
   /** Takes the answer to the wanted call. The reply is empty if the callee gave none. */
@@ -209,7 +211,7 @@ final class Replay {
       }
       applied.hasReached(call, reply.getFootprintList(), CallHistory.isTimeout(answer));
     }
-    answers.put(call, answer);
+    past.add(call, journal.wanted(), answer);
     wasSentBefore = false;
     if (applied.areAllIn(Stream.concat(history.ids().stream(), Stream.of(call.id())).toList())) {
       journal.dropUnusedClockReadings();
@@ -243,7 +245,7 @@ final class Replay {
       history.startOver(inputs.advance(/* mayBeFresh= */ !hasTimedOutCall));
       return true;
     }
-    return false;
+    return isFinal && isSavedWork && rehearseCaughtTimeouts();
   }
 
   /**
@@ -278,7 +280,7 @@ final class Replay {
       insistOrAccept(found, Finding.FOLLOWS);
     } else if (found != null) {
       rehearse(
-          found.call(),
+          List.of(found.call()),
           calls -> calls.containsAll(found.required()),
           it -> insistOrAccept(found, it));
     }
@@ -286,7 +288,7 @@ final class Replay {
   }
 
   private void insistOrAccept(Insistence it, Finding finding) {
-    if (finding == Finding.FOLLOWS || (finding == Finding.NOTHING && !it.mayBeUndone())) {
+    if (finding == Finding.FOLLOWS) {
       history.insistOn(it.call());
       inputs.forget(it.call());
       it.optional().forEach(call -> applied.setOptional(call.id(), true));
@@ -295,13 +297,30 @@ final class Replay {
     }
   }
 
-  /** The rehearsal takes this call to succeed. */
+  /**
+   * A turn that would throw even without its timeouts may have made those calls to clean up.
+   * Returns false if there is nothing to find out.
+   */
+  private boolean rehearseCaughtTimeouts() {
+    List<CallId> caught = history.caughtTimeouts();
+    if (caught.isEmpty() || hasLookedAtCaughtTimeouts) {
+      return false;
+    }
+    hasLookedAtCaughtTimeouts = true;
+    rehearse(
+        caught,
+        _ -> false,
+        _ -> {
+          if (!rehearsal.hasReturned()) {
+            caught.forEach(call -> applied.wasPassedOver(call.id()));
+          }
+        });
+    return true;
+  }
+
   private void rehearse(
-      CallId call, Predicate<List<CallId>> showsTheCalls, Consumer<Finding> then) {
-    Map<CallId, CallAnswer> known = inputs.loggedAnswers();
-    known.putAll(answers);
-    known.remove(call);
-    rehearsal = new Rehearsal(journal, known, showsTheCalls);
+      List<CallId> succeeding, Predicate<List<CallId>> showsTheCalls, Consumer<Finding> then) {
+    rehearsal = new Rehearsal(journal, past, applied, succeeding, showsTheCalls);
     afterRehearsal = then;
   }
 }

@@ -55,7 +55,6 @@ final class SubstitutionCheck {
   private final AppliedCalls applied;
   private final boolean followsWrite;
   private final long process;
-  private long loggedProcess;
   private boolean isErratic;
 
   SubstitutionCheck(
@@ -67,16 +66,15 @@ final class SubstitutionCheck {
     this.followsWrite =
         earlier.getFollowsWrite() || (request.callLog != null && request.unfinished == null);
     this.process = process;
-    this.loggedProcess = earlier.getProcess();
     this.isErratic = earlier.getIsErratic();
   }
 
   CallLog.Builder addTo(CallLog.Builder log) {
-    return log.setFollowsWrite(followsWrite).setIsErratic(isErratic).setProcess(loggedProcess);
+    return log.setFollowsWrite(followsWrite).setIsErratic(isErratic);
   }
 
   void willSend(CallId call) {
-    loggedProcess = applied.wasMade(call.id()) ? loggedProcess : process;
+    applied.isMadeIn(call, process);
   }
 
   /** The id of the earlier call that has to follow if this one is to be sent. There may be none. */
@@ -98,8 +96,8 @@ final class SubstitutionCheck {
     return !applied.wasMade(call.id()) && applied.cutShortAmong(undoing).size() < undoing.size();
   }
 
-  Verdict refuseSubstitute() {
-    isErratic |= !followsWrite && loggedProcess != process;
+  Verdict refuseSubstituteFor(long earlierCall) {
+    isErratic |= !followsWrite && applied.processOf(earlierCall) != process;
     return Verdict.REFUSE;
   }
 
@@ -127,7 +125,6 @@ final class SubstitutionCheck {
   }
 
   void attemptHasThrown() {
-    history.passedOver().forEach(applied::wasPassedOver);
     if (!isErratic) {
       applied.attemptHasThrown();
     }

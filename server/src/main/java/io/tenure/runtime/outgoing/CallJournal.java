@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Lets a turn wait for other objects without holding a thread. When the turn makes a call whose
@@ -39,10 +38,8 @@ public final class CallJournal {
 
   /** What a rehearsal is told of a call. The turn's thread asks this. */
   public interface KnownAnswers {
-    /**
-     * Null if a result has to be invented. So many calls of that method of that object came before.
-     */
-    CallAnswer answerTo(ObjectCall call, long occurrence);
+    /** For the last of the run's calls so far. Null if a result has to be invented. */
+    CallAnswer answerToLastOf(List<ObjectCall> calls);
   }
 
   private record Thrown(Throwable failure, int call) {}
@@ -114,12 +111,9 @@ public final class CallJournal {
 
   /** How many calls of the same method of the same object came before the wanted one. */
   public long earlierCallsLikeWanted() {
-    return countLike(wanted, answered.stream().map(Answered::call));
-  }
-
-  private static long countLike(ObjectCall call, Stream<ObjectCall> earlier) {
-    return earlier
-        .filter(it -> it.callee().equals(call.callee()) && it.method().equals(call.method()))
+    return answered.stream()
+        .map(Answered::call)
+        .filter(it -> it.callee().equals(wanted.callee()) && it.method().equals(wanted.method()))
         .count();
   }
 
@@ -185,6 +179,11 @@ public final class CallJournal {
     }
   }
 
+  /** Whether the last run got as far as this call, and was thrown its failure. */
+  public boolean hasThrownFailureOf(int call) {
+    return failures.stream().anyMatch(it -> it.call == call);
+  }
+
   /** The index of the call whose failure ended the last run, or -1. */
   public int fatalCall() {
     return fatalCall;
@@ -225,9 +224,8 @@ public final class CallJournal {
               .formatted(MAX_CALLS, Limits.RESULT_BYTES >> 20));
     }
     if (isRehearsal()) {
-      long occurrence = countLike(call, rehearsed.stream());
       rehearsed.add(call);
-      return known.answerTo(call, occurrence);
+      return known.answerToLastOf(rehearsed);
     }
     wanted = wanted != null ? wanted : call;
     throw new TurnState.NotLoaded();
