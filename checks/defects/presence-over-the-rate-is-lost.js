@@ -10,11 +10,13 @@ check(async () => {
   (await typeScriptClient(b)).object('chat', 'x').subscribe({ onPresence: view => peers = view.peers });
   const mover = (await typeScriptClient(a)).object('chat', 'x').subscribe({ onPresence: view => id = view.id });
   await until(20, () => id in peers, 'both viewers');
-  for (let x = 1; x <= 100; x++) {
-    mover.setPresence({ x });
-    await sleep(control ? 100 : 16);
+  // The last frame of a burst may get through by chance, so there are several.
+  for (let last = 100; last <= (control ? 100 : 500); last += 100) {
+    for (let x = last - 99; x <= last; x++) {
+      mover.setPresence({ x });
+      if (control) await sleep(100);
+    }
+    if (!await until(25, () => peers[id]?.x === last)) defect(`25 s after the last presence, ${last}, the other viewer saw ${JSON.stringify(peers[id])}`);
   }
-  for (const x of [101, 102]) mover.setPresence({ x });
-  if (!await until(25, () => peers[id]?.x === 102)) defect(`25 s after the last presence, 102, the other viewer saw ${JSON.stringify(peers[id])}`);
   return 'the other viewer saw the last presence';
 });
