@@ -13,14 +13,16 @@ Where one variant was declared, its reader ignored `@type`. Jackson's readers of
 ## Fix
 
 `VariantNameCheck` refuses a name that is not the class's own. `WholeTextReader` refuses a number or a boolean for a type that is text. It accepts empty or padded text only if the value would be written in just that way.
-Both hold for arguments, for `Json.as` and in the Java client.
+Both hold for arguments and in the Java client.
 
-Stored values, pending messages and effects, and what objects pass in calls are read as `SavedJson`. There text is read as before, and a name is refused only if another variant has it now. So a class may still be renamed while messages wait.
+Stored values, any `Json`, pending messages and effects, and what objects pass in calls are read as `SavedJson`. There text is read as before, and a name is refused only if another variant has it now. So a class may still be renamed while messages wait.
 
 ## Cost
 
 Requests that relied on these conversions get a 400. A Java subscriber whose event type is one variant now ends with an error at an event of another, and should declare the sealed type.
 A value that is declared as one variant has its tokens copied once, as one that is declared as the sealed type already had. That was not measured.
+
+The first version of this fix [blocked refunds](renamed-variant-blocks-a-refund.md), [copied too much](nested-variants-exhaust-the-heap.md) and [refused some declared names](declared-names-are-refused.md).
 
 ## Tests
 

@@ -2,6 +2,7 @@ package io.tenure.api;
 
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.SavedJson;
 import io.tenure.api.spi.SurrogateEscapes;
 import io.tenure.api.spi.WholeReading;
 import tools.jackson.core.JacksonException;
@@ -83,7 +84,7 @@ public final class Json {
         new ExactNumberParser(
             JsonMapping.VALUES.createParser(SurrogateEscapes.resolve(text)),
             /* mayRoundFractions= */ true)) {
-      return JsonMapping.VALUES.readValue(in, type);
+      return JsonMapping.VALUES.reader(SavedJson.MARK).forType(type).readValue(in);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(e.getOriginalMessage(), e);
     }

@@ -2,6 +2,7 @@ package io.tenure.api.spi;
 
 import tools.jackson.core.FormatSchema;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.databind.DeserializationConfig;
@@ -62,6 +63,16 @@ final class ExactBuffers extends DeserializationContexts {
     Buffer(JsonParser source, ObjectReadContext context, JsonParser original) {
       super(source, context);
       this.original = original;
+    }
+
+    /** Jackson would keep an integer as an int, which has no negative zero. */
+    @Override
+    public void copyCurrentEvent(JsonParser in) {
+      if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getString().equals("-0")) {
+        _appendValue(JsonToken.VALUE_NUMBER_INT, "-0");
+      } else {
+        super.copyCurrentEvent(in);
+      }
     }
 
     @Override

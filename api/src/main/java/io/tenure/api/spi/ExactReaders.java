@@ -1,6 +1,7 @@
 package io.tenure.api.spi;
 
 import java.math.BigDecimal;
+import java.time.Month;
 import java.util.Map;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -16,7 +17,6 @@ import tools.jackson.databind.deser.jdk.EnumDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.deser.std.FromStringDeserializer;
 import tools.jackson.databind.type.MapType;
-import tools.jackson.databind.util.TokenBuffer;
 
 /** Refuses the texts and the keys of maps that Jackson would read as something else. */
 final class ExactReaders extends ValueDeserializerModifier {
@@ -38,7 +38,9 @@ final class ExactReaders extends ValueDeserializerModifier {
       BeanDescription.Supplier bean,
       ValueDeserializer<?> standard) {
     // An enum with a creator of its own gets the text as it is.
-    return standard instanceof EnumDeserializer ? new WholeTextReader(standard) : standard;
+    return standard instanceof EnumDeserializer || type.hasRawClass(Month.class)
+        ? new WholeTextReader(standard)
+        : standard;
   }
 
   @Override
@@ -138,23 +140,13 @@ final class ExactReaders extends ValueDeserializerModifier {
       if (!in.hasToken(JsonToken.START_OBJECT) && !in.hasToken(JsonToken.PROPERTY_NAME)) {
         return super.deserialize(in, context);
       }
-      TokenBuffer tokens = context.bufferForInputBuffering(in).deserialize(in, context);
-      Object read = super.deserialize(tokens.asParserOnFirstToken(context, in), context);
-      if (read instanceof Map<?, ?> map
-          && map.size() < namesIn(tokens.asParserOnFirstToken(context))) {
+      JsonParser object = Lookahead.parserFor(in, context);
+      int names = Lookahead.at(object).members();
+      Object read = super.deserialize(object, context);
+      if (read instanceof Map<?, ?> map && map.size() < names) {
         throw new MergedKeys(in);
       }
       return read;
-    }
-
-    private static int namesIn(JsonParser object) {
-      int names = 0;
-      while (object.nextName() != null) {
-        names++;
-        object.nextToken();
-        object.skipChildren();
-      }
-      return names;
     }
   }
 }

@@ -30,7 +30,6 @@ import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.VirtualBeanPropertyWriter;
 import tools.jackson.databind.util.SimpleBeanPropertyDefinition;
-import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Lets sealed types travel as JSON without annotations. Each variant has a member {@code "@type"}
@@ -175,14 +174,12 @@ final class SealedTypes {
       if (in.hasToken(JsonToken.VALUE_STRING)) {
         return context.readValue(in, theOnly(enumsWith(in.getString()), context));
       }
-      TokenBuffer tokens = context.bufferAsCopyOfValue(in);
-      String name = nameIn(tokens.asParserOnFirstToken(context));
-      JavaType variant =
-          theOnly(variants.stream().filter(each -> each.getSimpleName().equals(name)), context);
-      // The name has been checked, and checking it again would copy the tokens again.
-      return context.findRootValueDeserializer(variant) instanceof VariantNameCheck check
-          ? check.getDelegatee().deserialize(tokens.asParserOnFirstToken(context), context)
-          : context.readValue(tokens.asParserOnFirstToken(context), variant);
+      boolean isObject = in.hasToken(JsonToken.START_OBJECT);
+      JsonParser value = isObject ? Lookahead.parserFor(in, context) : in;
+      String name = isObject ? Lookahead.at(value).variantName() : null;
+      return context.readValue(
+          value,
+          theOnly(variants.stream().filter(each -> each.getSimpleName().equals(name)), context));
     }
 
     private Stream<Class<?>> enumsWith(String constant) {
@@ -200,19 +197,6 @@ final class SealedTypes {
         return context.reportInputMismatch(sealed, "'%s' must name one variant", MEMBER);
       }
       return context.constructSpecializedType(sealed, matches.getFirst());
-    }
-
-    /** Null if the value is not an object with that member. */
-    private static String nameIn(JsonParser in) {
-      if (in.hasToken(JsonToken.START_OBJECT)) {
-        for (String member = in.nextName(); member != null; member = in.nextName()) {
-          if (in.nextToken() == JsonToken.VALUE_STRING && member.equals(MEMBER)) {
-            return in.getString();
-          }
-          in.skipChildren();
-        }
-      }
-      return null;
     }
   }
 }

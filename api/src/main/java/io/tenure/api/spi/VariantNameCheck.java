@@ -1,12 +1,12 @@
 package io.tenure.api.spi;
 
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.util.NameTransformer;
-import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Reads a value whose declared type is one variant of a sealed type. Its {@code "@type"} may be
@@ -33,24 +33,32 @@ final class VariantNameCheck extends DelegatingDeserializer {
 
   @Override
   public Object deserialize(JsonParser in, DeserializationContext context) {
+    return super.deserialize(checked(in, context), context);
+  }
+
+  /** For a member that has {@code @JsonMerge}. */
+  @Override
+  public Object deserialize(JsonParser in, DeserializationContext context, Object earlier) {
+    return super.deserialize(checked(in, context), context, earlier);
+  }
+
+  private JsonParser checked(JsonParser in, DeserializationContext context) {
     if (!in.hasToken(JsonToken.START_OBJECT)) {
-      return super.deserialize(in, context);
+      return in;
     }
-    TokenBuffer tokens = context.bufferAsCopyOfValue(in);
-    JsonParser members = tokens.asParserOnFirstToken(context);
-    for (String member = members.nextName(); member != null; member = members.nextName()) {
-      boolean isText = members.nextToken() == JsonToken.VALUE_STRING;
-      if (member.equals(SealedTypes.MEMBER) && !fits(isText ? members.getString() : "", context)) {
-        return context.reportInputMismatch(
-            this, "'%s' must be %s", SealedTypes.MEMBER, handledType().getSimpleName());
-      }
-      members.skipChildren();
+    JsonParser object = Lookahead.parserFor(in, context);
+    String name = Lookahead.at(object).variantName();
+    if (name != null && !fits(name, context)) {
+      return context.reportInputMismatch(
+          this, "'%s' must be %s", SealedTypes.MEMBER, handledType().getSimpleName());
     }
-    return super.deserialize(tokens.asParserOnFirstToken(context, in), context);
+    return object;
   }
 
   private boolean fits(String name, DeserializationContext context) {
+    JsonTypeName chosen = handledType().getAnnotation(JsonTypeName.class);
     return name.equals(handledType().getSimpleName())
+        || (chosen != null && name.equals(chosen.value()))
         || (SavedJson.isReadBy(context) && !SealedTypes.hasSibling(handledType(), name));
   }
 }

@@ -16,7 +16,10 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 
-/** Reads JSON as a type that must have a place for every member of it. Members may be absent. */
+/**
+ * Reads JSON as a type that must have a place for every member of it. Members may be absent. Any
+ * {@link Json} may have been stored or sent, so all of it counts as {@link SavedJson}.
+ */
 public final class WholeReading {
   private static final JsonMapper MAPPER =
       JsonMapping.VALUES
@@ -35,22 +38,11 @@ public final class WholeReading {
    * @throws JacksonException if the type would change or lose a part of it
    */
   public static Object read(String json, Type type, boolean mayRoundFractions) {
-    return readWhole(MAPPER.reader(), json, type, mayRoundFractions);
-  }
-
-  /** The same for {@link SavedJson}, whose fractions are never rounded. */
-  public static Object readSaved(String json, Type type) {
-    return readWhole(MAPPER.reader(SavedJson.MARK), json, type, /* mayRoundFractions= */ false);
-  }
-
-  private static Object readWhole(
-      ObjectReader reader, String json, Type type, boolean mayRoundFractions) {
     try {
-      return readWith(reader, json, type, mayRoundFractions);
+      return readWith(MAPPER, json, type, mayRoundFractions);
     } catch (JacksonException refusal) {
       try {
-        Object value =
-            readWith(JsonMapping.VALUES.reader(), json, type, /* mayRoundFractions= */ true);
+        Object value = readWith(JsonMapping.VALUES, json, type, /* mayRoundFractions= */ true);
         if (Objects.equals(Json.parse(json), Json.of(value))) {
           return value;
         }
@@ -67,7 +59,8 @@ public final class WholeReading {
   }
 
   private static Object readWith(
-      ObjectReader reader, String json, Type type, boolean mayRoundFractions) {
+      JsonMapper mapper, String json, Type type, boolean mayRoundFractions) {
+    ObjectReader reader = mapper.reader(SavedJson.MARK);
     try (JsonParser in = new ExactNumberParser(reader.createParser(json), mayRoundFractions)) {
       return reader.forType(reader.constructType(type)).readValue(in);
     }

@@ -1,5 +1,9 @@
 package io.tenure.api.spi;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import java.lang.reflect.Field;
+import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
@@ -28,9 +32,26 @@ final class WholeTextReader extends DelegatingDeserializer {
     }
     String text = in.hasToken(JsonToken.VALUE_STRING) ? in.getString() : null;
     Object value = text == null ? null : super.deserialize(in, context);
-    return value != null && JsonMapping.VALUES.valueToTree(value).asString("").equals(text)
+    return value != null && standsFor(text, value)
         ? value
         : context.reportInputMismatch(this, "it would change");
+  }
+
+  private static boolean standsFor(String text, Object value) {
+    return JsonMapping.VALUES.valueToTree(value).asString("").equals(text)
+        || (value instanceof Enum<?> constant && isDeclaredFor(text, constant));
+  }
+
+  /** The author may give a constant further names, or let it stand for every unknown one. */
+  private static boolean isDeclaredFor(String text, Enum<?> constant) {
+    try {
+      Field field = constant.getDeclaringClass().getField(constant.name());
+      JsonAlias aliases = field.getAnnotation(JsonAlias.class);
+      return field.isAnnotationPresent(JsonEnumDefaultValue.class)
+          || (aliases != null && List.of(aliases.value()).contains(text));
+    } catch (NoSuchFieldException e) {
+      throw new IllegalStateException("every constant is a field of its enum", e);
+    }
   }
 
   private boolean mayBeConverted(JsonParser in) {

@@ -14,7 +14,7 @@ final class StoredJson {
 
   static Object read(String json, Type type) {
     try {
-      return WholeReading.readSaved(json, type);
+      return WholeReading.read(json, type, /* mayRoundFractions= */ false);
     } catch (JacksonException e) {
       throw UnfitValue.of(
           e instanceof UnrecognizedPropertyException

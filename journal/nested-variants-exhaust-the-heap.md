@@ -1,0 +1,26 @@
+# One argument with nested variants quarantined its object
+
+## How it showed
+
+A tester who tried to break [an earlier fix](argument-of-another-variant-is-accepted.md) sent 900 KB in 40 levels of a variant. Reading it filled the heap, and the object was quarantined. With the sealed type declared, d105f5d5 did the same.
+The tester also saw `-0` become `0` in a variant's `Json` member.
+
+## Cause
+
+The readers of variants, of sealed types and of maps whose keys are not text each copied all the tokens below them, to look ahead. That took the size times the depth. The copy kept integers as `int`.
+
+## Fix
+
+All three use `Lookahead`. The outermost makes one copy, and notes the name and the number of members of every object in it. The copy keeps `-0`.
+
+## Cost
+
+Each JSON object in a copy takes a small record more. That was not measured.
+
+## What is open
+
+A type that has `@JsonTypeInfo` is left to Jackson, which copies the members that come before the name. If such a type is recursive and a caller puts each name last, it still copies at each level, as in d105f5d5.
+
+## Tests
+
+`NestedArgumentsTest`, `UnconvertedArgumentsTest`, and `checks/defects/nested-variants-exhaust-the-heap.js`.

@@ -1,0 +1,70 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.sun.management.ThreadMXBean;
+import io.tenure.api.spi.JsonMapping;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The memory that reading an argument takes follows its size, and not its depth. */
+class NestedArgumentsTest {
+  sealed interface Part {}
+
+  record Section(Section inner, List<Integer> marks) implements Part {}
+
+  record Group(Part inner, List<Integer> marks) implements Part {}
+
+  record Index(Map<Integer, Index> inner, List<Integer> marks) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonTypeName("Branch")
+  record Branch(Branch inner, List<Integer> marks) {}
+
+  private static final String LEAF = "{'inner':null,'marks':[" + "1,".repeat(50_000) + "1]";
+
+  @Test
+  void oneVariantIsDeclared() {
+    assertDepthCostsLittle(Section.class, "{'marks':[],'inner':", LEAF + "}", "}");
+  }
+
+  @Test
+  void theSealedTypeIsDeclared_andEachNameComesLast() {
+    String end = ",'@type':'Group'}";
+    assertDepthCostsLittle(Part.class, "{'marks':[],'inner':", LEAF + end, end);
+  }
+
+  @Test
+  void mapsHaveNumbersForKeys() {
+    assertDepthCostsLittle(Index.class, "{'marks':[],'inner':{'7':", LEAF + "}", "}}");
+  }
+
+  /** Expected to fail: see journal/nested-variants-exhaust-the-heap.md. */
+  @Test
+  void theTypeHasJsonTypeInfo_andEachNameComesLast_expectedToFail() {
+    String end = ",'@type':'Branch'}";
+    assertThatThrownBy(
+            () -> assertDepthCostsLittle(Branch.class, "{'marks':[],'inner':", LEAF + end, end))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static void assertDepthCostsLittle(Class<?> type, String start, String leaf, String end) {
+    long shallowBytes = bytesToRead(start + leaf + end, type);
+
+    long deepBytes = bytesToRead(start.repeat(100) + leaf + end.repeat(100), type);
+
+    assertThat(deepBytes).isLessThan(5 * shallowBytes);
+  }
+
+  private static long bytesToRead(String json, Class<?> type) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+    assertThat(JsonMapping.ARGUMENTS.readValue(json.replace('\'', '"'), type)).isNotNull();
+    return threads.getCurrentThreadAllocatedBytes() - beforeBytes;
+  }
+}
