@@ -147,6 +147,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         delete();
       } else if (request.call.getMethod().equals(Methods.END_QUARANTINE)) {
         endQuarantine(request);
+      } else if (request.call.getMethod().equals(Methods.CONNECT)) {
+        runOrPostpone(request);
       } else if (request.alarm == null || chooseAlarm(request)) {
         live.quarantine
             .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
@@ -449,7 +451,14 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       Commit.Builder commit = live.nextCommit();
       turn.addTo(commit);
       finish(commit, reply, List.of());
-    } else if (live.quarantine
+    } else {
+      runOrPostpone(request);
+    }
+  }
+
+  /** For a message or a socket, which would take a failure as final. */
+  private void runOrPostpone(Request request) {
+    if (live.quarantine
         .refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime())
         .isPresent()) {
       respond(Replies.error(Status.POSTPONED, "the object is quarantined"));

@@ -23,6 +23,7 @@ import io.tenure.raft.api.Log;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
 import io.tenure.simulation.Club;
 import io.tenure.store.directory.Partition;
@@ -84,6 +85,9 @@ final class OneNode implements NodeControls {
   /** While this is not null, it stands in for the value of the host's replies. */
   ByteString forgedValue;
 
+  /** What becomes of each turn's outcome. */
+  UnaryOperator<Outcome> outcomes = outcome -> outcome;
+
   /** What becomes of each of the host's replies. */
   UnaryOperator<Reply> forger = reply -> reply;
 
@@ -99,7 +103,8 @@ final class OneNode implements NodeControls {
     Address edge = Address.edgeLane(ID, 0);
     lane = new Lane(context(edge), new Hints(100), Budgets.ofHeap());
     receivers.put(edge, lane);
-    Turns turns = (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get()));
+    Turns turns =
+        (_, code, finished, _) -> loop.execute(() -> finished.accept(outcomes.apply(code.get())));
     Address host = Address.host(ID);
     receivers.put(
         host,
