@@ -3,28 +3,37 @@ package io.tenure.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Message;
 import com.sun.net.httpserver.HttpServer;
+import io.tenure.backup.storage.FolderStorage;
+import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
 import io.tenure.wire.MapOffered;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A restore is begun in the same moment as its cluster. */
 class StartingClusterTest {
   private final HttpClient client = HttpClient.newHttpClient();
   private final List<String> progress = new ArrayList<>();
   private HttpServer node;
+  @TempDir private Path folder;
 
   /** The node has no map until it is asked for the third time. */
   @BeforeEach
@@ -34,9 +43,15 @@ class StartingClusterTest {
     node.createContext(
         "/",
         exchange -> {
-          var map = ClusterMap.newBuilder().setVersion(asked.incrementAndGet() < 3 ? 0 : 1);
+          boolean isQuestion = exchange.getRequestBody().readAllBytes().length > 0;
+          var map = ClusterMap.newBuilder().addGroups(Group.newBuilder().addMembers("a"));
+          map.setVersion(asked.incrementAndGet() < 3 ? 0 : 1);
+          Message answer =
+              isQuestion
+                  ? Answer.newBuilder().setMapVersion(1).build()
+                  : MapOffered.newBuilder().setMap(map).build();
           exchange.sendResponseHeaders(200, 0);
-          MapOffered.newBuilder().setMap(map).build().writeTo(exchange.getResponseBody());
+          answer.writeTo(exchange.getResponseBody());
           exchange.close();
         });
     node.start();
@@ -48,24 +63,28 @@ class StartingClusterTest {
     node.stop(0);
   }
 
+  /** The restore gets as far as reading the map, which is not one that awaits it. */
   @Test
-  void theClusterStartsLate_itIsWaitedFor() throws Exception {
-    ClusterClient cluster = clusterWith(Duration.ofMinutes(1));
+  void theClusterStartsLate_itIsWaitedFor() {
+    assertThatThrownBy(() -> restoreWith(Duration.ofMinutes(1)))
+        .hasMessageContaining("--await-restore");
 
-    cluster.awaitStart(progress::add);
-
-    assertThat(cluster.layout().map().getVersion()).isEqualTo(1);
     assertThat(progress).singleElement().asString().contains("has not joined a cluster yet");
   }
 
   @Test
   void itDoesNotStartInTime_theReasonIsGiven() {
-    assertThatThrownBy(() -> clusterWith(Duration.ZERO).awaitStart(progress::add))
+    assertThatThrownBy(() -> restoreWith(Duration.ZERO))
         .hasMessageContaining("has not joined a cluster yet");
   }
 
-  private ClusterClient clusterWith(Duration patience) {
+  private void restoreWith(Duration patience) throws Exception {
+    var manifest = new Manifest("backup", "2026-01-01T00:00:00Z", "old", 1, List.of());
+    Files.write(folder.resolve(Manifest.FILE), manifest.encode());
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    return new ClusterClient(new HttpRelay(List.of(url), client, Optional.empty()), patience);
+    var cluster =
+        new ClusterClient(new HttpRelay(List.of(url), client, Optional.empty()), patience);
+    new Restorer(new BackupReader(new FolderStorage(folder)), cluster, progress::add)
+        .restore(Map.of(), Duration.ZERO);
   }
 }
