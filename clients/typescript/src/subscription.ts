@@ -56,13 +56,14 @@ export interface Subscription {
 }
 
 const MAX_PRESENCE_BYTES = 1024;
+const PRESENCE_RETRY_MS = 250;
 const TOKEN_EXPIRED = 4401;
 
 /** An edge reads a request line of 64 KiB, which also holds the method and the version. */
 const MAX_TARGET_LENGTH = 64 * 1024 - "GET  HTTP/1.1".length;
 
 /** The edge takes these for itself, so they would never reach the object. */
-const RESERVED_PARAMETERS = ["after", "generation", "presence"];
+const RESERVED_PARAMETERS = ["after", "generation", "presence", "access_token"];
 
 /** Opens one socket after another, each starting after the last event that was delivered. */
 export class ResumingSubscription<Event> implements Subscription {
@@ -80,6 +81,7 @@ export class ResumingSubscription<Event> implements Subscription {
   #lastGeneration?: number;
   #lastReset?: Reset;
   #presenceFrame?: string;
+  #willResendPresence = false;
   /** The present socket, once its edge has said hello. */
   #live?: { socket: WebSocket; id: string; generation: number };
 
@@ -258,6 +260,12 @@ export class ResumingSubscription<Event> implements Subscription {
         break;
       case "refused":
         throw new RefusedError(frame.error);
+      case "error":
+        // A presence is the only frame of ours that the edge may refuse.
+        if (frame.error.retryable && !this.#willResendPresence) {
+          void this.#resendPresence();
+        }
+        break;
       case "presence":
         this.#options.onPresence?.({ id: this.#live!.id, count: frame.count, peers: frame.peers });
         break;
@@ -275,6 +283,13 @@ export class ResumingSubscription<Event> implements Subscription {
     if (socket && socket.readyState === socket.OPEN && this.#presenceFrame !== undefined) {
       socket.send(this.#presenceFrame);
     }
+  }
+
+  async #resendPresence(): Promise<void> {
+    this.#willResendPresence = true;
+    await sleep(PRESENCE_RETRY_MS, this.#stop.signal);
+    this.#willResendPresence = false;
+    this.#sendPresence();
   }
 
   /**

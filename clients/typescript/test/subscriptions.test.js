@@ -170,6 +170,41 @@ test("a parameter that the edge would take for itself is refused", () => {
   assert.throws(subscribe, RangeError);
 });
 
+test("a parameter may not have the name of a token", () => {
+  const subscribe = () =>
+    chatAt(DEAD_EDGE)
+      .subscribe({ parameters: { access_token: "mine" } })
+      .close();
+
+  assert.throws(subscribe, RangeError);
+});
+
+test("a presence that was over the rate is sent again", { timeout: 30_000 }, async (t) => {
+  const received = [];
+  const edge = await socketEdge(t, (send, socket) => {
+    send(hello(0));
+    socket.on("message", (text) => {
+      const frame = JSON.parse(text);
+      if (frame.t === "ping") {
+        send({ t: "pong" });
+      } else if (received.push(frame.data) === 1) {
+        send({ t: "error", id: null, error: { code: "overloaded", retryable: true } });
+      } else {
+        subscription.close();
+      }
+    });
+  });
+
+  const subscription = new Tenure({ edges: edge.url })
+    .object("chat", "lobby")
+    .subscribe({ onPresence() {} });
+  t.after(() => subscription.close());
+  subscription.setPresence("here");
+  await subscription.closed;
+
+  assert.deepEqual(received, ["here", "here"]);
+});
+
 test("a URL that is too long for an edge ends the subscription", async () => {
   const subscription = chatAt(DEAD_EDGE).subscribe({ parameters: { name: "a".repeat(70_000) } });
 

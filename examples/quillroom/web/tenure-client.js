@@ -405,9 +405,10 @@ function listen(socket, heartbeatMs, patience, signal, onFrame) {
 
 // src/subscription.ts
 var MAX_PRESENCE_BYTES = 1024;
+var PRESENCE_RETRY_MS = 250;
 var TOKEN_EXPIRED = 4401;
 var MAX_TARGET_LENGTH = 64 * 1024 - "GET  HTTP/1.1".length;
-var RESERVED_PARAMETERS = ["after", "generation", "presence"];
+var RESERVED_PARAMETERS = ["after", "generation", "presence", "access_token"];
 var ResumingSubscription = class {
   closed;
   #caller;
@@ -422,6 +423,7 @@ var ResumingSubscription = class {
   #lastGeneration;
   #lastReset;
   #presenceFrame;
+  #willResendPresence = false;
   /** The present socket, once its edge has said hello. */
   #live;
   constructor(caller, path, options) {
@@ -582,6 +584,11 @@ var ResumingSubscription = class {
         break;
       case "refused":
         throw new RefusedError(frame.error);
+      case "error":
+        if (frame.error.retryable && !this.#willResendPresence) {
+          void this.#resendPresence();
+        }
+        break;
       case "presence":
         this.#options.onPresence?.({ id: this.#live.id, count: frame.count, peers: frame.peers });
         break;
@@ -597,6 +604,12 @@ var ResumingSubscription = class {
     if (socket && socket.readyState === socket.OPEN && this.#presenceFrame !== void 0) {
       socket.send(this.#presenceFrame);
     }
+  }
+  async #resendPresence() {
+    this.#willResendPresence = true;
+    await sleep(PRESENCE_RETRY_MS, this.#stop.signal);
+    this.#willResendPresence = false;
+    this.#sendPresence();
   }
   /**
    * A WebSocket does not reveal why it could not be opened. So this asks the same edge over HTTP,

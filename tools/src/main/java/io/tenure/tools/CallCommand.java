@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
       "0:The call succeeded.",
       "1:It was refused, and had no effect.",
       "2:The command line is wrong.",
-      "3:It may have been applied. Repeat it with the --key that is printed."
+      "3:It may have been applied. Repeat it with the --key that is printed.",
+      "4:It succeeded, but its result could not be written."
     })
 final class CallCommand implements Callable<Integer> {
   @Mixin Target target;
@@ -69,6 +70,10 @@ final class CallCommand implements Callable<Integer> {
           isRead
               ? object.read(method, namedArguments(), Json.class)
               : object.call(method, namedArguments(), Json.class));
+      if (StandardOutput.isIncomplete()) {
+        System.err.println("tenure: the call succeeded, but its result could not be written");
+        return 4;
+      }
       return 0;
     } catch (IllegalArgumentException e) {
       throw target.mistake(e.getMessage());

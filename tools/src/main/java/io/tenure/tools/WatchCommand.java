@@ -51,6 +51,10 @@ final class WatchCommand implements Callable<Integer>, Subscriber<Json> {
               ? object.subscribe(Json.class, this)
               : object.subscribeAfter(after, Json.class, this);
       CompletableFuture.anyOf(subscription.closed(), hasSeenEnough).join();
+      if (StandardOutput.isIncomplete()) {
+        System.err.println("tenure: the events could not be written");
+        return 1;
+      }
       return 0;
     } catch (CompletionException e) {
       System.err.println("tenure: " + e.getCause().getMessage());
@@ -64,7 +68,7 @@ final class WatchCommand implements Callable<Integer>, Subscriber<Json> {
       return;
     }
     System.out.println("{\"t\":\"event\",\"seq\":" + seq + ",\"data\":" + data + "}");
-    // Writing fails when the output goes to a program that has ended, such as head.
+    // Writing fails on a full disk, or when the output goes to a program that has ended.
     if (--remaining == 0 || System.out.checkError()) {
       hasSeenEnough.complete(null);
     }

@@ -224,6 +224,20 @@ class ClientsTest {
   }
 
   @Test
+  void theDiskIsFull_theCommandsFail() {
+    assertScript(
+        """
+        counter=counter/%1$s room=chat/%1$s
+        called=$(./tenure call $counter add by=1 >/dev/full 2>/dev/null || echo $?)
+        ./tenure call $room post text=hello >/dev/null
+        watched=$(./tenure watch $room --after 0 >/dev/full 2>/dev/null || echo $?)
+        echo "statuses $called $watched"
+        """
+            .formatted(Name.fresh("chat").name().replaceAll("\\W", "")),
+        "statuses 4 1");
+  }
+
+  @Test
   void localeIsAscii_aCommandsArgumentsArriveAsTypedOrAreRefused() {
     assertScript(
         """
