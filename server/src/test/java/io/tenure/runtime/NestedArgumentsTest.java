@@ -54,6 +54,8 @@ class NestedArgumentsTest {
   }
 
   private static void assertDepthCostsLittle(Class<?> type, String start, String leaf, String end) {
+    // The first reading also loads classes and makes the readers.
+    var _ = bytesToRead(start + leaf + end, type);
     long shallowBytes = bytesToRead(start + leaf + end, type);
 
     long deepBytes = bytesToRead(start.repeat(100) + leaf + end.repeat(100), type);
