@@ -17,3 +17,5 @@ It is lengthened to at most 8 s. So a shard whose commits take about that long c
 ## Tests
 
 `SlowCommitsTest.homeIsLostJustAfterALongStall…` fails without the fix, and the script exits with 0.
+
+The same tester found that a leader's pause then added a grace of 5 s, which had grown with the tenancy (`checks/defects/grace-prolongs-a-long-tenancy.js`). The grace is now at most 2 s, as with the longest `--failure-timeout`. `ExpiryTest` shows that.

@@ -81,15 +81,19 @@ final class Expiry {
   void startGraceForLiving(Collection<TenancyRecord> alive, long nowNanos) {
     startGrace(
         alive.stream()
-            .filter(
-                it -> nowNanos - counts.get(it.getId()).heardNanos < timeoutsOf(it).electionNanos())
+            .filter(it -> nowNanos - counts.get(it.getId()).heardNanos < graceNanosOf(it))
             .toList(),
         nowNanos);
   }
 
   void startGrace(Collection<TenancyRecord> tenancies, long nowNanos) {
-    tenancies.forEach(
-        it -> counts.get(it.getId()).graceEndsNanos = nowNanos + timeoutsOf(it).electionNanos());
+    tenancies.forEach(it -> counts.get(it.getId()).graceEndsNanos = nowNanos + graceNanosOf(it));
+  }
+
+  /** A tenancy that was lengthened for slow commits already keeps a failover waiting. */
+  private static long graceNanosOf(TenancyRecord tenancy) {
+    long nanos = Math.min(timeoutsOf(tenancy).tenancyNanos(), Timeouts.LONGEST_SETTING.toNanos());
+    return new Timeouts(nanos).electionNanos();
   }
 
   private static Timeouts timeoutsOf(TenancyRecord tenancy) {

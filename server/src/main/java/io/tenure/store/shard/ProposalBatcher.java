@@ -18,6 +18,14 @@ import java.util.Map;
  * log, so that a slow log is not made slower by resends, or by batches that could only be refused.
  */
 final class ProposalBatcher {
+  enum Offer {
+    LOGGED,
+    /** That copy may lack claims which were put off at the time. */
+    LOGGED_BEFORE,
+    /** A batch before this one is missing, and the host should send them again. */
+    FOLLOWS_GAP
+  }
+
   /** A log entry costs far more than a commit within one, so all hosts' batches share entries. */
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
 
@@ -49,8 +57,7 @@ final class ProposalBatcher {
     this.pacer = new Pacer(loop, ENTRY_INTERVAL, this::propose);
   }
 
-  /** Returns false if a batch before this one is missing, and the host should send them again. */
-  boolean offer(Command.Builder command, long lastApplied) {
+  Offer offer(Command.Builder command, long lastApplied) {
     Batch batch = command.getBatch();
     Logged latest = latestByTenancy.get(batch.getTenancy());
     long expected = Math.max(lastApplied, latest == null ? 0 : latest.batch()) + 1;
@@ -58,11 +65,11 @@ final class ProposalBatcher {
       latestByTenancy.put(
           batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));
       add(command);
-    } else {
-      // Once any later entry is applied, even an empty one, we know whether the first was dropped.
-      pacer.request();
+      return Offer.LOGGED;
     }
-    return batch.getNumber() <= expected;
+    // Once any later entry is applied, even an empty one, we know whether the first was dropped.
+    pacer.request();
+    return batch.getNumber() < expected ? Offer.LOGGED_BEFORE : Offer.FOLLOWS_GAP;
   }
 
   void add(Command.Builder builder) {

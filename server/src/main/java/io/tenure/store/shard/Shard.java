@@ -153,12 +153,14 @@ public final class Shard implements Machine {
       report(host.node(), batch, Verdict.FENCED);
     } else if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());
-    } else if (!batcher.offer(
-        unused.commandFor(host.node(), batch, reservations),
-        ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
-      report(host.node(), batch, Verdict.GAP);
     } else {
-      ledger.prepare(batch, earlyAnswerTo(host, batch));
+      Command.Builder command = unused.commandFor(host.node(), batch, reservations);
+      switch (batcher.offer(command, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
+        // Only a claim that is in the log is certain to win, and may be answered early.
+        case LOGGED -> ledger.prepare(command.getBatch(), earlyAnswerTo(host, batch));
+        case LOGGED_BEFORE -> {}
+        case FOLLOWS_GAP -> report(host.node(), batch, Verdict.GAP);
+      }
     }
   }
 
