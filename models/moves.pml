@@ -18,7 +18,8 @@
  * covers every old map and every wrong suspicion. Two voters change only by gaining a third.
  * Instead of the disk fault, a replica may be lost for good. If it was one of two voters, an
  * operator vouches for the other. With SURVIVOR_TAKES_OVER, one of two voters needs no operator for
- * that, and its partner may only be cut off.
+ * that, and its partner may only be cut off. With VOUCH_AT_GATE, another replica then loses its
+ * checkpoint, and an operator vouches at any gate once its former log has been passed on.
  *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1. With TRUST_RESTARTED_PEERS, every answer counts alike, as up to d105f5d5.
@@ -84,8 +85,13 @@ byte diskFaultsLeft = DISK_FAULTS;
 #define isWhole(r) (length[r] == last || former[r] == last)
 #define isAtFloor(r) (floor[r] == 0)
 #define witnesses (admitted & those(isAtFloor))
-#ifdef MISSING_VOLUMES
+#if defined(MISSING_VOLUMES)
 #define mayForget(r) true
+#elif defined(VOUCH_AT_GATE)
+/* Only a replica that has a part of the log can take the rest from a former log. */
+#define mayForget(r) (lost != 0 && has(running, r) && \
+    count((running & those(isEmpty) & (voters[last] | oldVoters[last]))) == 0 && \
+    (running & listed & ~those(isEmpty) & ~only(r)) != 0)
 #else
 #define mayForget(r) ((those(isWhole) & (voters[last] | oldVoters[last]) & ~only(r)) != 0)
 #endif
@@ -235,6 +241,24 @@ proctype Group() {
 #endif
 #define hasAllEntries(r) (length[r] == last)
 
+/* Whose logs count beside a forgetful pair. */
+#if defined(THIRD_COUNTS_ONLY_WHILE_PAIR_STAYS)
+#define thirdsAt(n) (areAllMembers(voters[n]) -> listed : 0)
+#elif defined(LEAVING_THIRD_IS_IGNORED)
+#define thirdsAt(n) members
+#else
+#define thirdsAt(n) listed
+#endif
+
+/* RestartGate.vouch: all that run have answered, and no former log can be passed on further. */
+#ifdef VOUCH_AT_GATE
+#define lacksEntries(r) (length[r] > 0 && length[r] < last)
+#define isVouchedFor(r) (lost != 0 && (listed & ~lost & ~chosen & ~only(r)) == 0 && \
+    (those(hasFormerLog) == 0 || (listed & those(lacksEntries)) == 0))
+#else
+#define isVouchedFor(r) false
+#endif
+
 /* FormerLog.lendTo */
 #define lendTo(peer) d_step { \
     length[peer] > 0 && length[peer] < former[r] -> \
@@ -268,7 +292,12 @@ proctype Replica(byte r) {
   :: d_step {
        diskFaultsLeft == DISK_FAULTS && has(running, r) && last > 1 ->
        printf("%d is lost for good\n", r);
-       diskFaultsLeft = 0; lost = only(r); running = running & ~only(r); forget(r)
+#ifdef VOUCH_AT_GATE
+       diskFaultsLeft--;
+#else
+       diskFaultsLeft = 0;
+#endif
+       lost = only(r); running = running & ~only(r); forget(r)
      }
   /* LoneSurvivor: it stands among three, and its first entry names them. */
   :: atomic {
@@ -314,10 +343,12 @@ proctype Replica(byte r) {
        highest = (has(running, r) -> length[r] : last);
        forget(r); diskFaultsLeft--;
        running = running | only(r);
-#ifndef MISSING_VOLUMES
+#if !defined(MISSING_VOLUMES) && !defined(VOUCH_AT_GATE)
        do :: length[r] < highest -> length[r]++ :: break od;
 #endif
-#ifdef FORMER_LOGS
+#if defined(VOUCH_AT_GATE)
+       former[r] = highest;
+#elif defined(FORMER_LOGS)
        if :: isEmpty(r) -> former[r] = highest :: skip fi;
 #endif
        printf("%d restarts from a disk with %d entries\n", r, length[r]);
@@ -326,9 +357,21 @@ proctype Replica(byte r) {
 #ifdef FORMER_LOGS
   :: lendTo(0) :: lendTo(3) :: lendTo(C)
 #endif
-  /* ForgetfulPair: the third stands as a partial voter, for which it needs both, and passes its log on. */
+#ifdef VOUCH_AT_GATE
+  :: lendTo(1) :: lendTo(2) :: lendTo(4)
+  /* An empty log names no voters, so its replica stands among the map's members. */
   :: d_step {
-       has(admitted, r) && floor[r] == 0 && has(members, r) && isForgetfulPair(length[r]) ->
+       has(members, r) && isMajority((witnesses & those(isEmpty)), members) ->
+       printf("a leader is elected with an empty log\n");
+       promise(NOTHING_LOST, false)
+     }
+#endif
+  /*
+   * ForgetfulPair: a third stands as a partial voter, for which it needs both, and passes its log
+   * on. The entry that it adds changes no quorum.
+   */
+  :: d_step {
+       has(admitted, r) && floor[r] == 0 && has(listed, r) && isForgetfulPair(length[r]) ->
        for (i : 0 .. REPLICAS - 1) {
          chosen = (has(admitted, i) && length[i] < length[r] && floor[i] <= length[r] -> chosen | only(i) : chosen)
        }
@@ -351,13 +394,13 @@ proctype Replica(byte r) {
            if :: has(chosen, i) && length[i] > highest -> highest = length[i] :: else fi
          }
          /* ProbeRound.highestAmongVoters */
-         holders = chosen & (voters[highest] | oldVoters[highest] | (isForgetfulPair(highest) -> members : 0));
+         holders = chosen & (voters[highest] | oldVoters[highest] | (isForgetfulPair(highest) -> thirdsAt(highest) : 0));
          held = length[r];
          for (i : 0 .. REPLICAS - 1) { held = (has(holders, i) && length[i] > held -> length[i] : held) }
          emptied = those(hasLostLog);
          if
          :: highest > 0 && hasHeardEnough(voters[highest]) && hasHeardEnough(oldVoters[highest]) &&
-            mayTrustRound(r) ->
+            mayTrustRound(r) || isVouchedFor(r) ->
             printf("%d hears from %x, and is let in\n", r, chosen);
             floor[r] = (held > length[r] -> held : 0);
             admitted = admitted | only(r)

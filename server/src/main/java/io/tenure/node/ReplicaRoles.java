@@ -100,6 +100,7 @@ final class ReplicaRoles {
                 group.getFounded(),
                 group.getRevision(),
                 group.getLearnersList(),
+                group.getLeaving(),
                 ReplicaNumbers.of(group),
                 group.getLastReplicaNumber(),
                 timeouts);

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param founded whether some replica has led before
  * @param revision rises each time the members change
  * @param learners are sent the log too, but are not voters and count for nothing
+ * @param leaving the member that a move is replacing, or empty. It may be a learner too.
  * @param numbers by node, the number of its replica, which is part of its {@link ReplicaId}. A
  *     founder may be left out.
  * @param lastNumber the highest that any replica of the group has had
@@ -24,6 +25,7 @@ public record Placement(
     boolean founded,
     long revision,
     List<String> learners,
+    String leaving,
     Map<String, Integer> numbers,
     int lastNumber,
     Timeouts timeouts) {
@@ -31,6 +33,19 @@ public record Placement(
     members = List.copyOf(members);
     learners = List.copyOf(learners);
     numbers = Map.copyOf(numbers);
+  }
+
+  /** A group in which no learner is also on its way out as a member. */
+  public Placement(
+      int group,
+      List<String> members,
+      boolean founded,
+      long revision,
+      List<String> learners,
+      Map<String, Integer> numbers,
+      int lastNumber,
+      Timeouts timeouts) {
+    this(group, members, founded, revision, learners, "", numbers, lastNumber, timeouts);
   }
 
   /** A group that still has its founders, and no learners. */
@@ -49,6 +64,14 @@ public record Placement(
   /** Every replica that the map knows of, including any that is on its way out. */
   public List<ReplicaId> replicas() {
     return Stream.concat(members.stream(), numbers.keySet().stream()).map(this::replicaOn).toList();
+  }
+
+  /** The replicas that may be voters. That includes one that is on its way out. */
+  public List<ReplicaId> possibleVoters() {
+    return replicas().stream()
+        .filter(replica -> !isLearner(replica) || replica.node().equals(leaving))
+        .distinct()
+        .toList();
   }
 
   /** Whether the map wants it as a learner only. */
@@ -79,6 +102,7 @@ public record Placement(
         founded || other.founded,
         newer.revision,
         newer.learners,
+        newer.leaving,
         newer.numbers,
         newer.lastNumber,
         other.timeouts);

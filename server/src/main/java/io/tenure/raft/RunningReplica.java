@@ -243,7 +243,7 @@ final class RunningReplica {
   private List<ReplicaId> probesOfTheThird() {
     return engine.raft.knowsLeader()
         ? List.of()
-        : forgetfulPair.pairIn(standing(), placement.get().wantedVoters());
+        : forgetfulPair.pairIn(standing(), placement.get().possibleVoters());
   }
 
   private List<ReplicaId> probesBeforeStopping() {
@@ -335,10 +335,9 @@ final class RunningReplica {
     if (gate.waitsForLostLogs() || mayHoldPeerBack) {
       engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
     }
-    List<ReplicaId> wanted = placement.get().wantedVoters();
-    List<ReplicaId> pair = forgetfulPair.pairIn(standing(), wanted);
+    List<ReplicaId> pair = forgetfulPair.pairIn(standing(), placement.get().possibleVoters());
     if (forgetfulPair.heard(peer, testimony, standing().log(), pair) && gate.mayStand()) {
-      engine.raft.overrideVoters(wanted, pair);
+      engine.raft.overrideVoters(pair, forgetfulPair.withSelf(pair));
     }
     orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);

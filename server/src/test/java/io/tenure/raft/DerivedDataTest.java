@@ -449,6 +449,32 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
   }
 
+  /** The map has given the seat of b, or that of the third, to d. */
+  @ParameterizedTest
+  @ValueSource(strings = {"c", "b"})
+  void sharedFilesOfOneOfTwoVotersAreDamaged_besideASpare_vouchingLosesNothing(String staying)
+      throws IOException {
+    cutAllLogs();
+    goOnWithTwoVoters();
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    group.remap("a", staying, "d");
+    group.start("a", "c", "d");
+    group.awaitWaitingFor("a", "Waiting to hear from b,");
+    group.node("a").vouch();
+    group.awaitWaitingFor("a", "only c can supply");
+
+    group.start("b");
+
+    for (String node : List.of("b", "c")) {
+      group.awaitWaitingFor(node, "were committed");
+      group.node(node).vouch();
+    }
+    group.awaitAllSavedOn("a", "b");
+  }
+
   /**
    * No disk has the entries in between any more: see journal/damaged-tables-discard-sound-logs.md.
    */

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The only voters are a and b, and all three replicas are down. The third has all of the log of a,
@@ -82,6 +84,17 @@ class ForgetfulPairTest {
     group.saved.add(TAIL);
     group.awaitAllSavedOn("a", "b", "c");
     assertThat(preVotes.getFirst().getFromPartialVoter()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void theMapHasGivenASeatToASpare_theThirdStillPassesItsLogOn(String staying) {
+    group.remap("a", staying, "d");
+
+    group.start("a", "b", "c", "d");
+
+    group.saved.add(TAIL);
+    group.awaitAllSavedOn("a", "b");
   }
 
   /** Nobody can tell this from a third that is behind, beside an old disk of b. */

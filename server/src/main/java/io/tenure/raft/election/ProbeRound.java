@@ -22,19 +22,22 @@ final class ProbeRound {
   private final Map<ReplicaId, Testimony> heard = new TreeMap<>();
   private final Set<ReplicaId> heardBeforeAskingForMap = new HashSet<>();
   private Testimony own;
-  private List<ReplicaId> members;
+
+  /** By the map, including any that is on its way in or out. */
+  private List<ReplicaId> possibleVoters;
+
   private boolean isMapConfirmed;
 
-  ProbeRound(ReplicaId self, Testimony own, List<ReplicaId> members) {
-    this.members = members;
+  ProbeRound(ReplicaId self, Testimony own, List<ReplicaId> possibleVoters) {
+    this.possibleVoters = possibleVoters;
     this.self = self;
     this.own = own;
   }
 
   /** Drops the answers that came from, or went to, an incarnation that has been superseded. */
-  void update(Testimony own, List<ReplicaId> members) {
+  void update(Testimony own, List<ReplicaId> possibleVoters) {
     this.own = own;
-    this.members = members;
+    this.possibleVoters = possibleVoters;
     heard
         .entrySet()
         .removeIf(
@@ -88,21 +91,21 @@ final class ProbeRound {
   /**
    * The voters that are known to have lost logs that no other may match, if they are a quorum. One
    * that has set a higher log aside counts by itself, since the rest of its quorum may be old.
-   *
-   * @param possibleVoters by the map. Such a log may have the only entry that makes one a voter.
    */
-  List<ReplicaId> emptiedQuorum(Stream<ReplicaId> possibleVoters) {
+  List<ReplicaId> emptiedQuorum() {
     Position highest = highestAmongVoters();
     List<ReplicaId> quorum = quorumOf(voter -> says(voter, it -> it.mayHaveLostMoreThan(highest)));
-    return quorum.isEmpty() ? lenders(possibleVoters) : quorum;
+    return quorum.isEmpty() ? lenders() : quorum;
   }
 
-  /** Those that have set a log aside which is higher than every voter's. */
-  List<ReplicaId> lenders(Stream<ReplicaId> possibleVoters) {
+  /**
+   * Those that have set a log aside which is higher than every voter's. Such a log may have the
+   * only entry that makes its replica a voter.
+   */
+  List<ReplicaId> lenders() {
     Position highest = highestAmongVoters();
-    return Stream.concat(voters(), possibleVoters)
+    return votersByLogOrMap()
         .filter(replica -> says(replica, it -> it.canLendTo(highest)))
-        .distinct()
         .toList();
   }
 
@@ -116,10 +119,10 @@ final class ProbeRound {
   /**
    * Only voters' copies count toward a commit. A learner may hold entries that every voter has
    * lost, and it can neither pass them on nor stand, so a floor that it set could never be reached.
-   * The third member of a {@link ForgetfulPair} can stand, and counts as a voter here.
+   * Beside a {@link ForgetfulPair}, every possible voter can stand, and counts as a voter here.
    */
   Position highestAmongVoters() {
-    return highestAmong(isForgetfulPair() ? members : voterList());
+    return highestAmong(isForgetfulPair() ? votersByLogOrMap() : voters());
   }
 
   /**
@@ -161,22 +164,22 @@ final class ProbeRound {
         : heard.keySet().stream().filter(peer -> says(peer, holds)).toList();
   }
 
+  /** The map has no say in this, since it may change while the group has no leader. */
   private boolean isForgetfulPair() {
-    List<ReplicaId> voters = voterList();
+    List<ReplicaId> voters = voters().toList();
     return voters.size() == 2
-        && members.containsAll(voters)
         && voters.stream().noneMatch(voter -> says(voter, it -> it.memory() == Memory.COMPLETE));
   }
 
-  private Position highestAmong(List<ReplicaId> replicas) {
-    return replicas.stream()
+  private Position highestAmong(Stream<ReplicaId> replicas) {
+    return replicas
         .filter(this::hasHeard)
         .map(replica -> heard.get(replica).standing().log())
         .reduce(own.standing().log(), (one, other) -> one.isBelow(other) ? other : one);
   }
 
-  private List<ReplicaId> voterList() {
-    return voters().toList();
+  private Stream<ReplicaId> votersByLogOrMap() {
+    return Stream.concat(voters(), possibleVoters.stream()).distinct();
   }
 
   /** Its own wins a tie, so that among empty logs it goes by its own map. */

@@ -136,7 +136,7 @@ public final class RestartGate {
   public RestartGate(ReplicaId self, long nonce, Placement placement, Testimony own) {
     this.self = self;
     this.nonce = nonce;
-    this.round = new ProbeRound(self, own, placement.wantedVoters());
+    this.round = new ProbeRound(self, own, placement.possibleVoters());
     update(placement, own);
   }
 
@@ -155,7 +155,7 @@ public final class RestartGate {
   public void update(Placement placement, Testimony own) {
     this.placement = placement;
     this.own = own;
-    round.update(own, placement.wantedVoters());
+    round.update(own, placement.possibleVoters());
     known.addAll(placement.replicas());
     note(own);
   }
@@ -163,6 +163,8 @@ public final class RestartGate {
   /** Notes a peer's answer to a probe that carried this nonce. */
   public void heard(ReplicaId peer, long nonce, Testimony testimony) {
     if (nonce == this.nonce && isProbing() && !peer.equals(self)) {
+      // It is not gone after all, and later rounds must not lower the floor without it.
+      excused.remove(peer);
       round.add(peer, testimony);
       note(testimony);
     }
@@ -292,11 +294,11 @@ public final class RestartGate {
           areAllLogsEmpty()
               ? "The group has held data, but every replica's disk is empty. Restore them, or run"
                   + " ./tenure vouch to start again with nothing."
-              : describeEmptied(round.emptiedQuorum(members()));
+              : describeEmptied(round.emptiedQuorum());
       case EMPTIED_BELOW_THE_THIRD -> describeEmptied(round.emptiedBelowTheThird());
       case LENDING ->
           "Going on once the entries that %s set aside have been passed on, as far as they can be."
-              .formatted(nodesOf(round.lenders(members())));
+              .formatted(nodesOf(round.lenders()));
       case COMMITTED_ENTRIES_MISSING ->
           "Entries up to index %d were committed, but no voter's disk has them all. Restart a voter"
                   .formatted(committedIndex)
@@ -383,7 +385,7 @@ public final class RestartGate {
 
   private void beginRound() {
     doubtfulHolders = round.doubtfulHoldersOf(floor);
-    round = new ProbeRound(self, own, placement.wantedVoters());
+    round = new ProbeRound(self, own, placement.possibleVoters());
     nonce++;
     probesThisRound = 0;
     vouched = false;
@@ -398,9 +400,9 @@ public final class RestartGate {
       return Obstacle.SILENT_MEMBERS;
     } else if (vouched) {
       boolean isLending =
-          probesWithSameLogs <= LENDING_PATIENCE_PROBES && !round.lenders(members()).isEmpty();
+          probesWithSameLogs <= LENDING_PATIENCE_PROBES && !round.lenders().isEmpty();
       return isLending ? Obstacle.LENDING : Obstacle.NONE;
-    } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum(members()).isEmpty())) {
+    } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum().isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
     } else if (!round.doVotersReach(new Position(committedTerm, committedIndex))) {
       return Obstacle.COMMITTED_ENTRIES_MISSING;
@@ -429,9 +431,8 @@ public final class RestartGate {
     return members().filter(this::isSilent).distinct().sorted().toList();
   }
 
-  /** The replicas that may be voters, by the map. That includes one that is on its way out. */
   private Stream<ReplicaId> members() {
-    return placement.replicas().stream().filter(replica -> !placement.isLearner(replica));
+    return placement.possibleVoters().stream();
   }
 
   private boolean isSilent(ReplicaId peer) {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replica b starts. A standing reads: term, last log term and index, voters, old voters. */
 class RestartGateTest {
@@ -419,6 +421,51 @@ class RestartGateTest {
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
   }
 
+  /** The voters are a and b, and c is the third. Each case names the members that the map wants. */
+  @ParameterizedTest
+  @CsvSource({"bcd, a, ''", "abd, c, ''", "abd, c, c"})
+  void oneOfTwoVotersIsVouchedForDuringAMove_theThirdsLogIsStillItsFloor(
+      String members, String leaving, String learners) {
+    gate = start("b", moving(members, leaving, learners), EMPTY);
+    hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
+    hear("d", EMPTY);
+
+    gate.vouch();
+    probeUntilOverdue();
+
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bcd, a, ''", "abd, c, ''", "abd, c, c"})
+  void twoVotersHaveOldDisksDuringAMove_theThirdsLogIsTheirFloor(
+      String members, String leaving, String learners) {
+    gate = start("b", moving(members, leaving, learners), standing(2, 2, 10, "ab", ""));
+    hear("a", restarted(standing(2, 2, 10, "ab", "")));
+    hear("d", EMPTY);
+    assertThat(gate.waitingFor().orElseThrow()).contains("from c,");
+    hear("c", restarted(standing(2, 2, 20, "ab", "")));
+
+    confirmMap();
+
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  @Test
+  void aPeerThatWasGivenUpHasAnsweredSince_theFloorIsNotLoweredWithoutIt() {
+    Optional<Position> formerLog = Optional.of(new Position(2, 20));
+    hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog));
+    gate.vouch();
+    probeUntilOverdue();
+    hear("c", restarted(standing(2, 2, 20, "abc", "")));
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+
+    hear("a", new Testimony(EMPTY, Memory.UNPROVEN, 0, Map.of()));
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
   @Test
   void theHolderOfACommittedFloorComesBackOld_theFloorStays() {
     hear("a", new Testimony(standing(2, 2, 20, "abc", ""), Memory.COMPLETE, 20, Map.of()));
@@ -445,6 +492,19 @@ class RestartGateTest {
 
     hear("c", new Testimony(same, Memory.COMPLETE, 0, second));
     assertThat(gate.mayStand()).isTrue();
+  }
+
+  private static Placement moving(String members, String leaving, String learners) {
+    return new Placement(
+        1,
+        letters(members).stream().map(ReplicaId::node).toList(),
+        true,
+        2,
+        letters(learners).stream().map(ReplicaId::node).toList(),
+        leaving,
+        Map.of(leaving, 0),
+        0,
+        FOUNDED.timeouts());
   }
 
   private static RestartGate start(String self, Placement placement, Standing own) {
