@@ -73,6 +73,20 @@ class ShrunkGroupsTest {
     assertThat(group().getHindrance()).contains("b1", "one of only two voters");
   }
 
+  @Test
+  void oneOfTheTwoIsGone_soThatNobodyLeads_itKeepsItsSeat() {
+    run(3, "b1", "b2", "c1");
+
+    for (int i = 0; i < 90; i++) {
+      census.advanceTo(census.nowNanos() + SECONDS.toNanos(1));
+      Stream.of("a1", "b2", "c1")
+          .forEach(id -> census.note(Report.newBuilder().setNode(store(id)).build()));
+      map = planner.plan(map, census);
+    }
+
+    assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "c1");
+  }
+
   private void run(int seconds, String... othersAlive) {
     for (int i = 0; i < seconds; i++) {
       census.advanceTo(census.nowNanos() + SECONDS.toNanos(1));

@@ -138,7 +138,8 @@ public final class Evacuation {
   private boolean mayLose(Group.Builder group, String member) {
     return sound.contains(group.getId())
         || goesOnWithout(group, member)
-        || !workforce.isAlive(member)
+        || (!workforce.isAlive(member)
+            && (Moves.isMoving(group) || shrunk.areVotersKnown(group.getId())))
         || stuck.isStuckAlone(group, member);
   }
 
