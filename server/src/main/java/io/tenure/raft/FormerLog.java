@@ -45,8 +45,11 @@ final class FormerLog implements AutoCloseable {
    * When entries were last sent to a peer, and where its log ended then.
    *
    * @param retryIndex the entry after which to send next, if the peer's log stays as it is
+   * @param searchedIndex the highest entry below the first guess after which it has sent, or -1
+   * @param wasNew whether this offer has taken that search further
    */
-  private record Sent(Position theirs, long nanos, long retryIndex) {}
+  private record Sent(
+      Position theirs, long nanos, long retryIndex, long searchedIndex, boolean wasNew) {}
 
   private final ReplicaContext context;
   private final Map<ReplicaId, Sent> sent = new HashMap<>();
@@ -92,6 +95,12 @@ final class FormerLog implements AutoCloseable {
     return end;
   }
 
+  /** Whether it is going through some peer's log for the first time, to find where they part. */
+  boolean isSearching(long nowNanos) {
+    return sent.values().stream()
+        .anyMatch(it -> it.wasNew && nowNanos - it.nanos < SEND_AGAIN_NANOS);
+  }
+
   /** Sends the peer the next entries that its log lacks, if the two logs meet. */
   void lendTo(ReplicaId peer, Testimony testimony, long nowNanos) {
     Position theirs = testimony.standing().log();
@@ -117,7 +126,10 @@ final class FormerLog implements AutoCloseable {
       long lastSentIndex = sendAfter(index, peer, end.get());
       // The term before the log's first entry may be unknown, so that entry has a turn of its own.
       long nextIndex = index < log.firstIndex() ? log.firstIndex() : lastSentIndex;
-      sent.put(peer, new Sent(theirs, nowNanos, index == guess ? committedIndex : nextIndex));
+      long retryIndex = index == guess ? committedIndex : nextIndex;
+      long searchedIndex = isUnchanged ? last.searchedIndex : -1;
+      boolean isNew = index < guess && index > searchedIndex;
+      sent.put(peer, new Sent(theirs, nowNanos, retryIndex, isNew ? index : searchedIndex, isNew));
     } catch (IOException | DiskException e) {
       isUnreadable = true;
       LOG.warn(

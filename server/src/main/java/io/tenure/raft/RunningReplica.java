@@ -309,6 +309,7 @@ final class RunningReplica {
             .setIsEmptied(refillMarker.isEmptied())
             .setCommittedIndex(committedIndex())
             .setCommittedTerm(committedTerm())
+            .setIsSearching(isSearching())
             .setAdmitted(voter != null)
             .setFitToLead(voter != null && voter.isFitToLead())
             .setAppliedIndex(engine.raft.lastApplied())
@@ -326,6 +327,9 @@ final class RunningReplica {
     heardRevision =
         Math.max(
             heardRevision, Math.max(answer.getNewestRevision(), answer.getPlacementRevision()));
+    if (answer.getIsSearching() || isSearching()) {
+      gate.lendingGoesOn();
+    }
     updateGate();
     Testimony testimony = Testimony.in(message);
     gate.heard(peer, answer.getNonce(), testimony);
@@ -344,6 +348,10 @@ final class RunningReplica {
     if (leadership != null) {
       leadership.heard(peer, answer, context.loop().nanoTime());
     }
+  }
+
+  private boolean isSearching() {
+    return engine.formerLog.isSearching(context.loop().nanoTime());
   }
 
   private void updateGate() {

@@ -227,6 +227,24 @@ class DerivedDataTest extends GroupTestBase {
   }
 
   @Test
+  void sharedFilesOfOneOfTwoVotersAreDamaged_andTheOtherIsOld_aThirdThatIsLeavingPassesTheLogBack()
+      throws IOException {
+    restartBAndKeepItsDisk();
+    cutAllLogs();
+    goOnWithTwoVoters();
+    group.write("a", 3);
+    stopHolders();
+    group.rollBack("b");
+    destroyTableFiles("a");
+    group.remap("a", "b", "d");
+
+    group.start("a", "b", "c", "d");
+
+    group.awaitAllSavedOn("a", "b", "d");
+    await().until(() -> group.status("a").voters().equals(List.of("a", "b", "d")));
+  }
+
+  @Test
   void sharedFilesOfOneHolderAreDamaged_andTheOtherHasAnOldDisk_theLogThatWasSetAsideIsUsed()
       throws IOException {
     cutAllLogs();
@@ -321,31 +339,32 @@ class DerivedDataTest extends GroupTestBase {
     cutAllLogs();
     makeNoMoreCheckpoints();
     IntStream.range(0, 3).forEach(_ -> group.write("a", 400));
-    group.awaitAllSavedOn("b", "c");
-    group.stop("c");
-    group.write("a", 3);
-    stopHolders();
-    destroyTableFiles("a");
-    group.wipe("b");
-    Files.deleteIfExists(group.folder("c").resolve("meta/committed"));
-    Folders.delete(group.folder("c").resolve("table"));
-    // The first guess always fails, as if the third's last entry were of another leader.
-    List<Long> offers = new CopyOnWriteArrayList<>();
-    group.network.tamper(
-        message -> {
-          if (message instanceof RaftMessage raft && raft.hasFormerEntries()) {
-            offers.add(raft.getFormerEntries().getPrevious().getIndex());
-            if (offers.getLast().equals(offers.getFirst())) {
-              return raft.toBuilder().clearFormerEntries().build();
-            }
-          }
-          return message;
-        });
+    List<Long> offers = leaveAThirdForWhichTheFirstGuessFails();
 
     group.start("a", "b", "c");
 
     await().until(() -> offers.size() > 1);
     group.awaitAllSavedOn("c", "a", "b");
+  }
+
+  @Test
+  void sharedFilesAreDamaged_andTheSearchForWhereTheLogsPartIsLong_vouchingLosesNothing()
+      throws IOException {
+    cutAllLogs();
+    makeNoMoreCheckpoints();
+    // Three batches' worth, which are offered 5 s apart.
+    IntStream.range(0, 6).forEach(_ -> group.write("a", 400));
+    List<Long> offers = leaveAThirdForWhichTheFirstGuessFails();
+    group.start("a", "c");
+    group.awaitWaitingFor("a", "Waiting to hear from b,");
+    await().until(() -> !offers.isEmpty());
+
+    group.node("a").vouch();
+    group.node("c").vouch();
+
+    await().until(() -> offers.size() > 2 || group.leads("c"));
+    group.awaitLeader("a", "c");
+    group.awaitAllSavedOn("c", "a");
   }
 
   @Test
@@ -491,6 +510,31 @@ class DerivedDataTest extends GroupTestBase {
 
     group.awaitWaitingFor("c", "which started empty");
     group.assertNobodyLeads("a", "b", "c");
+  }
+
+  /** It knows of no commits. Returns the indexes after which it is offered entries. */
+  private List<Long> leaveAThirdForWhichTheFirstGuessFails() throws IOException {
+    group.awaitAllSavedOn("b", "c");
+    group.stop("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    Files.deleteIfExists(group.folder("c").resolve("meta/committed"));
+    Folders.delete(group.folder("c").resolve("table"));
+    // The first guess always fails, as if the third's last entry were of another leader.
+    List<Long> offers = new CopyOnWriteArrayList<>();
+    group.network.tamper(
+        message -> {
+          if (message instanceof RaftMessage raft && raft.hasFormerEntries()) {
+            offers.add(raft.getFormerEntries().getPrevious().getIndex());
+            if (offers.getLast().equals(offers.getFirst())) {
+              return raft.toBuilder().clearFormerEntries().build();
+            }
+          }
+          return message;
+        });
+    return offers;
   }
 
   /** It is on a, whose other files are damaged, and begins just after the end of the log of c. */

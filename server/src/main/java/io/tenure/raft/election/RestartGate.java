@@ -71,8 +71,8 @@ public final class RestartGate {
   static final int PATIENCE_PROBES = 5;
 
   /**
-   * Nor is a log that was set aside, before no log has changed for so many probes. That is time
-   * enough for its entries to be offered twice.
+   * Nor is a log that was set aside, before its lending has got no further for so many probes. That
+   * is time enough for its entries to be offered twice.
    */
   static final int LENDING_PATIENCE_PROBES = 40;
 
@@ -109,7 +109,7 @@ public final class RestartGate {
   private long nonce;
   private int probesThisRound;
   private List<Position> lastLogs = List.of();
-  private int probesWithSameLogs;
+  private int probesWithoutProgress;
   private long highestTerm;
   private long committedIndex;
   private long committedTerm;
@@ -170,6 +170,11 @@ public final class RestartGate {
     }
   }
 
+  /** Some replica is getting further with a log that it has set aside, though no log shows it. */
+  public void lendingGoesOn() {
+    probesWithoutProgress = 0;
+  }
+
   /**
    * Returns whether to ask the coordinators for their map now. Ask only once the last question has
    * been {@linkplain #mapConfirmed answered}.
@@ -210,7 +215,7 @@ public final class RestartGate {
       return List.of();
     }
     probesThisRound++;
-    probesWithSameLogs++;
+    probesWithoutProgress++;
     return known.stream().filter(peer -> !peer.equals(self)).toList();
   }
 
@@ -344,7 +349,7 @@ public final class RestartGate {
   private void advance() {
     if (!round.logs().equals(lastLogs)) {
       lastLogs = round.logs();
-      probesWithSameLogs = 0;
+      probesWithoutProgress = 0;
     }
     if (vouched && isOverdue()) {
       known.stream().filter(peer -> !round.hasHeard(peer)).forEach(excused::add);
@@ -400,7 +405,7 @@ public final class RestartGate {
       return Obstacle.SILENT_MEMBERS;
     } else if (vouched) {
       boolean isLending =
-          probesWithSameLogs <= LENDING_PATIENCE_PROBES && !round.lenders().isEmpty();
+          probesWithoutProgress <= LENDING_PATIENCE_PROBES && !round.lenders().isEmpty();
       return isLending ? Obstacle.LENDING : Obstacle.NONE;
     } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum().isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
