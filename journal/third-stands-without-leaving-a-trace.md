@@ -22,7 +22,7 @@ The third now stands last, like any partial voter, which adds up to one election
 ## Two suspicions that were cleared
 
 - *A third with an old map could vote itself back in,* since it does not heed newer revisions of the map. But it needs the votes of both voters, and stands only after both have restarted. They have their map confirmed first, and then ignore a replica that it has retired.
-  A third that is only on its way out becomes one of three voters, and the move goes on from there.
+  A third that is only on its way out [leaves the two as the only voters](vouch-beside-a-spare-store-empties-a-shard.md), and the move goes on from there.
 - *A third could pass on entries that were never committed.* It does, as any leader of Raft may. No client was told that they had failed.
 
 ## Tests

@@ -32,7 +32,7 @@ Answers have three new fields. A peer of the earlier version counts as a witness
 
 - **No voter is started with the write.** If a and b are rolled back and c never had it, the three disks are exactly those of a power cut at the earlier time, after which the cluster must start with no operator. The same holds if a's good volume is left unmounted while
   b is rolled back: that looks like one emptied disk beside two sound ones.
-- **Only a learner, or a replica that is leaving, has it.** (The third member beside two voters [now passes its log on](two-voters-ignore-a-third-that-has-every-write.md).) It stops the voters if it answers and knows the entry to be committed. But a replica that has restarted does not know that of its log's last second, and a tail that no voter has is also what a power cut leaves of a write that was never acknowledged.
+- **Only a learner, or a replica that is arriving or leaving beside three voters, has it.** (The third beside two voters [now passes its log on](two-voters-ignore-a-third-that-has-every-write.md).) It stops the voters if it answers and knows the entry to be committed. But a replica that has restarted does not know that of its log's last second, and a tail that no voter has is also what a power cut leaves of a write that was never acknowledged.
   The gate does not wait for learners, since any region's loss would then stop every restart of the directory.
 - **The coordinators are rolled back too.** See [two retired replicas](two-retired-replicas-fork-a-shard.md#what-remains-impossible).
 

@@ -24,7 +24,7 @@ Availability, in a narrow case. If both voters restart while the third holds an 
 
 ## What is left
 
-A replica that the map no longer wants as a voter, such as a learner, still cannot pass a log on. See [what remains impossible](two-old-disks-erase-the-third.md#what-remains-impossible).
+A third that is leaving [now counts too](vouch-beside-a-spare-store-empties-a-shard.md), but a learner still cannot pass a log on. See [what remains impossible](two-old-disks-erase-the-third.md#what-remains-impossible).
 
 ## Tests
 

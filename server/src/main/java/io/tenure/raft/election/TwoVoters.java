@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *   <li>There are never fewer than two voters, and both come from a set of three that the map
  *       named. So every quorum still spans two regions.
  *   <li>Two voters change only by gaining a third. A move that would replace one of them waits, and
- *       the coordinator calls it off.
+ *       the coordinator calls it off. It begins none while the group has no leader.
  *   <li>Both changes go through a joint configuration, although Raft could add one voter without.
  *       Committing it takes both of the two, so a replica whose log ends with two voters knows that
  *       nothing has been committed without it.

@@ -1,6 +1,7 @@
 package io.tenure.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
@@ -449,6 +450,20 @@ class RestartGateTest {
     confirmMap();
 
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  /** Expected to fail: see journal/vouch-beside-a-spare-store-empties-a-shard.md. */
+  @Test
+  void oneOfThreeVotersIsVouchedFor_andANewcomerHasTheHighestLog_thatIsItsFloor_expectedToFail() {
+    gate = start("b", moving("bcd", "a", ""), EMPTY);
+    hear("c", standing(2, 2, 10, "abc", ""));
+    hear("d", hasCommitted(standing(2, 2, 20, "abc", "")));
+
+    gate.vouch();
+    probeUntilOverdue();
+
+    assertThatThrownBy(() -> assertThat(gate.floor()).isEqualTo(new Position(2, 20)))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
