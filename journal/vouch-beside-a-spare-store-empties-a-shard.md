@@ -34,5 +34,6 @@ It could stand among four, in the same way. We did not build that, because it ch
 ## Tests
 
 `models/moves.pml` with `VOUCH_AT_GATE` holds, and elects an empty log with `THIRD_COUNTS_ONLY_WHILE_PAIR_STAYS` and with `LEAVING_THIRD_IS_IGNORED`.
+With `SHRINK RETURNS_TO_A_ONLY DISK_FAULTS=2 MISSING_VOLUMES`, it elects a retired replica, before and after this change. The model lacks the rule that a replica ignores those that its confirmed map has retired, and held when we tried it with that rule.
 These fail without the fix: `DerivedDataTest.…besideASpare_…` and `…aThirdThatIsLeaving…`, `ForgetfulPairTest.theMapHasGiven…`, `RestartGateTest.…DuringAMove_…` and `aPeerThatWasGivenUp…`, and `ShrunkGroupsTest.oneOfTheTwoIsGone_…`.
 `checks/defects/vouch-beside-a-spare-store-empties-a-shard.js` passed with the gate's part alone, and passes with both. `RestartGateTest.…ANewcomer…_expectedToFail` shows what is open.

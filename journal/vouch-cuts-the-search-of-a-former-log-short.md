@@ -19,6 +19,11 @@ A replica says in its answers that it is searching, for as long as each offer go
 
 Availability. `vouch` takes up to 5 s longer for each MiB that the peer does not know to be committed. `Answer` has a new field, which an older node ignores.
 
+## What is open
+
+A tester of that earlier fix saw in the code that `vouch` also gives a former log up if one MiB of it takes over 8 s to arrive, or its receiver pauses for so long.
+The gate cannot tell that from a receiver that has died, which is what `vouch` must get past. A longer wait would only move the limit.
+
 ## Tests
 
-`DerivedDataTest.…andTheSearchForWhereTheLogsPartIsLong_…` loses the writes without the fix.
+`DerivedDataTest.…andTheSearchForWhereTheLogsPartIsLong_…` loses the writes without the fix. `RestartGateTest.…andItsReceiverPauses…_expectedToFail` shows what is open.

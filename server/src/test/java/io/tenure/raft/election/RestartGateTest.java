@@ -411,6 +411,22 @@ class RestartGateTest {
     assertThat(gate.floor()).isEqualTo(new Position(2, 100));
   }
 
+  /** Expected to fail: see journal/vouch-cuts-the-search-of-a-former-log-short.md. */
+  @Test
+  void operatorVouchesWhileALogIsPassedOn_andItsReceiverPauses_itWaits_expectedToFail() {
+    Optional<Position> formerLog = Optional.of(new Position(2, 999));
+    hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog));
+    hear("c", standing(2, 2, 100, "abc", ""));
+
+    gate.vouch();
+    for (int probe = 0; probe < 2 * RestartGate.LENDING_PATIENCE_PROBES; probe++) {
+      gate.nextProbes();
+    }
+
+    assertThatThrownBy(() -> assertThat(gate.isAdmitted()).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void oneOfTwoVotersIsVouchedForWithoutItsPartner_theThirdsLogIsStillItsFloor() {
     gate = start("b", FOUNDED, EMPTY);
