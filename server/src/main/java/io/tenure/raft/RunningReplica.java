@@ -243,7 +243,7 @@ final class RunningReplica {
   private List<ReplicaId> probesOfTheThird() {
     return engine.raft.knowsLeader()
         ? List.of()
-        : forgetfulPair.pairIn(standing(), placement.get().wantedVoters());
+        : forgetfulPair.pairIn(standing(), placement.get().possibleVoters());
   }
 
   private List<ReplicaId> probesBeforeStopping() {
@@ -309,6 +309,7 @@ final class RunningReplica {
             .setIsEmptied(refillMarker.isEmptied())
             .setCommittedIndex(committedIndex())
             .setCommittedTerm(committedTerm())
+            .setIsSearching(isSearching())
             .setAdmitted(voter != null)
             .setFitToLead(voter != null && voter.isFitToLead())
             .setAppliedIndex(engine.raft.lastApplied())
@@ -326,6 +327,9 @@ final class RunningReplica {
     heardRevision =
         Math.max(
             heardRevision, Math.max(answer.getNewestRevision(), answer.getPlacementRevision()));
+    if (answer.getIsSearching() || isSearching()) {
+      gate.lendingGoesOn();
+    }
     updateGate();
     Testimony testimony = Testimony.in(message);
     gate.heard(peer, answer.getNonce(), testimony);
@@ -335,16 +339,19 @@ final class RunningReplica {
     if (gate.waitsForLostLogs() || mayHoldPeerBack) {
       engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
     }
-    List<ReplicaId> wanted = placement.get().wantedVoters();
-    List<ReplicaId> pair = forgetfulPair.pairIn(standing(), wanted);
+    List<ReplicaId> pair = forgetfulPair.pairIn(standing(), placement.get().possibleVoters());
     if (forgetfulPair.heard(peer, testimony, standing().log(), pair) && gate.mayStand()) {
-      engine.raft.overrideVoters(wanted, pair);
+      engine.raft.overrideVoters(pair, forgetfulPair.withSelf(pair));
     }
     orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {
       leadership.heard(peer, answer, context.loop().nanoTime());
     }
+  }
+
+  private boolean isSearching() {
+    return engine.formerLog.isSearching(context.loop().nanoTime());
   }
 
   private void updateGate() {

@@ -71,8 +71,8 @@ public final class RestartGate {
   static final int PATIENCE_PROBES = 5;
 
   /**
-   * Nor is a log that was set aside, before no log has changed for so many probes. That is time
-   * enough for its entries to be offered twice.
+   * Nor is a log that was set aside, before its lending has got no further for so many probes. That
+   * is time enough for its entries to be offered twice.
    */
   static final int LENDING_PATIENCE_PROBES = 40;
 
@@ -109,7 +109,7 @@ public final class RestartGate {
   private long nonce;
   private int probesThisRound;
   private List<Position> lastLogs = List.of();
-  private int probesWithSameLogs;
+  private int probesWithoutProgress;
   private long highestTerm;
   private long committedIndex;
   private long committedTerm;
@@ -136,7 +136,7 @@ public final class RestartGate {
   public RestartGate(ReplicaId self, long nonce, Placement placement, Testimony own) {
     this.self = self;
     this.nonce = nonce;
-    this.round = new ProbeRound(self, own, placement.wantedVoters());
+    this.round = new ProbeRound(self, own, placement.possibleVoters());
     update(placement, own);
   }
 
@@ -155,7 +155,7 @@ public final class RestartGate {
   public void update(Placement placement, Testimony own) {
     this.placement = placement;
     this.own = own;
-    round.update(own, placement.wantedVoters());
+    round.update(own, placement.possibleVoters());
     known.addAll(placement.replicas());
     note(own);
   }
@@ -163,9 +163,16 @@ public final class RestartGate {
   /** Notes a peer's answer to a probe that carried this nonce. */
   public void heard(ReplicaId peer, long nonce, Testimony testimony) {
     if (nonce == this.nonce && isProbing() && !peer.equals(self)) {
+      // It is not gone after all, and later rounds must not lower the floor without it.
+      excused.remove(peer);
       round.add(peer, testimony);
       note(testimony);
     }
+  }
+
+  /** Some replica is getting further with a log that it has set aside, though no log shows it. */
+  public void lendingGoesOn() {
+    probesWithoutProgress = 0;
   }
 
   /**
@@ -208,7 +215,7 @@ public final class RestartGate {
       return List.of();
     }
     probesThisRound++;
-    probesWithSameLogs++;
+    probesWithoutProgress++;
     return known.stream().filter(peer -> !peer.equals(self)).toList();
   }
 
@@ -292,11 +299,11 @@ public final class RestartGate {
           areAllLogsEmpty()
               ? "The group has held data, but every replica's disk is empty. Restore them, or run"
                   + " ./tenure vouch to start again with nothing."
-              : describeEmptied(round.emptiedQuorum(members()));
+              : describeEmptied(round.emptiedQuorum());
       case EMPTIED_BELOW_THE_THIRD -> describeEmptied(round.emptiedBelowTheThird());
       case LENDING ->
           "Going on once the entries that %s set aside have been passed on, as far as they can be."
-              .formatted(nodesOf(round.lenders(members())));
+              .formatted(nodesOf(round.lenders()));
       case COMMITTED_ENTRIES_MISSING ->
           "Entries up to index %d were committed, but no voter's disk has them all. Restart a voter"
                   .formatted(committedIndex)
@@ -342,7 +349,7 @@ public final class RestartGate {
   private void advance() {
     if (!round.logs().equals(lastLogs)) {
       lastLogs = round.logs();
-      probesWithSameLogs = 0;
+      probesWithoutProgress = 0;
     }
     if (vouched && isOverdue()) {
       known.stream().filter(peer -> !round.hasHeard(peer)).forEach(excused::add);
@@ -383,7 +390,7 @@ public final class RestartGate {
 
   private void beginRound() {
     doubtfulHolders = round.doubtfulHoldersOf(floor);
-    round = new ProbeRound(self, own, placement.wantedVoters());
+    round = new ProbeRound(self, own, placement.possibleVoters());
     nonce++;
     probesThisRound = 0;
     vouched = false;
@@ -398,9 +405,9 @@ public final class RestartGate {
       return Obstacle.SILENT_MEMBERS;
     } else if (vouched) {
       boolean isLending =
-          probesWithSameLogs <= LENDING_PATIENCE_PROBES && !round.lenders(members()).isEmpty();
+          probesWithoutProgress <= LENDING_PATIENCE_PROBES && !round.lenders().isEmpty();
       return isLending ? Obstacle.LENDING : Obstacle.NONE;
-    } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum(members()).isEmpty())) {
+    } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum().isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
     } else if (!round.doVotersReach(new Position(committedTerm, committedIndex))) {
       return Obstacle.COMMITTED_ENTRIES_MISSING;
@@ -429,9 +436,8 @@ public final class RestartGate {
     return members().filter(this::isSilent).distinct().sorted().toList();
   }
 
-  /** The replicas that may be voters, by the map. That includes one that is on its way out. */
   private Stream<ReplicaId> members() {
-    return placement.replicas().stream().filter(replica -> !placement.isLearner(replica));
+    return placement.possibleVoters().stream();
   }
 
   private boolean isSilent(ReplicaId peer) {

@@ -1,6 +1,7 @@
 package io.tenure.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replica b starts. A standing reads: term, last log term and index, voters, old voters. */
 class RestartGateTest {
@@ -408,6 +411,22 @@ class RestartGateTest {
     assertThat(gate.floor()).isEqualTo(new Position(2, 100));
   }
 
+  /** Expected to fail: see journal/vouch-cuts-the-search-of-a-former-log-short.md. */
+  @Test
+  void operatorVouchesWhileALogIsPassedOn_andItsReceiverPauses_itWaits_expectedToFail() {
+    Optional<Position> formerLog = Optional.of(new Position(2, 999));
+    hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog));
+    hear("c", standing(2, 2, 100, "abc", ""));
+
+    gate.vouch();
+    for (int probe = 0; probe < 2 * RestartGate.LENDING_PATIENCE_PROBES; probe++) {
+      gate.nextProbes();
+    }
+
+    assertThatThrownBy(() -> assertThat(gate.isAdmitted()).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void oneOfTwoVotersIsVouchedForWithoutItsPartner_theThirdsLogIsStillItsFloor() {
     gate = start("b", FOUNDED, EMPTY);
@@ -416,6 +435,65 @@ class RestartGateTest {
     gate.vouch();
     probeUntilOverdue();
 
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  /** The voters are a and b, and c is the third. Each case names the members that the map wants. */
+  @ParameterizedTest
+  @CsvSource({"bcd, a, ''", "abd, c, ''", "abd, c, c"})
+  void oneOfTwoVotersIsVouchedForDuringAMove_theThirdsLogIsStillItsFloor(
+      String members, String leaving, String learners) {
+    gate = start("b", moving(members, leaving, learners), EMPTY);
+    hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
+    hear("d", EMPTY);
+
+    gate.vouch();
+    probeUntilOverdue();
+
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bcd, a, ''", "abd, c, ''", "abd, c, c"})
+  void twoVotersHaveOldDisksDuringAMove_theThirdsLogIsTheirFloor(
+      String members, String leaving, String learners) {
+    gate = start("b", moving(members, leaving, learners), standing(2, 2, 10, "ab", ""));
+    hear("a", restarted(standing(2, 2, 10, "ab", "")));
+    hear("d", EMPTY);
+    assertThat(gate.waitingFor().orElseThrow()).contains("from c,");
+    hear("c", restarted(standing(2, 2, 20, "ab", "")));
+
+    confirmMap();
+
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  /** Expected to fail: see journal/vouch-beside-a-spare-store-empties-a-shard.md. */
+  @Test
+  void oneOfThreeVotersIsVouchedFor_andANewcomerHasTheHighestLog_thatIsItsFloor_expectedToFail() {
+    gate = start("b", moving("bcd", "a", ""), EMPTY);
+    hear("c", standing(2, 2, 10, "abc", ""));
+    hear("d", hasCommitted(standing(2, 2, 20, "abc", "")));
+
+    gate.vouch();
+    probeUntilOverdue();
+
+    assertThatThrownBy(() -> assertThat(gate.floor()).isEqualTo(new Position(2, 20)))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aPeerThatWasGivenUpHasAnsweredSince_theFloorIsNotLoweredWithoutIt() {
+    Optional<Position> formerLog = Optional.of(new Position(2, 20));
+    hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog));
+    gate.vouch();
+    probeUntilOverdue();
+    hear("c", restarted(standing(2, 2, 20, "abc", "")));
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+
+    hear("a", new Testimony(EMPTY, Memory.UNPROVEN, 0, Map.of()));
+
+    assertThat(gate.askForMap()).isFalse();
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
   }
 
@@ -445,6 +523,19 @@ class RestartGateTest {
 
     hear("c", new Testimony(same, Memory.COMPLETE, 0, second));
     assertThat(gate.mayStand()).isTrue();
+  }
+
+  private static Placement moving(String members, String leaving, String learners) {
+    return new Placement(
+        1,
+        letters(members).stream().map(ReplicaId::node).toList(),
+        true,
+        2,
+        letters(learners).stream().map(ReplicaId::node).toList(),
+        leaving,
+        Map.of(leaving, 0),
+        0,
+        FOUNDED.timeouts());
   }
 
   private static RestartGate start(String self, Placement placement, Standing own) {
