@@ -27,6 +27,7 @@ public final class ClusterFilter {
   private final Map<List<String>, Hello> callers = new ConcurrentHashMap<>();
   private volatile String own = "";
   private volatile String invited = "";
+  private volatile String expected = "";
 
   /** The nodes, other than seeds, that named a cluster while this node had none. */
   public Collection<Hello> callers() {
@@ -36,6 +37,11 @@ public final class ClusterFilter {
   /** Until this node has a cluster, it hears all nodes of this one. */
   public void invite(String cluster) {
     invited = cluster;
+  }
+
+  /** A node that has lost its map, but not its replicas, hears no other cluster than theirs. */
+  public void expect(String cluster) {
+    expected = cluster;
   }
 
   void belongTo(String cluster) {
@@ -63,6 +69,7 @@ public final class ClusterFilter {
       // Later dials go to the address that it gives itself.
       seedAddresses.add(hello.getNode().getAddress());
     } else if (!hello.getCluster().isEmpty()
+        && !isUnexpected(hello.getCluster())
         && !seedProcesses.contains(hello.getProcess())
         && callers.size() < MOST_CALLERS) {
       callers.put(List.of(hello.getCluster(), hello.getNode().getId()), hello);
@@ -74,6 +81,12 @@ public final class ClusterFilter {
     if (cluster.isEmpty() || cluster.equals(ours)) {
       return false;
     }
-    return !ours.isEmpty() || !(cluster.equals(invited) || seedProcesses.contains(process));
+    return !ours.isEmpty()
+        || isUnexpected(cluster)
+        || !(cluster.equals(invited) || seedProcesses.contains(process));
+  }
+
+  boolean isUnexpected(String cluster) {
+    return !expected.isEmpty() && !expected.equals(cluster);
   }
 }

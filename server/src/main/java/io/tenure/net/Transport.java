@@ -306,7 +306,7 @@ public final class Transport {
     NodeInfo peer = hello.getNode();
     String theirs = hello.getCluster();
     if (clusters.isForeign(theirs, hello.getProcess())) {
-      if (!isJoining() && !lastStranger.equals(theirs)) {
+      if ((!isJoining() || clusters.isUnexpected(theirs)) && !lastStranger.equals(theirs)) {
         lastStranger = theirs;
         log.warn(
             "Turning away {} at {}: it is of another cluster", peer.getId(), peer.getAddress());

@@ -2,23 +2,18 @@ package io.tenure.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.ByteString;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.NodeInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +24,7 @@ final class DataFolder {
   private static final Pattern ID = Pattern.compile(", node ([^,]+),");
 
   private final Path path;
+  private final ClusterMark mark;
 
   @SuppressWarnings("FieldCanBeLocal") // The lock would go when its channel was collected.
   private final FileChannel lock;
@@ -46,7 +42,7 @@ final class DataFolder {
       }
       Path file = path.resolve("identity");
       if (!Files.exists(file)) {
-        replace(file, (identity + "\n").getBytes(UTF_8));
+        CheckedFiles.replace(file, (identity + "\n").getBytes(UTF_8));
       }
       String found = new String(Files.readAllBytes(file), UTF_8).strip();
       if (!found.equals(identity)) {
@@ -57,6 +53,7 @@ final class DataFolder {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);
     }
+    mark = new ClusterMark(groups(), mapFile());
   }
 
   /** The id of the node that has used the folder, if one has. */
@@ -78,49 +75,34 @@ final class DataFolder {
     return path.resolve("stalls.log");
   }
 
+  ClusterMark mark() {
+    return mark;
+  }
+
   /** The last map that this node saw. Without a sound one it simply asks the seeds. */
   ClusterMap savedMap() {
-    Path file = path.resolve("map");
     try {
-      if (Files.exists(file)) {
-        ByteBuffer saved = ByteBuffer.wrap(Files.readAllBytes(file));
-        if (saved.remaining() > Integer.BYTES && saved.getInt() == checksum(saved.slice())) {
-          return ClusterMap.parseFrom(saved);
-        }
-        log.warn("Ignoring {}, which is damaged", file);
+      ByteString saved = CheckedFiles.read(mapFile()).orElse(ByteString.EMPTY);
+      ClusterMap map = ClusterMap.parseFrom(saved);
+      if (saved.isEmpty() || mark.claimFor(map.getCluster())) {
+        return map;
       }
+      log.warn("Ignoring {}, since the replicas here are of another cluster", mapFile());
     } catch (IOException e) {
-      log.warn("Ignoring {}: {}", file, e.toString());
+      log.warn("Ignoring {}: {}", mapFile(), e.toString());
     }
     return ClusterMap.getDefaultInstance();
   }
 
   void save(ClusterMap map) {
-    byte[] bytes = map.toByteArray();
-    ByteBuffer saved = ByteBuffer.allocate(Integer.BYTES + bytes.length);
     try {
-      replace(
-          path.resolve("map"), saved.putInt(checksum(ByteBuffer.wrap(bytes))).put(bytes).array());
+      CheckedFiles.write(mapFile(), map.toByteArray());
     } catch (IOException e) {
       log.warn("Cannot save the cluster map: {}", e.toString());
     }
   }
 
-  private static int checksum(ByteBuffer bytes) {
-    var crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
-  }
-
-  private void replace(Path file, byte[] content) throws IOException {
-    Path next = path.resolve(file.getFileName() + ".next");
-    try (FileChannel channel = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      Channels.newOutputStream(channel).write(content);
-      channel.force(true);
-    }
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel folder = FileChannel.open(path, READ)) {
-      folder.force(true);
-    }
+  private Path mapFile() {
+    return path.resolve("map");
   }
 }

@@ -15,6 +15,7 @@ import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Vitals;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -47,6 +48,7 @@ final class Membership implements Member.Owner {
     this.folder = folder;
     this.seeds = seeds;
     this.savedMap = folder.savedMap();
+    folder.mark().cluster().ifPresent(wiring.transport.clusters::expect);
     locateNodesOf(savedMap);
   }
 
@@ -126,11 +128,21 @@ final class Membership implements Member.Owner {
   public void found(List<NodeInfo> founders) {
     whyNoMap = "";
     log.info("Founding a new cluster");
+    folder.mark().beginFounding();
     replicas.orElseThrow().found(Planner.firstMap(UUID.randomUUID().toString(), founders));
   }
 
   @Override
   public void adopt(ClusterMap map) {
+    try {
+      if (!folder.mark().claimFor(map.getCluster())) {
+        refuse("its data folder is of another cluster. To reuse the machine, empty that folder");
+        return;
+      }
+    } catch (IOException e) {
+      refuse("it cannot set aside the replicas of an unknown cluster: " + e);
+      return;
+    }
     folder.save(map);
     locateNodesOf(map);
     use(map);

@@ -102,6 +102,16 @@ class ClusterFilterTest {
   }
 
   @Test
+  void nodeHasLostItsMapButNotItsReplicas_itHearsOnlyTheirCluster() {
+    transport.clusters.expect("ours");
+
+    assertThat(new Peer(1).atSeedAddress().names("other").isHeard()).isFalse();
+    assertThat(new Peer(2).names("other").isHeard()).isFalse();
+    assertThat(transport.clusters.callers()).isEmpty();
+    assertThat(new Peer(3).atSeedAddress().names("ours").isHeard()).isTrue();
+  }
+
+  @Test
   void secondHelloIsHuge_itIsNotKept() {
     Peer peer = new Peer(1).names("").names("x".repeat(1 << 20));
 
