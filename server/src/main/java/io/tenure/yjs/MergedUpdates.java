@@ -20,6 +20,13 @@ final class MergedUpdates {
     return additions > before;
   }
 
+  /** Returns whether any of them was new. */
+  boolean addStructsOf(ByteString update) {
+    long before = additions;
+    UpdateReader.read(update, this::add, _ -> {});
+    return additions > before;
+  }
+
   void addDeletionsOf(ByteString update) {
     UpdateReader.read(update, _ -> {}, this::add);
   }

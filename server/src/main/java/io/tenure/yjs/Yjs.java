@@ -6,6 +6,7 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,9 +32,11 @@ public final class Yjs extends DurableObject {
    *
    * @param next the chunk from which to go on, or null if this is the last page
    * @param state the document's own state vector if this is the last page, and otherwise null
+   * @param life tells this document from those that the room held before a deletion, and will hold
+   *     after one. It is null if the host is of an older version.
    */
   @SuppressWarnings("ArrayRecordComponent") // It only ever becomes JSON, and is never compared.
-  public record Page(byte[] update, Long next, byte[] state) {}
+  public record Page(byte[] update, Long next, byte[] state, Long life) {}
 
   private record Tally(int updates, int updateBytes, long nextChunk) {}
 
@@ -54,6 +57,8 @@ public final class Yjs extends DurableObject {
   /** Stands in the queue for a chunk that has stayed where it was staged. No update is empty. */
   private static final byte[] ELSEWHERE = {};
 
+  private static final byte[] NOTHING = {0, 0};
+
   /** An upper estimate. Most chunks come to between a sixth and a third of it. */
   static final int CHUNK_BYTES = 256 << 10;
 
@@ -68,10 +73,13 @@ public final class Yjs extends DurableObject {
   private final DurableMap<byte[]> updates = map("updates", byte[].class);
   private final Cell<Tally> tally = cell("tally", new Tally(0, 0, 0));
 
+  /** The room's last event before this document's first. Events are numbered across deletions. */
+  private final Cell<Long> beganAfter = cell("began-after", 0L);
+
   /**
    * The {@link MergedUpdates#outline outline} of all chunks. Their deletions are kept only here.
    */
-  private final Cell<byte[]> outline = cell("outline", new byte[] {0, 0});
+  private final Cell<byte[]> outline = cell("outline", NOTHING.clone());
 
   private final StagedUpdates staged =
       new StagedUpdates(
@@ -92,6 +100,25 @@ public final class Yjs extends DurableObject {
     batch.forEach(this::edit);
   }
 
+  /** As {@link #editAll}, unless the document that the edits rest on has been deleted. */
+  public void editIn(long life, List<byte[]> batch) {
+    requireLife(life);
+    editAll(batch);
+  }
+
+  /** As {@link #restore}, unless the document that the client was shown has been deleted. */
+  public void restoreIn(long life, byte[] update) {
+    requireLife(life);
+    restore(update);
+  }
+
+  /** Whether the update inserts anything that the document lacks. */
+  @ReadOnly
+  public boolean lacks(byte[] update) {
+    MergedUpdates known = outlineWith(updates.all().values());
+    return unlessMalformed(() -> known.addStructsOf(ByteString.copyFrom(update)));
+  }
+
   /** Takes the next part of a large update, counting from 0. It has no effect until its commit. */
   public void stage(String id, int index, byte[] part) {
     var merged = new MergedUpdates();
@@ -108,6 +135,7 @@ public final class Yjs extends DurableObject {
       update.chunkKeys().forEach(staged::remove);
       return;
     }
+    keepLife();
     outline.set(outlineOf(known));
     Tally before = tally.get();
     long next = before.nextChunk;
@@ -148,16 +176,41 @@ public final class Yjs extends DurableObject {
     long next =
         some.isEmpty() ? chunk : HexFormat.fromHexDigitsToLong(some.lastEntry().getKey()) + 1;
     if (next < tally.get().nextChunk) {
-      return new Page(merge(some, List.of()).since(theirs).toByteArray(), next, null);
+      return new Page(merge(some, List.of()).since(theirs).toByteArray(), next, null, life());
     }
     Collection<byte[]> recent = updates.all().values();
     return new Page(
         merge(some, recent).since(theirs).toByteArray(),
         null,
-        outlineWith(recent).state().encode().toByteArray());
+        outlineWith(recent).state().encode().toByteArray(),
+        life());
+  }
+
+  private long life() {
+    return isEmpty() ? lastEvent() : beganAfter.get();
+  }
+
+  private void requireLife(long expected) {
+    // It can only go down if a host of an older version began the document, and then is unknown.
+    if (life() > expected) {
+      throw new Rejected(START_AGAIN, "the document was deleted while it was being edited");
+    }
+  }
+
+  /** Comes before anything is added to the document. */
+  private void keepLife() {
+    if (isEmpty()) {
+      beganAfter.set(lastEvent());
+    }
+  }
+
+  private boolean isEmpty() {
+    Tally now = tally.get();
+    return now.updates == 0 && now.nextChunk == 0 && Arrays.equals(outline.get(), NOTHING);
   }
 
   private void store(byte[] update) {
+    keepLife();
     updates.put(keyOf(tally.get().updates), update);
     countWritten(1, update.length);
     emit(update);

@@ -190,6 +190,7 @@ final class YjsDownload {
   }
 
   private void take(Yjs.Page page) {
+    socket.restsOn(page.life());
     ByteString update = UnsafeByteOperations.unsafeWrap(page.update());
     if (page.next() == null) {
       send(phase == Phase.JOINING ? pages.finish(update) : update, page.state());

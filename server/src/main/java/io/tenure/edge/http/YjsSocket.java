@@ -43,6 +43,8 @@ final class YjsSocket extends Socket {
   /** A client does not connect again after a code from 4400 to 4499. */
   private static final int LASTING_FAILURE = 4000;
 
+  private static final String ONLY_READS = "the token may only read this object";
+
   private final Channel channel;
   private final Holding holding;
   private final YjsUpload upload;
@@ -59,6 +61,8 @@ final class YjsSocket extends Socket {
 
   /** An update came during the handshake, and is saved only if the client answers that. */
   private boolean owesAnswer;
+
+  private boolean isCheckingFollower;
 
   private int unansweredKeepAlives;
 
@@ -146,7 +150,7 @@ final class YjsSocket extends Socket {
       // format marks that it has tidied away. So only an insertion shows that a follower has
       // edited.
       if (Messages.insertsAnything(update)) {
-        throw new Refusal(Code.FORBIDDEN, "the token may only read this object");
+        checkFollower(update, isHandshake);
       }
     } else if (hasBegunHandshake && !hasAnsweredHandshake) {
       // It may follow edits that were made offline. The answer will bring those, and this too.
@@ -154,6 +158,39 @@ final class YjsSocket extends Socket {
     } else {
       upload.add(update, isHandshake);
     }
+  }
+
+  /**
+   * A handshake's answer repeats all that lies beyond a gap in the document, so only the room can
+   * tell whether it is the follower's own. Nothing of it is saved, so one question at a time will
+   * do.
+   */
+  private void checkFollower(ByteString update, boolean isHandshake) throws Refusal {
+    if (!isHandshake) {
+      throw new Refusal(Code.FORBIDDEN, ONLY_READS);
+    }
+    if (isCheckingFollower) {
+      return;
+    }
+    if (update.size() > Yjs.MAX_PART_BYTES) {
+      throw new Refusal(Code.FORBIDDEN, ONLY_READS);
+    }
+    isCheckingFollower = true;
+    call(
+        "lacks",
+        Map.of("update", update.toByteArray()),
+        result -> {
+          isCheckingFollower = false;
+          if (result.code() != Code.OK) {
+            close(result);
+          } else if (result.value().toStringUtf8().equals("true")) {
+            close(Code.FORBIDDEN, ONLY_READS);
+          }
+        });
+  }
+
+  void restsOn(Long life) {
+    upload.restsOn(life);
   }
 
   /** The result is passed on later, because the room is then in the middle of answering. */

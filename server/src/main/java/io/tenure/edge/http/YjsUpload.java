@@ -53,6 +53,9 @@ final class YjsUpload {
   /** Null unless the first update is being staged. */
   private UpdateSplitter parts;
 
+  /** The {@link Yjs.Page#life} of what the client was shown, or null if that is not known. */
+  private Long life;
+
   private Runnable onIdle = () -> {};
 
   YjsUpload(YjsSocket socket, Holdings holdings) {
@@ -77,6 +80,11 @@ final class YjsUpload {
     }
   }
 
+  /** A call that is out when the room is deleted must not be saved into the next document. */
+  void restsOn(Long shownLife) {
+    life = life == null ? shownLife : life;
+  }
+
   /** What a client sent just before it left is still saved. */
   void whenIdle(Runnable then) {
     if (unsaved.isEmpty()) {
@@ -91,6 +99,8 @@ final class YjsUpload {
     if (first.needsParts) {
       parts = new UpdateSplitter(first.bytes);
       stage(UUID.randomUUID().toString(), 0);
+    } else if (first.isHandshake && life != null) {
+      call("restoreIn", Map.of("life", life, "update", first.bytes.toByteArray()), () -> saved(1));
     } else if (first.isHandshake) {
       call("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
     } else {
@@ -110,7 +120,9 @@ final class YjsUpload {
       batch.add(update.bytes.toByteArray());
     }
     int count = batch.size();
-    if (count == 1) {
+    if (life != null) {
+      call("editIn", Map.of("life", life, "batch", batch), () -> saved(count));
+    } else if (count == 1) {
       call("edit", Map.of("update", batch.getFirst()), () -> saved(1));
     } else {
       call("editAll", Map.of("batch", batch), () -> saved(count));

@@ -227,6 +227,62 @@ class YjsSocketTest {
     assertThat(author.heard()).endsWith("close 4404");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void roomIsDeletedWhileAnEditIsOnItsWay_theEditIsNotSaved(boolean isHandshake) {
+    YjsClient author = synced();
+    author.send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+
+    var network = node.network;
+    var delayed = new ArrayList<Runnable>();
+    node.network = (_, delivery) -> delayed.add(delivery);
+    author.send(isHandshake ? MISSING_UPDATES : UPDATE, typing(1, 10, 1, 0));
+    pass(5);
+    node.network = network;
+    deleteRoom();
+    delayed.forEach(node.loop::execute);
+    pass(100);
+
+    assertThat(author.heard()).endsWith("close 4404");
+    assertThat(synced().heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void roomIsUsedAgainAfterADeletion_everyEditIsSaved() {
+    synced().send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+    deleteRoom();
+    YjsClient first = synced();
+    YjsClient second = synced();
+
+    first.send(UPDATE, typing(2, 0, 1_000_000, 0));
+    pass(500);
+    second.send(UPDATE, typing(3, 0, 1, 0));
+    synced().send(UPDATE, typing(4, 0, 1, 0));
+    pass(100);
+
+    assertThat(synced().heard()).containsExactly("synced 4:0-1 3:0-1 2:0-1000000");
+  }
+
+  @Test
+  void documentHasAGap_aFollowerIsRefusedOnlyForWhatTheRoomLacks(@TempDir Path folder)
+      throws Exception {
+    TokenIssuer issuer = demandTokens(folder);
+    useToken(issuer, "write");
+    synced().send(UPDATE, typing(1, 10, 1, 0));
+    useToken(issuer, "read");
+    YjsClient follower = synced();
+
+    follower.send(MISSING_UPDATES, typing(1, 10, 1, 5));
+    pass(100);
+    assertThat(follower.heard()).containsExactly("synced 1:10-11");
+
+    follower.send(MISSING_UPDATES, typing(1, 10, 2, 0));
+    pass(100);
+    assertThat(follower.heard()).endsWith("close 4403");
+  }
+
   @Test
   void roomIsDeletedAndWrittenAgainBetweenTwoPages_theyAreNotJoined() {
     synced().send(UPDATE, typing(1, 0, 1_000_000, 0));
