@@ -28,10 +28,12 @@ A new founder writes `founding` into the file, so that a crash before its first 
 There is one more small file, which d105f5d5 passes over. A node refills all its replicas, and needs room for both copies until an operator deletes the old ones, if it loses both files at once.
 So does a node whose map is missing at its first start after d105f5d5.
 
-## What is left
+## What is open
 
 Take a coordinator that has lost both files, or a folder of d105f5d5 that has lost its map. If it finds that no seed has a map, it starts its replica of the map's group, and from then on trusts its replicas.
 Should the other seeds then get a new cluster without it while it goes on running, it would join that. It sees the same as when all three seeds of a sound cluster have lost their maps.
+This was found by reading, and not seen in a run. Its replica knows the right id, but does not tell it before its group has a leader. Setting the replicas aside here too would empty such a sound cluster.
+`ClusterMarkTest` has a case that is expected to fail.
 
 ## Tests
 

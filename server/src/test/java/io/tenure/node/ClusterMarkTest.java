@@ -1,6 +1,7 @@
 package io.tenure.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.NodeInfo;
@@ -89,6 +90,20 @@ class ClusterMarkTest {
     assertThat(restart().mark().claimFor("ours")).isTrue();
 
     assertThat(path.resolve("groups/0/log")).exists();
+  }
+
+  /** Expected to fail: see journal/old-disk-without-its-map-joins-a-restored-cluster.md. */
+  @Test
+  void unmarkedFounderIsOfferedAnotherCluster_itsReplicasAreNotUsed_expectedToFail()
+      throws IOException {
+    Files.createDirectories(path.resolve("groups/0/log"));
+    Files.createDirectories(path.resolve("groups/1/log"));
+    ClusterMark mark = restart().mark();
+    mark.beginFounding();
+
+    boolean usesThem = mark.claimFor("other") && Files.exists(path.resolve("groups/1"));
+
+    assertThatThrownBy(() -> assertThat(usesThem).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   private void writeAsTheLastRelease() throws IOException {
