@@ -18,7 +18,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A failing alarm never sees a change in an object that it has read and then called](alarm-never-sees-its-callee-change.md) †
 - [An alarm failed for ever if fresh inputs added a call before an applied one](alarm-never-sees-that-it-may-go-on.md)
 - [An alarm or a hook that was tried again after the key window never succeeded](alarm-outlasts-its-calls-key.md)
+- [An alarm that collected its callees' rejections never asked them again](alarm-that-collects-failures-never-recovers.md)
+- [An alarm with two calls could not give up on the second after a timeout](alarm-that-has-booked-cannot-give-up.md)
 - [An alarm that chose its callee by the clock, and threw, made its call in every attempt](alarm-that-throws-books-in-every-attempt.md)
+- [An alarm that used a `BigDecimal`, an enum or an `Optional` never saw that it could go on](alarm-that-uses-a-result-never-goes-on.md) †
 - [An alarm that gave up by the machine's clock got `key_reused` for ever](alarm-with-a-deadline-is-taken-for-erratic.md)
 - [An HTTP/2 connection stalled, and the cause was in the client](an-http2-connection-stalled.md)
 - [Another call ran under the key of a turn that was half done](another-call-runs-under-a-half-done-key.md)
@@ -58,11 +61,13 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A damaged table made a replica discard its sound log](damaged-tables-discard-sound-logs.md) †
 - [A `Date` from before year 1 could no longer be read from JSON](date-before-year-one-is-unreadable.md)
 - [A region that sends but does not hear gives up its objects sooner](deaf-region-keeps-objects-down.md)
+- [Names that an author had declared were refused, and two conversions remained](declared-names-are-refused.md)
 - [A socket could get an object's events after the object had been deleted](deleted-events-are-handed-out.md)
 - [A deposed leader answered lookups, listings and reads of state from its old table](deposed-leader-answers-an-operator.md)
 - [Anybody on the machine could read the tokens of a secure development cluster](dev-cluster-file-is-readable-by-all.md)
 - [A download whose sync had failed was resumed and trusted](download-with-a-failed-sync-is-trusted.md)
 - [A call that its edge had given up ran when its paused host woke](dropped-call-runs-later.md) †
+- [A claim that had been put off was answered early, and two hosts answered under one epoch](early-answer-to-a-deferred-claim.md)
 - [A standby that was founded early restored with lower epochs than the lost cluster's](early-standby-restores-lower-epochs.md)
 - [A node that was stopped in its first seconds exited with 143](early-stop-exits-with-143.md)
 - [An edge that was cut from a busy owner was never served](edge-cut-from-a-busy-owner.md)
@@ -110,6 +115,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [One frame, or a stranger's handshakes, could fill a node's heap through its link port](link-port-holds-unbounded-memory.md)
 - [A listing could omit an object that was moving](listing-omits-a-moving-object.md)
 - [A listing omitted the objects of a shard that its edge had not heard of](listing-omits-a-new-shard.md)
+- [A stall that had passed left a tenancy of 12 s, so the next crash took too long](long-tenancy-outlasts-a-stall.md)
 - [An idle host took a longer way to its quorum for overload](longer-commits-pass-for-overload.md)
 - [A route that loses a third of its packets counts as cut](lossy-region-keeps-its-objects.md) †
 - [A message's argument was changed on its way by its own class](message-arrives-changed-by-its-own-class.md)
@@ -118,8 +124,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A moved object still needed its old shard, in three ways](moved-object-needs-its-old-shard.md)
 - [Moving a busy object stopped it for 17 s](moving-a-busy-object-stops-it.md)
 - [A group of two voters is down if one dies before the third votes again](moving-partition-stops-a-shard.md) †
+- [One argument with nested variants quarantined its object](nested-variants-exhaust-the-heap.md) †
 - [A group went on without writes that its newest voter had in the log that it had set aside](new-voters-former-log-is-ignored.md)
 - [Nothing measured free disk space](nothing-measures-free-disk-space.md) †
+- [An old disk without its map overwrote a restored cluster](old-disk-without-its-map-joins-a-restored-cluster.md) †
 - [An effect that d105f5d5 had saved with a subclass waited for good](old-effect-with-a-subclass-waits-for-good.md) †
 - [One old node took over a cluster that awaited a restore](old-node-takes-over-the-new-cluster.md) †
 - [An older backup overwrote a newer one, and both succeeded](older-backup-overwrites-a-newer.md)
@@ -132,7 +140,9 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A peer with a valid certificate could exhaust a node's memory](peer-fills-a-node-through-its-links.md) †
 - [A planted bug counted as caught on any complaint](planted-bug-passed-on-any-complaint.md)
 - [A planted bug was caught by only one seed in two hundred](planted-bug-was-caught-by-one-seed.md)
+- [The TypeScript client lost a presence that was over the rate](presence-over-the-rate-is-lost.md)
 - [A map's put could replace a JSON value that its jar could not read](put-replaces-unread-json.md)
+- [A passing quarantine ended a subscription for good](quarantine-ends-a-subscription.md)
 - [Effects waited behind others that computed, although carriers were free](queued-effects-wait-beside-free-carriers.md)
 - [A read of a name that was never written ran beside that name's other turns](read-of-a-new-name-runs-a-second-copy.md)
 - [A read gave a `Json` parameter the number 7 for the string "7"](read-turns-a-string-into-a-number.md)
@@ -153,7 +163,9 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A writer's socket that was refused created the object, in the wrong region](refused-socket-creates-an-object.md)
 - [A call that is refused as a substitute is sent by the next attempt](refused-substitute-is-sent-next-time.md) †
 - [A refused upload was reset if its rest took over 5 s](refused-upload-is-reset.md)
+- [A rehearsal believed an old read of an object that it had just changed](rehearsal-believes-an-old-read.md)
 - [A rejection with deeply nested data halted every host that took over its sender](rejection-of-a-message-ends-every-host.md)
+- [After a variant was renamed, `onUndelivered` could not read a waiting message](renamed-variant-blocks-a-refund.md)
 - [A host with another jar refused the repeat of a call that had been applied](repeat-is-denied-by-another-jar.md)
 - [Replacing the replicator of a newcomer stopped a change of voters for good](replaced-replicator.md)
 - [A replaced store woke beside a restarted peer, and forked its shard](replaced-store-wakes-and-forks-a-shard.md)
@@ -241,14 +253,18 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A pattern, a shared wrapped list and a JSON tree came back with another meaning](value-changes-its-meaning.md)
 - [A stored subclass of a map changed at every read](value-is-changed-by-its-own-put.md)
 - [A sorted collection behind a wrapper came back unsorted](value-loses-its-comparator.md)
+- [`vouch` beside a spare store emptied a shard](vouch-beside-a-spare-store-empties-a-shard.md) †
+- [`vouch` cut short the search for where a former log meets a peer's](vouch-cuts-the-search-of-a-former-log-short.md) †
 - [`vouch` gave up a former log that a peer could have taken](vouch-gives-up-a-former-log.md) †
 - [After damage to two logs, the `vouch` that `status` advised stopped both replicas](vouch-stops-replicas-with-damaged-logs.md)
 - [Coordinators that were vouched for numbered the map from 1, and were ignored](vouched-coordinators-are-ignored.md)
 - [Messages that waited for a slow receiver stopped their host for good](waiting-messages-stop-a-host-for-good.md)
+- [`watch` exited with 0 when its output could not be written](watch-hides-a-full-disk.md)
 - [The new checks of effects and messages refused values that arrive whole](whole-values-are-refused.md)
 - [Withdrawing the last signing key withdrew nothing](withdrawn-last-key-stays-valid.md)
 - [A wrong wall clock and one crash stranded an object's messages and effects](wrong-clock-strands-an-outbox.md)
 - [A Yjs array of millions of tiny values got its room quarantined](yjs-array-of-tiny-values-is-quarantined.md)
+- [A Yjs edit was stored after its room's deletion, and later followers were thrown out](yjs-edit-outlives-its-rooms-deletion.md)
 - [A Yjs follower that had made no edit was thrown out for good](yjs-follower-is-thrown-out-for-tidying.md)
 - [A large Yjs document with two authors opened nearly empty, and said that it was in sync](yjs-large-document-opens-nearly-empty.md)
 - [A large Yjs update lost its own formatting if somebody was watching](yjs-large-edit-loses-its-formatting.md)

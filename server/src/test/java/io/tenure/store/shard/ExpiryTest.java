@@ -1,0 +1,24 @@
+package io.tenure.store.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.wire.OpenTenancy;
+import io.tenure.wire.TenancyRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExpiryTest {
+  @Test
+  void leaderStallsNearTheEndOfALengthenedTenancy_itStillEndsWithinTenSeconds() {
+    OpenTenancy.Builder terms = OpenTenancy.newBuilder().setLengthMillis(8000);
+    var alive = List.of(TenancyRecord.newBuilder().setId(1).setTerms(terms).build());
+    var expiry = new Expiry();
+    expiry.observe(alive, 0);
+
+    expiry.startGrace(alive, MILLISECONDS.toNanos(7000));
+
+    assertThat(expiry.overdue(alive, MILLISECONDS.toNanos(8000))).isEmpty();
+    assertThat(expiry.overdue(alive, MILLISECONDS.toNanos(9500))).hasSize(1);
+  }
+}
