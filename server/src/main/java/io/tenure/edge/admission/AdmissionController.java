@@ -99,6 +99,11 @@ public final class AdmissionController {
     return Math.clamp(percent, 0, Integer.MAX_VALUE);
   }
 
+  /** Whether the object's host has lately said that its queue is too long. */
+  public boolean isOverloaded(String object) {
+    return queues.containsKey(object);
+  }
+
   /** The tick that would measure a delay may itself be stuck in it. */
   private long delayNanos(long nowNanos) {
     return Math.max(lagNanos, nowNanos - nextTickNanos);

@@ -49,6 +49,11 @@ public final class Hosts {
 
     default void view(PresenceView view) {}
 
+    /** Whether its object is overloaded, so that a missing answer is late rather than lost. */
+    default boolean mayBeQueued() {
+      return false;
+    }
+
     /** Nothing more will be heard. If the route is to blame, its hint should go. */
     void lost(boolean blameRoute);
   }
@@ -279,6 +284,7 @@ public final class Hosts {
       }
       if (ageNanos > TIMEOUT_NANOS
           && !peer.pulse().isBehind(nowNanos)
+          && !sent.listener().mayBeQueued()
           && budget >= CALLS_PER_RESEND) {
         budget -= CALLS_PER_RESEND;
         timedOut.add(sent);

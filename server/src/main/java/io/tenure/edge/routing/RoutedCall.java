@@ -345,6 +345,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   @Override
+  public boolean mayBeQueued() {
+    return router.calls.admission.isOverloaded(object());
+  }
+
+  @Override
   public void lost(boolean blameRoute) {
     if (blameRoute) {
       router.hints.evict(object(), sent.route());
