@@ -143,6 +143,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [The TypeScript client lost a presence that was over the rate](presence-over-the-rate-is-lost.md)
 - [A map's put could replace a JSON value that its jar could not read](put-replaces-unread-json.md)
 - [A passing quarantine ended a subscription for good](quarantine-ends-a-subscription.md)
+- [A call that waited in a flooded object's queue was sent again, and refused with an unknown outcome](queued-call-is-sent-again-and-refused.md)
 - [Effects waited behind others that computed, although carriers were free](queued-effects-wait-beside-free-carriers.md)
 - [A read of a name that was never written ran beside that name's other turns](read-of-a-new-name-runs-a-second-copy.md)
 - [A read gave a `Json` parameter the number 7 for the string "7"](read-turns-a-string-into-a-number.md)
