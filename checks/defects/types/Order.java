@@ -87,7 +87,7 @@ public final class Order extends DurableObject {
         at("b").call(Order::pay);
         if (attempt > 2) return;
         try {
-          String receipt = at("a").call(Order::pay);
+          String receipt = at("a").call(Order::charge);
           if (way.endsWith("checked") && !receipt.startsWith("receipt")) throw new IllegalStateException("bad receipt");
         } catch (CallFailed _) {
           throw new IllegalStateException("could not pay");
@@ -106,6 +106,8 @@ public final class Order extends DurableObject {
     if (trouble.get().equals("slow")) object(Order.class, name() + "-archive").call(Order::search);
     return "receipt " + count.update(n -> n + 1);
   }
+
+  public String charge() { return pay(); }
 
   public boolean tryToPay() { return pay() != null; }
 
