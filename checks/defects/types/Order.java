@@ -93,6 +93,19 @@ public final class Order extends DurableObject {
           throw new IllegalStateException("could not pay");
         }
       }
+      case "reports-a-slow-refund" -> {
+        at("b").call(Order::pay);
+        if (at("gate").call(Order::isReady)) {
+          trouble.set("confirmed");
+          return;
+        }
+        try {
+          at("desk").call(Order::refundAt, name() + "-b");
+        } catch (CallFailed _) {
+          at("monitor").call(Order::pay);
+          throw new IllegalStateException("could not refund");
+        }
+      }
       default -> throw new Rejected("no such way");
     }
   }
@@ -114,6 +127,14 @@ public final class Order extends DurableObject {
   public List<String> issue() { return List.of(pay()); }
 
   public void refund() { count.update(n -> n - 1); }
+
+  public void refundAt(String card) {
+    object(Order.class, card).call(Order::refund);
+    pay();
+  }
+
+  @ReadOnly
+  public boolean isConfirmed() { return trouble.get().equals("confirmed"); }
 
   public void suffer(String what) { trouble.set(what); }
 
