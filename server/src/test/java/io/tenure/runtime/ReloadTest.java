@@ -37,7 +37,12 @@ class ReloadTest {
         public void announce() { emit(new Item(1)); }
         public List<Item> give() { return List.of(new Item(1)); }
         public void take(Item item) {}
-        public void spinAside() { new Thread(() -> { while (true) Thread.yield(); }).start(); }
+        // The default handler may be that of another test's wait, which would fail, and keep this class.
+        public void spinAside() {
+          var thread = new Thread(() -> { while (true) Thread.yield(); });
+          thread.setUncaughtExceptionHandler((_, _) -> {});
+          thread.start();
+        }
       }
       """;
 

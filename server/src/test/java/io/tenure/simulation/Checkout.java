@@ -37,6 +37,7 @@ public final class Checkout extends DurableObject {
           case "unless booked at the desk" -> bookAtTheDeskUnlessBooked();
           case "closes the desk on a rejection" -> bookOrCloseTheDeskOnRejection();
           case "does not wait for the desk" -> bookOrGiveBackInAHurry();
+          case "reports a slow desk" -> bookOrGiveBackAndReport();
           case "charges first" -> chargeAndThenBook();
           case "tells the desk twice" -> chargeWhileTheDeskIsClosed();
           case "unless cancelled" -> bookUnlessCancelled();
@@ -153,6 +154,20 @@ public final class Checkout extends DurableObject {
       throw new IllegalStateException("the order is on hold");
     }
     return "booked";
+  }
+
+  private String bookOrGiveBackAndReport() {
+    at("seat").call(Checkout::take);
+    if (isReady.get()) {
+      return "booked";
+    }
+    try {
+      at("desk").within(Duration.ofSeconds(1)).call(Checkout::giveSeatBack);
+      return "cancelled";
+    } catch (CallFailed _) {
+      at("monitor").call(Checkout::take);
+      throw new IllegalStateException("the desk is slow");
+    }
   }
 
   private String bookForFree() {

@@ -75,8 +75,9 @@ class FreshReadsTest {
     assertThat(status()).isEqualTo("booked");
   }
 
-  @Test
-  void deskGaveTheSeatBackAndItsAnswerWasLost_theAlarmDoesNotBelieveInTheSeat() {
+  @ParameterizedTest
+  @ValueSource(strings = {"does not wait for the desk", "reports a slow desk"})
+  void deskGaveTheSeatBackAndItsAnswerWasLost_theAlarmDoesNotBelieveInTheSeat(String way) {
     bench.call(ORDER, "setReady", Map.of("to", false));
     bench.home = "c";
     bench.call("checkout/desk", "setReady", Map.of("to", true));
@@ -90,7 +91,7 @@ class FreshReadsTest {
               && reply.getFootprintCount() > 0
               && ids.contains(reply.getId());
         };
-    bench.call(ORDER, "begin", Map.of("way", "does not wait for the desk"));
+    bench.call(ORDER, "begin", Map.of("way", way));
     bench.world.runFor(700_000);
     assertThat(count("seat")).isZero();
 

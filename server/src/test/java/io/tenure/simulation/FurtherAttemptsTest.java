@@ -70,7 +70,12 @@ class FurtherAttemptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"falls back and throws", "pays cy unless ann is paid"})
+  @ValueSource(
+      strings = {
+        "falls back and throws",
+        "falls back without a receipt",
+        "pays cy unless ann is paid"
+      })
   void fallbackWasPaidAndTheFirstChoiceRecovers_onlyTheFallbackIsPaid(String way) {
     List.of("ann", "bob").forEach(it -> setReady(it, false));
     begin(way);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,24 @@ class LongQueueTest {
         .filteredOn(it -> it.code() != Code.OK && it.mayHaveApplied())
         .map(Result::code)
         .isEmpty();
+  }
+
+  @Test
+  void anEdgeHasHeardNothingOfTheQueue_itsCallIsServed() {
+    bench.call("till/x", "add", Map.of());
+    bench.cluster.fixedTurnNanos = MILLISECONDS.toNanos(20);
+    IntStream.range(0, 14).forEach(_ -> addThrough(0));
+    bench.world.runFor(80);
+    addThrough(1);
+    bench.cluster.fixedTurnNanos = MILLISECONDS.toNanos(720);
+
+    for (int i = 0; i < 400; i++) {
+      addThrough(0);
+      bench.world.runFor(20);
+    }
+    bench.world.runFor(20_000);
+
+    assertThat(results).noneMatch(it -> it.code() == Code.OVERLOADED && it.mayHaveApplied());
   }
 
   private void addThrough(int edge) {

@@ -123,6 +123,18 @@ public final class Payroll extends DurableObject {
         }
         requireReady("bob");
       }
+      case "falls back without a receipt" -> {
+        Receipt receipt = null;
+        try {
+          receipt = at("ann").call(Payroll::pay);
+        } catch (Rejected _) {
+          // The missing receipt says it.
+        }
+        if (receipt == null) {
+          at("cy").call(Payroll::pay);
+        }
+        requireReady("bob");
+      }
       case "unless paid" -> {
         if (at("ann").call(Payroll::payments) == 0) {
           accounts.forEach(it -> at(it).call(Payroll::pay));

@@ -46,6 +46,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private boolean contests;
   private boolean hasAskedDirectory;
 
+  /** An attempt got no answer from a living host. It may still be in its object's queue. */
+  private boolean hasOverdueAttempt;
+
   /** The shard among whose hosts the latest attempt's was chosen. */
   private int crewShard;
 
@@ -190,7 +193,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   @Override
   public void replied(Reply reply) {
     if (reply.getStatus() == Status.INTERRUPTED) {
-      lost(true);
+      startOver(/* blameRoute= */ true);
       return;
     }
     Hint route = sent.route();
@@ -240,7 +243,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       // Its epoch is only a host's word, and if that was too high, no true hint would replace it.
       router.hints.evict(object(), bypassed);
     }
-    if (renewKey(reply)) {
+    if (renewKey(reply) || (code == Code.OVERLOADED && hasOverdueAttempt)) {
       retry();
     } else if (code != null) {
       learnOwner(route, reply, code == Code.OK && invocation.mayWrite());
@@ -351,6 +354,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   @Override
   public void lost(boolean blameRoute) {
+    hasOverdueAttempt |= blameRoute;
+    startOver(blameRoute);
+  }
+
+  private void startOver(boolean blameRoute) {
     if (blameRoute) {
       router.hints.evict(object(), sent.route());
     }

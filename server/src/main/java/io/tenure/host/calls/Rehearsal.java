@@ -44,6 +44,8 @@ final class Rehearsal {
   private boolean haveAllShown = true;
   private boolean hasSeenTheEnd;
   private boolean hasReturned;
+  private boolean haveReturnsShown = true;
+  private boolean triesEveryGuess;
 
   Rehearsal(
       CallJournal journal,
@@ -65,7 +67,10 @@ final class Rehearsal {
     hasSeenTheEnd |= hasReturned || !hasGuessed;
     boolean shows = showsTheCalls.test(CallId.ofAll(journal.endRehearsal()));
     haveAllShown &= shows;
-    if (hasReadChangedObject ? haveAllShown && (guess != Guess.ZEROS || !hasGuessed) : shows) {
+    haveReturnsShown &= shows || !(outcome instanceof Outcome.Returned);
+    if (triesEveryGuess && !(hasGuessed && guess != Guess.BORROWED)) {
+      return hasReturned && haveReturnsShown ? Finding.FOLLOWS : Finding.LEFT_OUT;
+    } else if (!triesEveryGuess && isEnough(shows)) {
       return Finding.FOLLOWS;
     } else if (hasGuessed && guess != Guess.BORROWED) {
       guess = guess == Guess.ZEROS ? Guess.ONES : Guess.BORROWED;
@@ -73,6 +78,18 @@ final class Rehearsal {
       return Finding.NOT_YET;
     }
     return hasSeenTheEnd ? Finding.LEFT_OUT : Finding.NOTHING;
+  }
+
+  private boolean isEnough(boolean shows) {
+    return hasReadChangedObject ? haveAllShown && (guess != Guess.ZEROS || !hasGuessed) : shows;
+  }
+
+  /**
+   * From now on the calls follow only if some run returns, and all that do have made them. A zero
+   * or a null for a success may look to the code just like the failure.
+   */
+  void demandReturns() {
+    triesEveryGuess = true;
   }
 
   /** Whether any of its runs has ended without throwing. */

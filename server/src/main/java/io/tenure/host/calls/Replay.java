@@ -275,14 +275,17 @@ final class Replay {
   }
 
   private boolean tryToInsist() {
+    // A turn that collects its failures returns only once all of them are gone.
+    List<CallId> leftovers = journal.fatalCall() < 0 ? history.leftovers() : List.of();
     Insistence found = history.findLeftover();
     if (found != null && found.required().isEmpty()) {
       insistOrAccept(found, Finding.FOLLOWS);
     } else if (found != null) {
       rehearse(
-          List.of(found.call()),
+          leftovers.isEmpty() ? List.of(found.call()) : leftovers,
           calls -> calls.containsAll(found.required()),
           it -> insistOrAccept(found, it));
+      rehearsal.demandReturns();
     }
     return found != null;
   }
@@ -298,8 +301,8 @@ final class Replay {
   }
 
   /**
-   * A turn that would throw even without its timeouts may have made those calls to clean up.
-   * Returns false if there is nothing to find out.
+   * A turn that would throw even without its timeouts, or that goes on to other calls after them,
+   * may have made those calls to clean up. Returns false if there is nothing to find out.
    */
   private boolean rehearseCaughtTimeouts() {
     List<CallId> caught = history.caughtTimeouts();
@@ -310,11 +313,10 @@ final class Replay {
     rehearse(
         caught,
         _ -> false,
-        _ -> {
-          if (!rehearsal.hasReturned()) {
-            caught.forEach(call -> applied.wasPassedOver(call.id()));
-          }
-        });
+        _ ->
+            caught.stream()
+                .filter(call -> !rehearsal.hasReturned() || history.hasChangedAnotherAfter(call))
+                .forEach(call -> applied.wasPassedOver(call.id())));
     return true;
   }
 

@@ -293,7 +293,9 @@ public final class ShardClient {
       case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
       case INHERITED -> tenancy.inherited(result);
       case APPLIED -> {
-        if (result.getNumber() == next) {
+        if (result.getNumber() == next && tenancy.hasLostEarlyClaim(result)) {
+          giveUp("has gone back on an early answer");
+        } else if (result.getNumber() == next) {
           isReturning = false;
           hasSeenHomeLead = hasSeenHomeLead || !isHomeLedFromAfar();
           tenancy.applied(result);

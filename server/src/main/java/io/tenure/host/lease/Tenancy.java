@@ -193,6 +193,17 @@ public final class Tenancy {
     shared.asker().ask(shard, question.setMinIndex(reachedIndex), wanted, then);
   }
 
+  /**
+   * Whether a claim that was answered early has not won after all, so that its object must not be
+   * heard.
+   */
+  boolean hasLostEarlyClaim(BatchResult result) {
+    return result.getClaimsList().stream()
+        .filter(claim -> claim.getLease().getTenancy() != id)
+        .map(claim -> activations.get(claim.getObject()))
+        .anyMatch(activation -> activation != null && activation.isGranted());
+  }
+
   /** The shard has applied the oldest batch in flight. */
   void applied(BatchResult result) {
     clock.renewed(stream.applied(result.getLeaderNanos()));

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
  * Gathers a leader's commands into log entries. It knows which batches are on their way through the
@@ -46,6 +47,10 @@ final class ProposalBatcher {
   private final Pacer pacer;
   private final ShardEntry.Builder next = ShardEntry.newBuilder().setNumber(1);
   private final Map<Long, Logged> latestByTenancy = new HashMap<>();
+
+  /** It outlasts a gap and a change of leader, since a copy from before may yet be applied. */
+  private final Map<Long, Long> highestByTenancy = new HashMap<>();
+
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private CommitLatency latency = new CommitLatency();
   private int nextBytes;
@@ -65,7 +70,9 @@ final class ProposalBatcher {
       latestByTenancy.put(
           batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));
       add(command);
-      return Offer.LOGGED;
+      boolean isFirstCopy = highestByTenancy.getOrDefault(batch.getTenancy(), 0L) < expected;
+      highestByTenancy.merge(batch.getTenancy(), expected, Math::max);
+      return isFirstCopy ? Offer.LOGGED : Offer.LOGGED_BEFORE;
     }
     // Once any later entry is applied, even an empty one, we know whether the first was dropped.
     pacer.request();
@@ -136,6 +143,10 @@ final class ProposalBatcher {
   /** The tenancy's batches that are still in the log will all be refused. */
   void forget(long tenancy) {
     latestByTenancy.remove(tenancy);
+  }
+
+  void tenanciesEnded(LongPredicate hasEnded) {
+    highestByTenancy.keySet().removeIf(hasEnded::test);
   }
 
   void leaderChanged() {

@@ -292,6 +292,7 @@ public final class Shard implements Machine {
         }
         case END -> {
           ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+          batcher.tenanciesEnded(id -> ledger.tenancies.find(id) == null);
           mayHaveEnded = true;
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());

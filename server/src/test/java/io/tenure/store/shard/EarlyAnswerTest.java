@@ -46,6 +46,56 @@ class EarlyAnswerTest {
 
   @Test
   void heirSendsABatchAgainThatWasLoggedWithoutItsClaim_thatClaimIsNotAnsweredEarly() {
+    loseHostOfReservedObject();
+    Claim.Builder claim = Claim.newBuilder().setWantsShare(true);
+    submit("heir", 1, claim, List.of(NAMES.getFirst()));
+    int throughFirstBatch = proposed.size();
+    submit("heir", 2, claim, List.of(RESERVED));
+    commit(throughFirstBatch);
+    submit("heir", 2, claim, List.of(RESERVED));
+    submit("heir", 3, claim, List.of(NAMES.getLast()));
+
+    assertThat(answeredEarly()).containsExactly(NAMES.getLast());
+  }
+
+  @Test
+  void anOldGapMakesTheLeaderLogABatchTwice_theSecondCopyIsNotAnsweredEarly() {
+    loseHostOfReservedObject();
+    Claim.Builder claim = Claim.newBuilder().setWantsShare(true);
+    submit("heir", 1, claim, List.of(NAMES.getFirst()));
+    proposed.clear(); // The log is full, and drops the entry.
+    submit("heir", 2, claim, List.of(RESERVED));
+    int throughSecondBatch = proposed.size();
+    submit("heir", 3, claim, List.of());
+    commit(throughSecondBatch);
+
+    submit("heir", 1, claim, List.of(NAMES.getFirst()));
+    int throughFirstBatch = proposed.size();
+    submit("heir", 2, claim, List.of(RESERVED));
+    commit(throughFirstBatch);
+    submit("heir", 2, claim, List.of(RESERVED));
+    commit(proposed.size());
+
+    assertThat(answeredEarly()).isEmpty();
+  }
+
+  @Test
+  void leaderResumesItsTermWithABatchStillInTheLog_theSecondCopyIsNotAnsweredEarly() {
+    loseHostOfReservedObject();
+    Claim.Builder claim = Claim.newBuilder().setWantsShare(true);
+    submit("heir", 1, claim, List.of(NAMES.getFirst()));
+    int throughFirstBatch = proposed.size();
+    submit("heir", 2, claim, List.of(RESERVED));
+    shard.leaderChanged("", 1);
+    commit(throughFirstBatch);
+    shard.leaderChanged("store", 1);
+    submit("heir", 2, claim, List.of(RESERVED));
+    commit(proposed.size());
+
+    assertThat(answeredEarly()).isEmpty();
+  }
+
+  private void loseHostOfReservedObject() {
     shard.leaderChanged("store", 1);
     for (String host : HOSTS) {
       log(
@@ -58,16 +108,6 @@ class EarlyAnswerTest {
     submit("rival", 1, Claim.newBuilder().setContests(true).setInsists(true), List.of(RESERVED));
     commit(proposed.size());
     log(Command.newBuilder().setEnd(Command.End.newBuilder().setTenancy(1).setLastBatch(1)));
-
-    Claim.Builder claim = Claim.newBuilder().setWantsShare(true);
-    submit("heir", 1, claim, List.of(NAMES.getFirst()));
-    int throughFirstBatch = proposed.size();
-    submit("heir", 2, claim, List.of(RESERVED));
-    commit(throughFirstBatch);
-    submit("heir", 2, claim, List.of(RESERVED));
-    submit("heir", 3, claim, List.of(NAMES.getLast()));
-
-    assertThat(answeredEarly()).containsExactly(NAMES.getLast());
   }
 
   private void submit(String host, long number, Claim.Builder claim, List<String> objects) {
