@@ -102,6 +102,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An array of arrays escaped the check on sizes, and halted a node](huge-two-dimensional-array-kills-a-host.md)
 - [A connection that its loop had stopped watching was closed when it was needed again](idle-socket-drops-out-of-epoll.md)
 - [The groups' inboxes share one budget](inboxes-are-in-no-budget.md)
+- [An alarm charged both a card that had rejected it and its fallback](invented-null-pays-beside-the-fallback.md)
 - [An alarm failed for ever if an earlier call's result named its next callee](invented-result-hides-a-later-call.md)
 - [An invented `false` got a sound turn refused](invented-result-refuses-a-sound-turn.md) †
 - [The Java client sent half an emoji as "?", and could not read one in a member's name](java-client-mangles-half-an-emoji.md)
@@ -186,6 +187,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A retry failed because a member that had been served had left](retry-fails-because-a-member-left.md)
 - [Links send no packet that is larger than a hello](route-that-drops-only-jumbo-frames.md) †
 - [A schedule replays on any number of processors, but not every time](schedule-does-not-always-replay.md)
+- [The schedules report no progress while a checkpoint crosses a slow link](schedules-allow-no-time-for-a-large-checkpoint.md) †
 - [The schedules had short logs, and no operator who vouches for a restart](schedules-had-short-logs-and-no-vouch.md)
 - [The schedules reported lost writes in groups that nobody could have used](schedules-judged-groups-that-nobody-could-use.md)
 - [The schedules no longer played a node's hand-over on SIGTERM](schedules-skip-the-hand-over.md)

@@ -16,10 +16,13 @@ The leader logged nothing for the second copy, but answered its claims early, as
 
 A leader now answers early only when it has just logged a batch, and only for the claims that it has logged. That holds for every reason to put a claim off.
 
+Another tester showed on the shard's class that a leader can log one batch twice, after a gap or a handover that failed. So it now answers early only for the first copy that it has ever logged.
+The host no longer trusts an early answer blindly either. If the claim then does not win, it gives its tenancy up before any output has left.
+
 ## Cost
 
 An early answer that is lost is not repeated, so those objects wait for their claims to commit.
 
 ## Tests
 
-`EarlyAnswerTest` fails without the fix, and the script exits with 0.
+`EarlyAnswerTest` and `InheritanceTest.claimsLose…` fail without the fix, and the script exits with 0.

@@ -21,3 +21,5 @@ A turn that passes over a timeout, throws, and later leaves out that call while 
 ## Tests
 
 `FreshReadsTest.deskGaveTheSeatBackAndItsAnswerWasLost…` fails without the fix, and the script exits with 0.
+
+Another tester had the alarm report the timeout to a monitor, and return after a success (`checks/defects/reported-timeout-hides-a-refund.js`). A timeout that is followed by another call that writes now counts too, and is the second case of that test.

@@ -109,6 +109,9 @@ public final class StubbedHost {
   /** Early answers then come from a deposed leader, which has applied none of our batches. */
   public boolean answersEarlyFromStaleState;
 
+  /** Claims then lose in the log, whatever their early answers have said. */
+  public boolean claimsLose;
+
   /** Batches then get no answer. */
   public boolean isCutOff;
 
@@ -217,7 +220,11 @@ public final class StubbedHost {
     saidItIsFull = batch.getHostIsFull();
     gaveUpShares |= batch.getOperationsList().stream().anyMatch(Operation::hasGiveUpShares);
     lastAppliedBatch = batch.getNumber();
-    return resultOf(batch);
+    BatchResult.Builder result = resultOf(batch).toBuilder();
+    if (claimsLose) {
+      result.getClaimsBuilderList().forEach(it -> it.getLeaseBuilder().setTenancy(TENANCY + 1));
+    }
+    return result.build();
   }
 
   private BatchResult resultOf(Batch batch) {

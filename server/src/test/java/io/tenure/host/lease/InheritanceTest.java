@@ -6,7 +6,11 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InheritanceTest {
@@ -14,13 +18,14 @@ class InheritanceTest {
   private static final int LARGE_POSTS = 400;
 
   private final ManualLoop loop = new ManualLoop();
+  private final List<Reply> replies = new ArrayList<>();
   private final StubbedHost host =
       new StubbedHost(
           loop,
           (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
           IdleRelease.after(Duration.ofHours(1)),
           1 << 30,
-          _ -> {});
+          replies::add);
 
   @Test
   void resultsOfEarlierBatchesOvertakeTheEarlyAnswers_theyAreStillBelieved() {
@@ -34,6 +39,14 @@ class InheritanceTest {
     host.answersEarlyFromStaleState = true;
 
     assertThat(orphansStartedEarly()).isZero();
+  }
+
+  @Test
+  void claimsLoseAfterTheirEarlyAnswers_noCallIsServed() {
+    host.claimsLose = true;
+
+    assertThat(orphansStartedEarly()).isPositive();
+    assertThat(replies).map(Reply::getStatus).doesNotContain(Status.OK);
   }
 
   @Test
