@@ -102,7 +102,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An array of arrays escaped the check on sizes, and halted a node](huge-two-dimensional-array-kills-a-host.md)
 - [A connection that its loop had stopped watching was closed when it was needed again](idle-socket-drops-out-of-epoll.md)
 - [The groups' inboxes share one budget](inboxes-are-in-no-budget.md)
-- [An alarm charged both a card that had rejected it and its fallback](invented-null-pays-beside-the-fallback.md)
+- [An alarm charged both a card that had rejected it and its fallback](invented-null-pays-beside-the-fallback.md) †
 - [An alarm failed for ever if an earlier call's result named its next callee](invented-result-hides-a-later-call.md)
 - [An invented `false` got a sound turn refused](invented-result-refuses-a-sound-turn.md) †
 - [The Java client sent half an emoji as "?", and could not read one in a member's name](java-client-mangles-half-an-emoji.md)

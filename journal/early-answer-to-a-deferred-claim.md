@@ -25,4 +25,4 @@ An early answer that is lost is not repeated, so those objects wait for their cl
 
 ## Tests
 
-`EarlyAnswerTest` and `InheritanceTest.claimsLose…` fail without the fix, and the script exits with 0.
+`EarlyAnswerTest` and `InheritanceTest.claimLoses…` fail without the fix, and the script exits with 0.

@@ -15,6 +15,7 @@ The second copy was shed. The first was still queued, so the edge could not say 
 ## Fix
 
 An edge does not send a call again while it knows that the call's object is overloaded.
+That was not enough: on two cores 12 calls then failed in the same way, at an edge that had heard nothing of the queue. So a refusal of the second copy now makes the edge ask again, until the first has been served or the call's time is up.
 
 ## Cost
 

@@ -42,10 +42,17 @@ class InheritanceTest {
   }
 
   @Test
-  void claimsLoseAfterTheirEarlyAnswers_noCallIsServed() {
+  void claimLosesAfterItsEarlyAnswer_itsCallIsNotServed() {
     host.claimsLose = true;
 
-    assertThat(orphansStartedEarly()).isPositive();
+    loop.runFor(1000);
+    host.inheritsEverything = true;
+    Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true);
+
+    host.take(call.setObject("counter/x").setMethod("get").build());
+    loop.runFor(1000);
+
+    assertThat(host.meters.counter("tenure.host.claims.inherited").count()).isOne();
     assertThat(replies).map(Reply::getStatus).doesNotContain(Status.OK);
   }
 
