@@ -161,15 +161,16 @@ final class YjsSocket extends Socket {
   }
 
   /**
-   * A handshake's answer repeats all that lies beyond a gap in the document, so only the room can
-   * tell whether it is the follower's own. Nothing of it is saved, so one question at a time will
-   * do.
+   * A handshake's answer repeats all that lies beyond a gap in the document, and an update before
+   * it may be a cached copy of the room. So only the room can tell whether either is the follower's
+   * own. Nothing of it is saved, so one question at a time will do.
    */
   private void checkFollower(ByteString update, boolean isHandshake) throws Refusal {
-    if (!isHandshake) {
+    if (!isHandshake && hasAnsweredHandshake) {
       throw new Refusal(Code.FORBIDDEN, ONLY_READS);
     }
-    if (isCheckingFollower) {
+    boolean willComeInAnswer = hasBegunHandshake && !hasAnsweredHandshake;
+    if (willComeInAnswer || isCheckingFollower) {
       return;
     }
     if (update.size() > Yjs.MAX_PART_BYTES) {
@@ -225,6 +226,14 @@ final class YjsSocket extends Socket {
   public void deleted() {
     if (writer() != null) {
       upload.fail(Result.refusal(Code.NOT_FOUND, "the document was deleted"));
+    }
+  }
+
+  /** A new handshake leaves the room with a whole document in either case, and loses no edit. */
+  @Override
+  public void perhapsDeleted() {
+    if (writer() != null) {
+      upload.fail(Result.refusal(Code.UNAVAILABLE, "the document may have been deleted"));
     }
   }
 

@@ -6,6 +6,7 @@ import io.tenure.edge.rooms.EventFetcher.Page;
 import io.tenure.edge.routing.Router;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Events;
+import io.tenure.wire.Reply;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -64,6 +65,9 @@ final class EventFeed {
   /** The events up to this one are deleted, though this edge or a replica may still have them. */
   private long lastDeleted;
 
+  /** False if the owner that answered last is of an older version, which names no deletions. */
+  private boolean knowsOfDeletions;
+
   /** Null between passes. */
   private Pass pass;
 
@@ -110,11 +114,12 @@ final class EventFeed {
     return pass == null ? 0 : loop.nanoTime() - pass.beganNanos;
   }
 
-  /** The owner has said that the events up to this one are durable. */
-  void reached(int shard, long number, long lastDeleted) {
+  /** The owner has answered a join, and so said which events are durable and which are deleted. */
+  void reached(int shard, Reply reply) {
     this.shard = shard;
-    deletedUpTo(lastDeleted);
-    advanceTo(number);
+    deletedUpTo(reply.getLastDeletedEvent());
+    knowsOfDeletions = reply.hasLastDeletedEvent();
+    advanceTo(reply.getLastEvent());
     if (seats.isEmpty() && unsent.isEmpty()) {
       passedUpTo = latest;
     }
@@ -128,10 +133,18 @@ final class EventFeed {
     fetcher.locate(shard, latest);
   }
 
+  /** A deletion that is news to this edge may still be from before a seat came. */
   private void deletedUpTo(long number) {
-    if (number > lastDeleted) {
-      lastDeleted = number;
-      seats.forEach(seat -> seat.subscriber.deleted());
+    if (number <= lastDeleted) {
+      return;
+    }
+    lastDeleted = number;
+    for (RoomMember seat : seats) {
+      if (number == seat.seatedAfter && !knowsOfDeletions) {
+        seat.subscriber.perhapsDeleted();
+      } else if (number >= seat.seatedAfter) {
+        seat.subscriber.deleted();
+      }
     }
   }
 
@@ -146,6 +159,7 @@ final class EventFeed {
             || (after > 0 && seat.after.isPresent() && seat.subscriber.resumesAnotherHistory());
     long skipped = mustReload ? latest : Math.max(after, lastDeleted);
     seat.next = skipped + 1;
+    seat.seatedAfter = latest;
     seat.isSeated = true;
     seats.add(seat);
     seat.subscriber.joined(after);

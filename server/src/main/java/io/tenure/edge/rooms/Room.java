@@ -222,7 +222,7 @@ public final class Room implements Hosts.Listener {
       edgePresence.subscribed(subscription, reply.getWantsIds(), feed.seats());
       calls.subscribed(subscription, reply.getReadOnlyMethodsList());
     }
-    feed.reached(route.shard(), reply.getLastEvent(), reply.getLastDeletedEvent());
+    feed.reached(route.shard(), reply);
     joiners.forEach(joiner -> membership.add(joiner, reply.getAdmitsSockets()));
     feed.catchUp();
     asking = false;

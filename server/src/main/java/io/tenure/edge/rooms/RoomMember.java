@@ -23,6 +23,9 @@ public final class RoomMember {
   /** The number of the event that it is owed next. */
   long next;
 
+  /** The number of the room's last event when it was seated. */
+  long seatedAfter;
+
   /** Whether it gets events. */
   boolean isSeated;
 

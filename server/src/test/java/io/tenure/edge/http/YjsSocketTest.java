@@ -21,6 +21,7 @@ import io.tenure.fuzz.Wire;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
+import io.tenure.wire.Events;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -266,6 +267,72 @@ class YjsSocketTest {
   }
 
   @Test
+  void newerHostNamesADeletionFromBeforeTheSocketJoined_itStaysOpen() {
+    deleteRoomOnAnOlderHost();
+    synced().send(UPDATE, typing(2, 0, 5, 0));
+    pass(100);
+    YjsClient author = synced();
+
+    upgradeHost();
+    author.send(UPDATE, typing(3, 0, 1, 0));
+    pass(100);
+
+    assertThat(author.heard()).noneMatch(heard -> heard.startsWith("close"));
+    assertThat(synced().heard()).containsExactly("synced 3:0-1 2:0-5");
+  }
+
+  @Test
+  void newerHostNamesADeletionThatMayBeFromBeforeTheSocketJoined_itMayConnectAgain() {
+    deleteRoomOnAnOlderHost();
+    YjsClient author = synced();
+
+    upgradeHost();
+
+    assertThat(author.heard()).containsExactly("synced ", "close 1013");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void roomIsDeletedRightAfterASocketJoined_itIsClosedForGood(boolean isNewsLost) {
+    synced().send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+    YjsClient visitor = synced();
+
+    if (isNewsLost) {
+      loseEvents();
+    }
+    deleteRoom();
+    connect();
+
+    assertThat(visitor.heard()).endsWith("close 4404");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerLoadsItsCacheBeforeItAnswers_itIsRefusedOnlyForWhatTheRoomLacks(
+      boolean hasBegunHandshake, @TempDir Path folder) throws Exception {
+    TokenIssuer issuer = demandTokens(folder);
+    useToken(issuer, "write");
+    synced().send(UPDATE, typing(1, 0, 5, 0));
+    useToken(issuer, "read");
+    YjsClient follower = connect();
+
+    if (hasBegunHandshake) {
+      follower.send(STATE, NO_STATE);
+      follower.send(UPDATE, typing(1, 0, 5, 0));
+    } else {
+      follower.send(UPDATE, typing(1, 0, 5, 0));
+      follower.send(STATE, NO_STATE);
+    }
+    pass(100);
+    assertThat(follower.heard()).containsExactly("synced 1:0-5");
+
+    follower.send(MISSING_UPDATES, typing(2, 0, 1, 0));
+    pass(100);
+    assertThat(follower.heard()).endsWith("close 4403");
+  }
+
+  @Test
   void documentHasAGap_aFollowerIsRefusedOnlyForWhatTheRoomLacks(@TempDir Path folder)
       throws Exception {
     TokenIssuer issuer = demandTokens(folder);
@@ -435,6 +502,31 @@ class YjsSocketTest {
       pass(10);
     }
     return author;
+  }
+
+  /** Such a host tells an edge nothing of the deletion, then or later. */
+  private void deleteRoomOnAnOlderHost() {
+    node.forger = reply -> reply.toBuilder().clearLastDeletedEvent().build();
+    synced().send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+    clients.removeLast().wire.hangUp();
+    pass(100);
+    deleteRoom();
+  }
+
+  /** The edge hears from the host when the next socket joins. */
+  private void upgradeHost() {
+    node.forger = reply -> reply;
+    connect();
+  }
+
+  private void loseEvents() {
+    node.network =
+        (message, delivery) -> {
+          if (!(message instanceof Events)) {
+            node.loop.execute(delivery);
+          }
+        };
   }
 
   private void deleteRoom() {
