@@ -12,7 +12,7 @@ After 4 s of silence, an edge has another host contest the lease. The holder gav
 
 ## Fix
 
-A host that contests a lease for a call now *insists*. The holder then gives the object up even if it is in use, once it has had it for 3 s.
+A host that contests a lease for a call now *insists*. The holder then gives the object up even if it is in use, once it has had it for 3 s, [not counting its first load](insisting-edge-starves-a-slow-loader.md).
 The holder's own callers would bring it straight back, so the leader puts other hosts' claims off for a second (`Reservations`), as it already does for names that are being read.
 It never puts off the claim of an heir, which may have been told early that it will win. Only the choice of the claimant has changed, so the rules of leases are as they were.
 

@@ -81,6 +81,7 @@ public final class StubbedHost {
   public Layout layout = LAYOUT;
   public boolean isHeapNearlyFull;
   public boolean cutsSmallPagesShort;
+  public Duration loadTime = Duration.ZERO;
   public Duration mailboxLag = Duration.ZERO;
   public boolean saidItIsFull;
   public boolean gaveUpShares;
@@ -187,6 +188,10 @@ public final class StubbedHost {
       case Question question when question.hasFindKey() && foundKey == null ->
           keysLookedUp.add(question.getFindKey());
       case Question question when question.hasConfirmHome() -> confirmations.add(question);
+      case Question question when question.hasLoad() && !loadTime.isZero() -> {
+        Answer page = answer(question);
+        loop.after(loadTime.toNanos(), () -> host.receive(to, page));
+      }
       case Question question -> loop.execute(() -> host.receive(to, answer(question)));
       case Echo echo when !mailboxLag.isZero() ->
           loop.after(mailboxLag.toNanos(), () -> host.receive(to, echo));

@@ -133,9 +133,7 @@ final class Rebalancer {
     String best =
         crew.choose(activation.object, host -> host.equals(self) || steadyHosts.contains(host))
             .orElse(self);
-    if (best.equals(self)
-        || !activation.isGranted()
-        || nowNanos - activation.claimedNanos < STAY_NANOS) {
+    if (best.equals(self) || !activation.isGranted() || !activation.hasServedFor(STAY_NANOS)) {
       needsRound = true;
     } else {
       releasesLeft--;

@@ -345,10 +345,15 @@ public final class ShardClient {
     } else if (activation != null
         && activation.isGranted()
         && (contested.getIsMoving()
-            || (contested.getInsists() && nanoTime() - activation.claimedNanos > LEAST_TURN_NANOS)
-            || nanoTime() - activation.lastCalledNanos() > timeouts().shardUnreachableNanos())) {
+            || (contested.getInsists() && activation.hasServedFor(LEAST_TURN_NANOS))
+            || isUncalled(activation))) {
       activation.retire();
     }
+  }
+
+  private boolean isUncalled(Activation activation) {
+    return !activation.isWarmingUp()
+        && nanoTime() - activation.lastCalledNanos() > timeouts().shardUnreachableNanos();
   }
 
   public void forEachActivation(Consumer<Activation> action) {

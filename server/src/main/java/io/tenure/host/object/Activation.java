@@ -1,6 +1,8 @@
 package io.tenure.host.object;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 public final class Activation extends IntrusiveList.Member<Activation> {
   /** Measured: a counter with all of the host's records of it, less its name and its state. */
   public static final int OVERHEAD_BYTES = 440;
+
+  /** An object that never stops loading must not keep another host waiting for ever. */
+  private static final long LONGEST_WARM_UP_NANOS = SECONDS.toNanos(30);
 
   public final Tenancy tenancy;
   public final String object;
@@ -57,6 +62,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   private long lastCalledNanos;
   private int longestPauseMillis;
   private int chargedBytes;
+
+  /** From the claim to the end of the first turn that had to load, or 0 until then. */
+  private int warmUpMillis;
 
   public Activation(Tenancy tenancy, String object) {
     this.tenancy = tenancy;
@@ -168,6 +176,27 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** When an edge last reached it. Having subscribers counts as use, but does not count here. */
   public long lastCalledNanos() {
     return lastCalledNanos;
+  }
+
+  /** A call is part of the way through its loads, which a move would make it start again. */
+  public boolean isWarmingUp() {
+    return hasCalls() && runner.hasLoaded() && isNew();
+  }
+
+  /** Whether it has been here for so long, not counting the time that it took to warm up. */
+  public boolean hasServedFor(long nanos) {
+    long servedNanos = tenancy.nanoTime() - claimedNanos - MILLISECONDS.toNanos(warmUpMillis);
+    return servedNanos >= nanos && !isWarmingUp();
+  }
+
+  void warmedUp() {
+    if (warmUpMillis == 0 && isNew()) {
+      warmUpMillis = (int) NANOSECONDS.toMillis(tenancy.nanoTime() - claimedNanos);
+    }
+  }
+
+  private boolean isNew() {
+    return tenancy.nanoTime() - claimedNanos < LONGEST_WARM_UP_NANOS;
   }
 
   public void markUsed() {

@@ -68,6 +68,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private EventRateLimiter eventRate;
   private boolean busy;
+  private boolean hasLoaded;
 
   /** How long the last turn took, until its call is answered. */
   private long turnNanos;
@@ -94,6 +95,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** The first waiting call is running, or loading what it needs. */
   boolean isBusy() {
     return busy;
+  }
+
+  /** Whether it has asked for state since it last answered a call. */
+  boolean hasLoaded() {
+    return hasLoaded;
   }
 
   /** A turn that has called another object is in progress between its runs too. */
@@ -699,6 +705,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private void load(Turn turn) {
+    hasLoaded = true;
     int mostBytes = live.bytes() < Limiter.SMALL_BYTES / 2 ? Limiter.SMALL_BYTES : 0;
     tenancy.loads.ask(
         activation.object,
@@ -869,6 +876,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Request request = waiting.served(turnNanos, codeNanos, nowNanos);
     turnNanos = 0;
     codeNanos = 0;
+    if (hasLoaded) {
+      hasLoaded = false;
+      activation.warmedUp();
+    }
     if (eventRate != null && events != null) {
       eventRate.emitted(events.getDataCount());
     }

@@ -31,6 +31,9 @@ final class Expiry {
   private static final long STEADY_AFTER_NANOS = SECONDS.toNanos(3);
   private static final long STEADY_GAP_NANOS = SECONDS.toNanos(1);
 
+  /** Enough to read the renewals that came while this replica stood still. */
+  private static final long LEAST_GRACE_NANOS = MILLISECONDS.toNanos(200);
+
   private static final class Count {
     long batch;
     long renewedNanos;
@@ -87,7 +90,22 @@ final class Expiry {
   }
 
   void startGrace(Collection<TenancyRecord> tenancies, long nowNanos) {
-    tenancies.forEach(it -> counts.get(it.getId()).graceEndsNanos = nowNanos + graceNanosOf(it));
+    for (TenancyRecord tenancy : tenancies) {
+      Count count = counts.get(tenancy.getId());
+      long nanos = graceNanosOf(tenancy);
+      if (livesOnItsLength(tenancy, nowNanos)) {
+        long restNanos = timeoutsOf(tenancy).tenancyNanos() - (nowNanos - count.renewedNanos);
+        nanos = Math.min(nanos, Math.max(0, restNanos) + LEAST_GRACE_NANOS);
+      }
+      count.graceEndsNanos = nowNanos + Math.max(nanos, count.graceEndsNanos - nowNanos);
+    }
+  }
+
+  /** Its host has been silent for so long that only a lengthened tenancy could still be running. */
+  private boolean livesOnItsLength(TenancyRecord tenancy, long nowNanos) {
+    long silentNanos = nowNanos - counts.get(tenancy.getId()).heardNanos;
+    return Math.min(silentNanos, timeoutsOf(tenancy).tenancyNanos())
+        > Timeouts.LONGEST_SETTING.toNanos();
   }
 
   /** A tenancy that was lengthened for slow commits already keeps a failover waiting. */
