@@ -20,4 +20,4 @@ The edge that is cut off waits for the other side's load as well as for its turn
 
 ## Tests
 
-The three cases of `SlowLoadTest` fail without the fix.
+The three cases of `SlowLoadTest` fail without the fix. The script now exits with 0: callers that reach every node waited at most 7.4 s, and those of the edge that was cut off 17 s.

@@ -43,7 +43,8 @@ class SlowLoadTest {
     assertThat(replies).hasSize(10).containsOnly(Status.OK);
     assertThat(held()).isOne();
 
-    insistForSeconds(2);
+    insistForSeconds(1);
+    loop.runFor(1000);
     assertThat(held()).isZero();
   }
 
