@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A flood puts more than six seconds of work into one object's queue before anybody notices. */
@@ -44,20 +44,15 @@ class LongQueueTest {
         .isEmpty();
   }
 
-  @Test
-  void anEdgeHasHeardNothingOfTheQueue_itsCallIsServed() {
+  @ParameterizedTest
+  @CsvSource({"8,900", "9,800", "10,700", "10,900", "12,700", "14,600"})
+  void anEdgeHasHeardNothingOfTheQueue_noCallIsRefusedWithAnUnknownOutcome(int ahead, int millis) {
     bench.call("till/x", "add", Map.of());
-    bench.cluster.fixedTurnNanos = MILLISECONDS.toNanos(20);
-    IntStream.range(0, 14).forEach(_ -> addThrough(0));
-    bench.world.runFor(80);
-    addThrough(1);
-    bench.cluster.fixedTurnNanos = MILLISECONDS.toNanos(720);
-
-    for (int i = 0; i < 400; i++) {
-      addThrough(0);
-      bench.world.runFor(20);
-    }
-    bench.world.runFor(20_000);
+    bench.cluster.fixedTurnNanos = MILLISECONDS.toNanos(millis);
+    IntStream.range(0, ahead).forEach(_ -> addThrough(0));
+    bench.world.runFor(150);
+    IntStream.range(0, 8).forEach(_ -> addThrough(1));
+    bench.world.runFor(30_000);
 
     assertThat(results).noneMatch(it -> it.code() == Code.OVERLOADED && it.mayHaveApplied());
   }
