@@ -93,6 +93,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A new group that restarted before its first entry was copied waited for an operator](founders-wait-for-an-operator.md)
 - [An heir that was short of cores took every lost object](full-heir-takes-every-object.md) †
 - [A straight pipeline filled its outbox for good](full-outbox-stops-a-pipeline-for-good.md)
+- [A leader's pause still prolonged the long tenancy of a dead host](grace-prolongs-a-silent-tenancy.md)
 - [A link that passes only small packets gets a detour](half-dead-link-gets-no-detour.md)
 - [A hook or an alarm whose call had failed once never succeeded](hook-never-gets-over-a-failed-call.md)
 - [One batch under a host's certificate ended a shard for good](host-key-ends-a-shard-for-good.md)
@@ -102,6 +103,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An array of arrays escaped the check on sizes, and halted a node](huge-two-dimensional-array-kills-a-host.md)
 - [A connection that its loop had stopped watching was closed when it was needed again](idle-socket-drops-out-of-epoll.md)
 - [The groups' inboxes share one budget](inboxes-are-in-no-budget.md)
+- [An edge that insisted kept a slowly loading object from serving anybody](insisting-edge-starves-a-slow-loader.md)
 - [An alarm charged both a card that had rejected it and its fallback](invented-null-pays-beside-the-fallback.md) †
 - [An alarm failed for ever if an earlier call's result named its next callee](invented-result-hides-a-later-call.md)
 - [An invented `false` got a sound turn refused](invented-result-refuses-a-sound-turn.md) †
@@ -269,8 +271,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A Yjs array of millions of tiny values got its room quarantined](yjs-array-of-tiny-values-is-quarantined.md)
 - [A Yjs edit was stored after its room's deletion, and later followers were thrown out](yjs-edit-outlives-its-rooms-deletion.md)
 - [A Yjs follower that had made no edit was thrown out for good](yjs-follower-is-thrown-out-for-tidying.md)
+- [A Yjs follower was thrown out for loading its own cache of the room](yjs-follower-with-a-cache-is-thrown-out.md)
 - [A large Yjs document with two authors opened nearly empty, and said that it was in sync](yjs-large-document-opens-nearly-empty.md)
 - [A large Yjs update lost its own formatting if somebody was watching](yjs-large-edit-loses-its-formatting.md)
 - [A Yjs document took no offline edit of over 4 MiB, and takes no edit past 750 KiB of deletions](yjs-limits-on-deletions-and-offline-edits.md) †
 - [Merely opening a large Yjs document erased its formatting for everybody](yjs-opening-a-large-document-erases-formatting.md)
 - [After a Yjs room was deleted, clients got parts of documents and of updates](yjs-room-is-deleted-under-its-clients.md)
+- [An upgrade closed a Yjs room's editors for a deletion from before they came](yjs-upgrade-reports-an-old-deletion.md)

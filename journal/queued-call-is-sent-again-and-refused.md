@@ -23,4 +23,4 @@ If the answer to such a call is really lost while its link stays up, the call ru
 
 ## Tests
 
-Two cases of `LongQueueTest` fail without the fix.
+`LongQueueTest` has cases that fail without each of the two changes.
