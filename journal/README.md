@@ -189,6 +189,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A retry failed because a member that had been served had left](retry-fails-because-a-member-left.md)
 - [Links send no packet that is larger than a hello](route-that-drops-only-jumbo-frames.md) †
 - [A schedule replays on any number of processors, but not every time](schedule-does-not-always-replay.md)
+- [A schedule ran out of open files](schedule-runs-out-of-open-files.md) †
 - [The schedules report no progress while a checkpoint crosses a slow link](schedules-allow-no-time-for-a-large-checkpoint.md) †
 - [The schedules had short logs, and no operator who vouches for a restart](schedules-had-short-logs-and-no-vouch.md)
 - [The schedules reported lost writes in groups that nobody could have used](schedules-judged-groups-that-nobody-could-use.md)
