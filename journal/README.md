@@ -103,7 +103,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An array of arrays escaped the check on sizes, and halted a node](huge-two-dimensional-array-kills-a-host.md)
 - [A connection that its loop had stopped watching was closed when it was needed again](idle-socket-drops-out-of-epoll.md)
 - [The groups' inboxes share one budget](inboxes-are-in-no-budget.md)
-- [An edge that insisted kept a slowly loading object from serving anybody](insisting-edge-starves-a-slow-loader.md)
+- [An edge that insisted kept a slowly loading object from serving anybody](insisting-edge-starves-a-slow-loader.md) †
 - [An alarm charged both a card that had rejected it and its fallback](invented-null-pays-beside-the-fallback.md) †
 - [An alarm failed for ever if an earlier call's result named its next callee](invented-result-hides-a-later-call.md)
 - [An invented `false` got a sound turn refused](invented-result-refuses-a-sound-turn.md) †
@@ -251,7 +251,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Two voters ignored a third replica that had every write](two-voters-ignore-a-third-that-has-every-write.md)
 - [A TypeScript subscriber on a slow link never got past a large event](typescript-subscriber-never-gets-past-a-large-event.md)
 - [A TypeScript subscription that was refused for good retried for ever](typescript-subscription-hides-a-lasting-refusal.md)
-- [An undoing call that had timed out had no footprint](undoing-call-that-timed-out-has-no-footprint.md)
+- [An undoing call that had timed out had no footprint](undoing-call-that-timed-out-has-no-footprint.md) †
 - [A stranger's unread HTTP/2 streams starved an edge's honest clients](unread-http2-starves-an-edge.md) †
 - [An alarm that d105f5d5 had left half done never took effect after a restore](upgrade-by-restore-strands-an-alarm.md) †
 - [In a rolling upgrade with tokens, a retried `DELETE` applied twice](upgrade-doubles-an-operators-delete.md)

@@ -21,3 +21,5 @@ The edge that is cut off waits for the other side's load as well as for its turn
 ## Tests
 
 The three cases of `SlowLoadTest` fail without the fix. The script now exits with 0: callers that reach every node waited at most 7.4 s, and those of the edge that was cut off 17 s.
+
+Another tester showed that a busy object whose calls each load a row counts as warming up for all 30 s (`checks/defects/busy-object-that-loads-ignores-a-cut-edge.js`, which is expected to fail). To count only its first answer is untried.

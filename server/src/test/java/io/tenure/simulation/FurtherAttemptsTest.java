@@ -87,6 +87,28 @@ class FurtherAttemptsTest {
   }
 
   @Test
+  void onlyOneOfTwoRejectionsMadeItThrow_theOtherKeepsItsFallback() {
+    rejectTwoAndRecover("notes one rejection and checks another");
+
+    assertFinishesWithPayments(1, 0, 1);
+  }
+
+  /** Expected to fail: see journal/invented-null-pays-beside-the-fallback.md. */
+  @Test
+  void alarmCollectsTwoRejections_itGetsOverThem_expectedToFail() {
+    rejectTwoAndRecover("collects two rejections");
+
+    assertThatThrownBy(() -> assertFinishesWithPayments(1, 1, 1))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void rejectTwoAndRecover(String way) {
+    List.of("ann", "bob").forEach(it -> setReady(it, false));
+    begin(way);
+    List.of("bob", "ann").forEach(it -> setReady(it, true));
+  }
+
+  @Test
   void alarmGivesUpByAClockLongAfterAFailover_itMayTellSomebody() {
     isPastDeadline = false;
     loseAnswersOf("bob");

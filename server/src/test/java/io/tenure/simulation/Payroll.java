@@ -10,6 +10,7 @@ import io.tenure.api.Rejected;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -135,6 +136,23 @@ public final class Payroll extends DurableObject {
         }
         requireReady("bob");
       }
+      case "notes one rejection and checks another" -> {
+        boolean isAnnPaid = isAccepted(() -> at("ann").call(Payroll::pay));
+        List<String> words = new ArrayList<>();
+        var _ = isAccepted(() -> words.add(at("bob").call(Payroll::payAndThank)));
+        if (!words.contains("thanks")) {
+          at("cy").call(Payroll::pay);
+        }
+        if (!isAnnPaid) {
+          throw new IllegalStateException("ann has rejected her payment");
+        }
+      }
+      case "collects two rejections" -> {
+        Stream<String> all = Stream.of("ann", "bob", "cy");
+        if (!all.filter(it -> !isAccepted(() -> at(it).call(Payroll::pay))).toList().isEmpty()) {
+          throw new IllegalStateException("an account has rejected its payment");
+        }
+      }
       case "unless paid" -> {
         if (at("ann").call(Payroll::payments) == 0) {
           accounts.forEach(it -> at(it).call(Payroll::pay));
@@ -195,6 +213,15 @@ public final class Payroll extends DurableObject {
       at("cy").call(Payroll::pay);
     }
     requireReady("bob");
+  }
+
+  private static boolean isAccepted(Runnable call) {
+    try {
+      call.run();
+      return true;
+    } catch (Rejected _) {
+      return false;
+    }
   }
 
   private void requireReady(String account) {

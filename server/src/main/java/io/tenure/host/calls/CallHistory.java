@@ -109,11 +109,6 @@ final class CallHistory {
         .toList();
   }
 
-  /** The calls whose failures this attempt did not cause. */
-  List<CallId> leftovers() {
-    return made.stream().filter(Made::isLeftover).map(Made::call).toList();
-  }
-
   boolean hasChangedAnotherAfter(CallId call) {
     return made.stream()
         .dropWhile(it -> !it.call.equals(call))

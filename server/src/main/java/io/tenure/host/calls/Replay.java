@@ -275,14 +275,12 @@ final class Replay {
   }
 
   private boolean tryToInsist() {
-    // A turn that collects its failures returns only once all of them are gone.
-    List<CallId> leftovers = journal.fatalCall() < 0 ? history.leftovers() : List.of();
     Insistence found = history.findLeftover();
     if (found != null && found.required().isEmpty()) {
       insistOrAccept(found, Finding.FOLLOWS);
     } else if (found != null) {
       rehearse(
-          leftovers.isEmpty() ? List.of(found.call()) : leftovers,
+          List.of(found.call()),
           calls -> calls.containsAll(found.required()),
           it -> insistOrAccept(found, it));
       rehearsal.demandReturns();
